@@ -22,7 +22,7 @@ three are open, and a commit closes those that it overtakes. A closed ticket nev
 "this blob is garbage" stays true once it is true, and a record of any age can be believed. A store
 keeps at most four blobs of a partition, and usually one. The price is one more registry write.
 
-`tests/log/test_shelf.py` runs random orders of begins and commits, and checks that no record, from
+`tests/log/snapshots/test_shelf.py` runs random orders of begins and commits, and checks that no record, from
 any moment of the history, condemns a blob that is saved at that moment or later.
 
 ## A blob's name holds its checksum

@@ -49,7 +49,7 @@ After a resize the old machines must be able to go at once. Waiting until no sna
 not enough: a save that chose them a minute ago may commit afterwards, with all three copies on
 machines that are gone, and the log is then trimmed behind it. So the stores are retired first, then
 every open ticket is closed, and only then do we wait. A save reads the retired stores after it has
-its ticket. `tests/log/test_many_stores.py` has that late commit.
+its ticket. `tests/log/snapshots/test_many_stores.py` has that late commit.
 
 We had missed that new machines leave too. Beyond 16 workers, those of a joining replica take copies
 of the snapshots that count, and in a rollout often all three. A command that failed or was

@@ -19,7 +19,7 @@ from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.updates import Op, Schema, check
 from tests.client.fakes import WIDTH, FakeWorker, on_loop, rows_at
 from tests.log.helpers import found_cluster
-from tests.log.servers import NODES, LogCluster, free_ports
+from tests.log.rig import NODES, LogCluster, free_ports
 
 SCHEMA = Schema(2)
 

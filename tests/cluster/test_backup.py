@@ -18,7 +18,7 @@ from graphtide.log.spread import extend_spread_list
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.updates import Op, Schema, check, encode
 from tests.log.helpers import found_cluster
-from tests.log.servers import LogCluster
+from tests.log.rig import LogCluster
 from tests.log.storage.servers import StoreCluster
 
 SCHEMA = Schema(3)

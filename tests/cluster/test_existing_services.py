@@ -14,7 +14,7 @@ from graphtide.protocol.certificates import host_identity, new_admin_token
 from tests.cluster.test_commands import Expected, write_graph
 from tests.cluster.test_fleet import LOG_HOSTS, Fleet
 from tests.cluster.waiting import eventually
-from tests.log.servers import free_ports
+from tests.log.rig import free_ports
 from tests.log.storage.servers import export_keys, objects_of, s3_server
 
 SERVER = """

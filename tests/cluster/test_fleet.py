@@ -12,7 +12,7 @@ import pytest
 import graphtide
 from tests.cluster.test_commands import Expected, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, processes_naming
-from tests.log.servers import free_ports
+from tests.log.rig import free_ports
 
 LOG_HOSTS = ["127.0.77.1", "127.0.77.2", "127.0.77.3"]
 

@@ -7,7 +7,7 @@ import shutil
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from tests.log.helpers import all_copies_current, read_labels, record
-from tests.log.servers import NODES, LogCluster
+from tests.log.rig import NODES, LogCluster
 
 FILES = ["*", "streams/*/msgs/*.blk", "_js_/*/msgs/*.blk", "*.inf", "*.idx"]
 

@@ -14,7 +14,7 @@ from graphtide.log.streams import ORDER
 from graphtide.log.writer import LogWriter
 from tests.log.failures import run
 from tests.log.helpers import active_sequencer, all_copies_current, record
-from tests.log.servers import NODES
+from tests.log.rig import NODES
 
 
 def test_writes_in_flight_outlive_a_killed_leader_and_a_paused_sequencer(tmp_path):

@@ -12,7 +12,7 @@ from graphtide.log.storage.config import Stores
 from graphtide.log.streams import REGISTRY
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.updates import Schema
-from tests.log.servers import LogCluster
+from tests.log.rig import LogCluster
 
 
 @pytest.fixture(scope="module")

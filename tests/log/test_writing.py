@@ -29,7 +29,7 @@ from graphtide.log.streams import ORDER, SHARDS
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.updates import MAX_BATCH_BYTES
 from tests.log.helpers import drain, probe_patiently, read_labels, record, running_feed
-from tests.log.servers import LogCluster
+from tests.log.rig import LogCluster
 
 
 @pytest.fixture(scope="module")

@@ -22,7 +22,7 @@ from graphtide.cluster.settings import GATEWAY
 from graphtide.cluster.status import NodeStatus
 from tests.cluster.test_commands import Expected, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, processes_naming
-from tests.log.servers import free_ports
+from tests.log.rig import free_ports
 
 HEAD, *MACHINES = [f"127.0.79.{index}" for index in range(1, 8)]
 PATIENCE_S = 180

@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 
-from tests.log.servers import free_ports
+from tests.log.rig import free_ports
 
 TOO_SLOW = 3
 MARKET = "--shares 3 --seed 7 --scale 0.02"

@@ -19,7 +19,7 @@ from graphtide.lab.fleet.machine import part_of
 from graphtide.lab.fleet.oracle import SlicedOracle
 from graphtide.lab.fleet.team import TeamBroken, assembled
 from graphtide.model.files import stand_in
-from tests.log.servers import free_ports
+from tests.log.rig import free_ports
 
 MARKET = Marketplace(shares=3, seed=3, scale=0.002)
 

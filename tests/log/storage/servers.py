@@ -23,7 +23,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.storage.config import Bucket, Stores
 from graphtide.log.storage.directory import StoreDirectory
 from graphtide.node.store.config import StoreConfig
-from tests.log.servers import LogCluster, free_ports
+from tests.log.rig import LogCluster, free_ports
 
 STORES = (0, 1, 2)
 

@@ -13,7 +13,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, STREAMS
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
-from tests.log.servers import LogCluster
+from tests.log.rig import LogCluster
 
 INTERNAL = [
     f"{ORDER.name}.cut",

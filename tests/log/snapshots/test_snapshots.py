@@ -22,7 +22,7 @@ from graphtide.log.storage.config import Bucket
 from graphtide.protocol.formats import PEER_FORMAT
 from graphtide.protocol.updates import Schema
 from tests.log.helpers import found_cluster
-from tests.log.servers import TOKEN, LogCluster, free_ports
+from tests.log.rig import TOKEN, LogCluster, free_ports
 from tests.log.storage.servers import (
     STORES,
     StoreCluster,

@@ -13,7 +13,7 @@ from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.membership import StartOver, Tenure
 from graphtide.node.worker.vacancies import answering_roll_calls, find_seat
 from tests.log.helpers import SCHEMA, found_cluster
-from tests.log.servers import LogCluster
+from tests.log.rig import LogCluster
 
 WORKERS = 4
 

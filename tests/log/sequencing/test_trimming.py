@@ -21,7 +21,7 @@ from graphtide.log.sequencing.trimming import trim
 from graphtide.log.streams import ORDER, SHARDS
 from graphtide.log.writer import LogWriter
 from tests.log.helpers import SCHEMA, found_cluster, probe_patiently, read_labels, record
-from tests.log.servers import NODES, LogCluster
+from tests.log.rig import NODES, LogCluster
 
 
 def run(tmp_path, scenario):

@@ -27,7 +27,7 @@ from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.protocol.access import Access
 from graphtide.protocol.partition import owners
 from graphtide.protocol.updates import Batch, Schema
-from tests.log.servers import LogCluster
+from tests.log.rig import LogCluster
 from tests.log.storage.servers import StoreCluster, eventually, export_keys, objects_of, s3_server
 
 SCHEMA = Schema(width=16)

@@ -14,7 +14,7 @@ from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.storage.directory import Store, StoreDirectory, choose
 from graphtide.protocol.updates import Schema
 from tests.log.helpers import found_cluster
-from tests.log.servers import TOKEN, LogCluster
+from tests.log.rig import TOKEN, LogCluster
 from tests.log.storage.servers import StoreCluster, eventually, random_image, same
 
 STORES = range(6)

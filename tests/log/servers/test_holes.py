@@ -15,7 +15,7 @@ from graphtide.log.servers.raft import holdings
 from graphtide.log.servers.vouching import verified_nodes
 from graphtide.log.streams import SHARDS
 from tests.log.failures import rebuild_the_others_from, run
-from tests.log.servers import NODES
+from tests.log.rig import NODES
 
 
 async def records_missing(cluster, node):
