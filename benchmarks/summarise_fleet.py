@@ -4,14 +4,7 @@ python benchmarks/summarise_fleet.py RUN.json...            # for each, most of 
 python benchmarks/summarise_fleet.py --timeline RUN.json    # series with an entry for each second
 """
 
-import argparse
-import csv
-import json
-import sys
-from pathlib import Path
-from typing import Any
-
-Json = dict[str, Any]
+from summaries import Json, harm_columns, load_columns, main, service_series, visibility_columns
 
 
 def row(outcome: Json) -> Json:
@@ -26,20 +19,11 @@ def row(outcome: Json) -> Json:
         "worker_cores": worker["cores_each"],
         "log_machines": "{machines}x{cores_each}".format(**usage["log"]),
         "load_machines": "{machines}x{cores_each}".format(**usage["load"]),
-        "seconds": scenario["seconds"],
-        "offered": round(scenario["updates_per_second"]),
-        "saved": traffic["updates_per_second"],
-        "ids_read": traffic["ids_read_per_second"],
-        "holds": "yes" if outcome["holds"] else "no",
-        "refused": traffic["refused_writes"],
-        "ack_p99_ms": round(traffic["ack"]["p99"]),
+        **load_columns(outcome, traffic),
         "read_p50_ms": round(traffic["read"]["p50"]),
         "read_p99_ms": round(traffic["read"]["p99"]),
-        **{f"visible_{name}_ms": round(ms) for name, ms in traffic["send_to_visible"].items()},
-        "stale_reads": traffic["stale_reads"],
-        "failed_reads": traffic["failed_reads"],
-        "unmarked_stale_reads": traffic["silently_stale_reads"],
-        "backward_rows": traffic["backward_rows"],
+        **visibility_columns(traffic),
+        **harm_columns(traffic),
         "checked_rows": sum(check["rows"] for check in checks),
         "wrong_rows": sum(check["wrong"] for check in checks),
         "busy_cores": worker["busy_cores"],
@@ -56,8 +40,7 @@ def timeline(outcome: Json) -> Json:
     """Warm-up included."""
     seconds, worker = outcome["timeline"], outcome["usage"]["worker"]
     return {
-        "visible_max_ms": [round(second["send_to_visible"]["max"]) for second in seconds],
-        "read_p99_ms": [round(second["read"]["p99"]) for second in seconds],
+        **service_series(seconds),
         "stale_reads": [second["stale_reads"] for second in seconds],
         "failed_reads": [second["failed_reads"] for second in seconds],
         "busy_cores": worker["busy_cores_by_second"],
@@ -66,12 +49,4 @@ def timeline(outcome: Json) -> Json:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("runs", nargs="+", type=Path)
-    parser.add_argument("--timeline", action="store_true")
-    options = parser.parse_args()
-    for run in (json.loads(path.read_text()) for path in options.runs):
-        if options.timeline:
-            print(json.dumps(timeline(run)))
-        else:
-            csv.writer(sys.stdout, lineterminator="\n").writerow(row(run).values())
+    main(__doc__, row, timeline)
