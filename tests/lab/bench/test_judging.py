@@ -18,6 +18,7 @@ from graphtide.lab.bench.tally import tally
 
 SCENARIO = Scenario(Workload.STEADY, Marketplace(1, 0), 1, 1_500, 40_000, 30, warm_up_seconds=0)
 DUE = np.arange(1_500) / 50
+RIGHT = Checked(positions=1, rows=100)
 
 
 def record(lag_s=0.2):
@@ -30,10 +31,10 @@ def record(lag_s=0.2):
     return Recording(writes, {}, reads, reads.copy(), {}, 0.0)
 
 
-def unmet(recording, outage=None, replicas=1):
+def unmet(recording, outage=None, replicas=1, live=RIGHT, final=RIGHT):
     recovery = outage and figures.recovery(SCENARIO, recording, outage)
     traffic = figures.traffic(SCENARIO, tally(SCENARIO, recording))
-    found = Measurements(0, traffic, None, None, outage, recovery, Checked(), Checked(), 0)
+    found = Measurements(0, traffic, None, None, outage, recovery, live, final, 0)
     return {each.name for each in conditions(found, replicas) if not each.is_met}
 
 
@@ -64,6 +65,14 @@ def test_a_planted_flaw_is_found(table, column, rows, value, expected):
     assert unmet(recording) == expected
 
 
+def test_answers_must_be_checked_and_found_right():
+    wrong = Checked(positions=1, rows=100, wrong=1)
+    assert unmet(record(), live=wrong) == {"wrong rows in live samples"}
+    assert unmet(record(), final=wrong) == {"wrong rows once quiet"}
+    assert unmet(record(), live=Checked()) == {"checks not made"}
+    assert unmet(record(), final=Checked()) == {"checks not made"}
+
+
 def test_latency_counts_from_when_a_read_was_due():
     recording = record()
     recording.reads["began"] += 0.05
@@ -91,6 +100,12 @@ def test_a_pause_in_acknowledgements_is_timed():
     recording, outage = record(), Outage(Victim.SEQUENCER, Blow.KILL, "log-0", [], 5, 10)
     recording.writes["ended"][5 * 50 : 8 * 50] = 8.0
     assert figures.recovery(SCENARIO, recording, outage).longest_without_ack_s == 3
+    assert unmet(recording, outage) == {"writes acknowledged again after, s"}
+
+
+def test_writes_that_are_never_acknowledged_again_are_found():
+    recording, outage = record(), Outage(Victim.SEQUENCER, Blow.KILL, "log-0", [], 5, 10)
+    recording.writes["position"][5 * 50 :] = NOT_SAVED
     assert unmet(recording, outage) == {"writes acknowledged again after, s"}
 
 

@@ -15,7 +15,7 @@ from graphtide.lab.bench import freshness
 from graphtide.lab.bench.fault import Outage
 from graphtide.lab.bench.histogram import Histogram, Spread
 from graphtide.lab.bench.meter import Reading
-from graphtide.lab.bench.records import NOT_SAVED, Recording
+from graphtide.lab.bench.records import NOT_SAVED, Recording, Table
 from graphtide.lab.bench.roles import WORKER
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import Tally, total
@@ -160,9 +160,9 @@ def recovery(scenario: Scenario, recording: Recording, outage: Outage | None) ->
     began, ended = scenario.warm_up_seconds, scenario.measured_until
     if outage is not None:
         began, ended = outage.began, outage.ended
-    writes, acks = recording.writes, freshness.saved(recording.writes)
-    gaps = [
-        np.diff(np.sort(acks["ended"][acks["writer"] == writer]).clip(began), prepend=began)
+    writes = recording.writes
+    waits = [
+        _longest_without_ack(writes[writes["writer"] == writer], began)
         for writer in range(scenario.market.shares)
     ]
     reads = np.concatenate([recording.reads, recording.probes])
@@ -173,10 +173,16 @@ def recovery(scenario: Scenario, recording: Recording, outage: Outage | None) ->
     due, until = recording.reads["due"], max(last_trouble, ended + AFTERMATH_SECONDS)
     meanwhile = recording.reads[(began <= due) & (due < until)]
     return Recovery(
-        longest_without_ack_s=round(float(np.concatenate(gaps).max(initial=0)), 2),
+        longest_without_ack_s=round(max(waits), 2),
         fresh_again_s=round(last_trouble - ended, 2) if has_recovered else math.inf,
         read=Histogram.of(meanwhile["ended"] - meanwhile["due"]).spread(),
     )
+
+
+def _longest_without_ack(writes: Table, since: float) -> float:
+    """Of one writer. If it is never acknowledged again, it waits until its last attempt ends."""
+    ends = np.append(freshness.saved(writes)["ended"], writes["ended"].max(initial=since))
+    return float(np.diff(np.sort(ends).clip(since), prepend=since).max())
 
 
 def _worker_cores(before: Reading, after: Reading) -> list[float]:

@@ -78,7 +78,8 @@ def conditions(found: Measurements, replicas: int) -> list[Condition]:
         particular = _overloaded(found.cost, found.recovery)
     else:
         particular = _faulty(found.traffic, found.outage, found.recovery, replicas)
-    return particular + promises(found.traffic, found.live_check, found.final_check)
+    checks = found.live_check, found.final_check
+    return [*particular, *promises(found.traffic, *checks), checks_made(*checks)]
 
 
 def promises(traffic: Traffic, live: Checked, final: Checked) -> list[Condition]:
@@ -89,6 +90,11 @@ def promises(traffic: Traffic, live: Checked, final: Checked) -> list[Condition]
         Condition("wrong rows in live samples", live.wrong, 0),
         Condition("wrong rows once quiet", final.wrong, 0),
     ]
+
+
+def checks_made(live: Checked, final: Checked) -> Condition:
+    """A check of no rows finds none wrong, and shows nothing."""
+    return Condition("checks not made", (not live.rows) + (not final.rows), 0)
 
 
 def healthy(traffic: Traffic, read_p99_ms: float) -> list[Condition]:

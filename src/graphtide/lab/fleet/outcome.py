@@ -10,7 +10,7 @@ from rich.console import Console
 from graphtide import InvalidInput
 from graphtide.lab.bench import figures, report
 from graphtide.lab.bench.figures import Served, Traffic
-from graphtide.lab.bench.outcome import Condition, healthy, promises
+from graphtide.lab.bench.outcome import Condition, checks_made, healthy, promises
 from graphtide.lab.bench.replay import Checked
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import total
@@ -46,8 +46,7 @@ def merge(folders: list[Path]) -> FleetOutcome:
     traffic = figures.traffic(scenario, tallies)
     checks = summaries[0].checks or Checks(Checked(), Checked())
     kept = promises(traffic, checks.live, checks.final)
-    unmade = Condition("checks not made", (not checks.live.rows) + (not checks.final.rows), 0)
-    conditions = [*healthy(traffic, READ_P99_MS), *kept, unmade]
+    conditions = [*healthy(traffic, READ_P99_MS), *kept, checks_made(checks.live, checks.final)]
     return FleetOutcome(
         holds=all(condition.is_met for condition in conditions),
         is_right=all(condition.is_met for condition in kept),
