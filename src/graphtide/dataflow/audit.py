@@ -25,7 +25,7 @@ def audit(
     """Runs between two windows."""
     homes = graph.live_homes()
     homes, listed = homes[_in_stripe(graph.homes.ids[homes], mark)], graph.seniority.ids
-    spread = np.append(graph.spread_homes(), graph.parts(listed[_in_stripe(listed, mark)]))
+    spread = np.append(graph.spread_homes, graph.parts(listed[_in_stripe(listed, mark)]))
     digest = _digest(graph, homes, reader)
     wrong_aggregators = wrong_mirrors = 0
     for layer in layers:
@@ -59,7 +59,8 @@ def _check_aggregators(layer: Layer, homes: Int64s) -> Generator[Round, None, in
     columns: list[NDArray[Any]] = [*layer.aggregators.totals, layer.outputs.array]
     before = [column.take(homes, axis=0) for column in columns]
     layer.aggregators.rescan(homes)
-    yield from layer.compute(homes)
+    yield from layer.send_partials(homes)
+    layer.compute(homes)
     differs = layer.outputs.differ_from(homes, before[-1])
     for old, column in zip(before, columns, strict=True):
         differs |= (old != column.take(homes, axis=0)).any(axis=1)

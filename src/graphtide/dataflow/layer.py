@@ -6,6 +6,8 @@ is pushed, as new minus old, along the arcs that exist now.
 
 Deltas are counted as rows arrive, and applied only when all are in. If they are so many that
 scanning is cheaper, none is applied, and the layer makes one dense pass. Both give the same bits.
+Where vertices are spread, the arcs and this worker's own rows are applied first, which is all that
+the partials need. They then go out with the rows.
 
 The last layer keeps aggregators only for hubs. Any other vertex has few arcs and is changed far
 more often than it is read, so it is folded when it is read.
@@ -20,14 +22,14 @@ from graphtide.dataflow.aggregators import Aggregators
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.grid import Grid
 from graphtide.dataflow.mirrors import Mirrors
-from graphtide.dataflow.multicast import send_rows
+from graphtide.dataflow.multicast import mirrored_here, send_rows
 from graphtide.dataflow.outputs import Inputs, compute_outputs
+from graphtide.dataflow.pairing import together
 from graphtide.dataflow.partials import Partials
 from graphtide.dataflow.ports import Round
 from graphtide.graph.changes import Arcs, Changes
 from graphtide.graph.columns import Rows
 from graphtide.graph.partition import Partition
-from graphtide.graph.spread import are_parts
 from graphtide.model.update import staging_space
 from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Floats, Int64s
@@ -42,6 +44,16 @@ class _Held(NamedTuple):
     mirrors: Int64s
     rows: Floats
     pushed: Int64s  # those of them that have a target here: in the last layer, few
+
+
+class _Reshaping(NamedTuple):
+    """Changes to the graph that the aggregators have yet to follow."""
+
+    arcs: Sequence[Arcs]
+    reshaped: Int64s
+
+
+_NO_RESHAPING = _Reshaping([], np.zeros(0, np.int64))
 
 
 class Layer:
@@ -73,6 +85,7 @@ class Layer:
         self._deltas_left = 0.0
         self._held: list[_Held] = []
         self._last_sent: Int64s = np.zeros(0, np.int64)
+        self._unapplied = _NO_RESHAPING
 
     @property
     def is_dense(self) -> bool:
@@ -110,11 +123,12 @@ class Layer:
         if self._is_last:
             arcs = [some.select(graph.is_hub.array[some.homes]) for some in arcs]
         self._deltas_left -= sum(len(some.homes) for some in arcs)
+        self._unapplied = _Reshaping(arcs, changes.reshaped)
         yield from self._exchange(changed, changes.introductions(self.own.written, graph.workers))
         if self.is_dense:
-            yield from self._dense_pass()
+            self._dense_pass()
         else:
-            yield from self._delta_pass(arcs, changed, changes.reshaped)
+            self._delta_pass(changed)
 
     def resume(self, changes: Changes) -> Iterator[Round]:
         """Trust the mirrors alone: exchange the rows that may be lacking, and scan everything."""
@@ -122,23 +136,27 @@ class Layer:
         written[self._last_sent] = True
         introductions = changes.introductions(written, self._graph.workers)
         yield from self._exchange(np.flatnonzero(written), introductions)
-        yield from self._dense_pass()
+        self._dense_pass()
 
     def rebuild(self) -> Iterator[Round]:
         """Trust nothing derived: exchange every row, and compute everything."""
         self._deltas_left = _DENSE
         self.mirrored.forget_magnitudes()
         yield from self._exchange(np.arange(len(self._graph.homes.ids)), ())
-        yield from self._dense_pass()
+        self._dense_pass()
         self.outputs.written[:] = True
 
-    def compute(self, homes: Int64s) -> Iterator[Round]:
+    def send_partials(self, homes: Int64s) -> Iterator[Round]:
+        """Send the aggregators of the parts among these homes to their vertices' owners."""
+        if self._graph.seniority:
+            yield from self._partials.send(self.inputs, self.aggregators.totals, homes)
+
+    def compute(self, homes: Int64s) -> None:
         """Set these homes' outputs from their aggregators, and all spread vertices' from parts."""
         graph, outputs = self._graph, self.outputs
         inputs, totals = self.inputs, self.aggregators.totals
         if graph.seniority:
-            yield from self._partials.send(inputs, totals, homes[are_parts(graph.homes.ids[homes])])
-            self._partials.compute(inputs, outputs, self._staged)
+            self._partials.compute(inputs, totals, homes, outputs, self._staged)
             homes = homes[~graph.is_spread.array[homes]]
         compute_outputs(inputs, totals, homes, outputs.array, outputs.written, self._staged)
         self._counters.outputs += len(homes)
@@ -154,12 +172,36 @@ class Layer:
         return self._dense_share * sum(targets.copies for targets in self._targets)
 
     def _exchange(self, homes: Int64s, introductions: Sequence[Int64s]) -> Iterator[Round]:
-        if not self.sends_rows:
-            return
         self._last_sent, self._held = homes, []
-        grid, rows = self._grid, self.own.array
-        sent = yield from send_rows(grid, self._graph, rows, homes, self._absorb, introductions)
-        self._counters.rows_sent += sent
+        rounds = self._send_rows(homes, introductions)
+        if self._graph.seniority:
+            self._absorb_own(homes, introductions)
+            rounds = together(rounds, self.send_partials(self._update_parts()))
+        yield from rounds
+
+    def _send_rows(self, homes: Int64s, introductions: Sequence[Int64s]) -> Iterator[Round]:
+        if self.sends_rows:
+            grid, graph, rows = self._grid, self._graph, self.own.array
+            sent = yield from send_rows(
+                grid, graph, rows, homes, self._absorb, introductions, to_self=not graph.seniority
+            )
+            self._counters.rows_sent += sent
+
+    def _absorb_own(self, homes: Int64s, introductions: Sequence[Int64s]) -> None:
+        if self.sends_rows:
+            graph = self._graph
+            homes = mirrored_here(self._grid, graph, homes, introductions)
+            mirrors = graph.mirrors.find_in_order(graph.homes.ids[homes])
+            self._absorb(mirrors, self.own.array.take(homes, axis=0))
+
+    def _update_parts(self) -> Int64s:
+        """Bring the parts up to date with the rows so far. Returns those that may have changed."""
+        parts = self._graph.parts(self._graph.seniority.ids)
+        if self.is_dense:
+            self.aggregators.rescan(parts)
+            return parts
+        self._apply_deltas()
+        return parts[self.aggregators.touched[parts]]
 
     def _absorb(self, mirrors: Int64s, rows: Floats) -> None:
         """Hold rows back for as long as their deltas may be worth applying."""
@@ -174,18 +216,27 @@ class Layer:
         while self.is_dense and self._held:
             self.mirrored.overwrite(*self._held.pop()[:2])
 
-    def _dense_pass(self) -> Iterator[Round]:
+    def _dense_pass(self) -> None:
         self._counters.dense_passes += 1
         homes = self.kept(np.arange(len(self._graph.homes.ids)))
+        self._unapplied, self.aggregators.touched[:] = _NO_RESHAPING, False
         self.aggregators.rescan(homes)
-        yield from self.compute(homes)
+        self.compute(homes)
 
-    def _delta_pass(
-        self, arcs: Sequence[Arcs], changed: Int64s, reshaped: Int64s
-    ) -> Iterator[Round]:
-        """Apply the arcs and the rows that are held, and compute the outputs that may differ."""
+    def _delta_pass(self, changed: Int64s) -> None:
+        """Compute the outputs that may differ."""
+        self._apply_deltas()
+        touched = self.aggregators.touched
+        touched[changed] = True
+        homes = self.kept(np.flatnonzero(touched))
+        touched[:] = False
+        self.compute(homes)
+
+    def _apply_deltas(self) -> None:
+        """Apply the arcs, unless that has been done, and the rows that are held."""
         graph, aggregators, touched = self._graph, self.aggregators, self.aggregators.touched
-        touched[changed] = touched[reshaped] = True
+        (arcs, reshaped), self._unapplied = self._unapplied, _NO_RESHAPING
+        touched[reshaped] = True
         for some in arcs:
             aggregators.apply_arcs(some)
             if graph.seniority:  # a partial's degree also counts arcs that carry no message
@@ -194,9 +245,6 @@ class Layer:
             self._push(self._held.pop())
         aggregators.rescan(self.kept(reshaped))
         aggregators.repair()
-        homes = self.kept(np.flatnonzero(touched))
-        touched[:] = False
-        yield from self.compute(homes)
 
     def _push(self, held: _Held) -> None:
         for targets in self._targets:

@@ -31,6 +31,11 @@ class _Order(NamedTuple):
     numbers: Int64s
     audiences: Int32s
 
+    def without(self, place: int) -> "_Order":
+        audiences = self.audiences & ~(np.int32(1) << np.int32(place))
+        wanted = np.flatnonzero(audiences)
+        return _Order(self.numbers[wanted], audiences[wanted])
+
 
 def send_rows(
     grid: Grid,
@@ -39,12 +44,14 @@ def send_rows(
     homes: Int64s,
     absorb: Callable[[Int64s, Floats], None],
     introductions: Sequence[Int64s] = (),
+    *,
+    to_self: bool = True,
 ) -> Generator[Round, None, int]:
     """Send `rows[home]` where it is mirrored. Returns how many rows this worker sent or carried.
 
     `homes` go to all their subscribers, and `introductions[worker]`, if any, to one. No worker may
     be due a home twice. What arrives is handed to `absorb`, with its mirror numbers: 0 for a vertex
-    that is no longer needed.
+    that is no longer needed. Without `to_self`, the rows of `mirrored_here` are left out.
     """
 
     def deliver(cargo: Cargo, _: Int32s) -> None:
@@ -54,6 +61,8 @@ def send_rows(
     orders = {
         carrier: _order(graph, homes, introductions, to) for carrier, to in grid.carriers.items()
     }
+    if not to_self:
+        orders[grid.index] = orders[grid.index].without(grid.index - grid.members.start)
     if not grid.has_carriers:
         yield (direct := _ToMembers(grid, own, orders[grid.index], deliver))
         return direct.rows_sent
@@ -65,6 +74,13 @@ def send_rows(
         orders, goes_on = first.left, second.goes_on
         rows_sent += first.rows_sent + second.rows_sent
     return rows_sent
+
+
+def mirrored_here(
+    grid: Grid, graph: Partition, homes: Int64s, introductions: Sequence[Int64s]
+) -> Int64s:
+    """The homes whose rows `send_rows` would send this worker itself."""
+    return _order(graph, homes, introductions, range(grid.index, grid.index + 1)).numbers
 
 
 def _order(

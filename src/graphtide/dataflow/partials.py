@@ -3,6 +3,9 @@
 A worker sends its whole *partial* whenever that may have changed, and the owner keeps the latest
 from each. So a partial that arrives twice changes nothing. Sums are integers and maxima are exact,
 so the result has the bits that one worker with all the arcs would have found.
+
+A part of a vertex that is owned elsewhere has arcs only from vertices that are owned here. So its
+partial needs no row from a peer, and can travel in the same rounds as the layer's rows.
 """
 
 import math
@@ -20,6 +23,7 @@ from graphtide.dataflow.rounds import Table, scatter
 from graphtide.dataflow.scans import Totals
 from graphtide.graph.columns import Column, Rows
 from graphtide.graph.partition import Partition
+from graphtide.graph.spread import are_parts
 from graphtide.model.weights import Aggregation
 from graphtide.protocol.arrays import Float32s, Float64s, Int64s
 from graphtide.protocol.partition import owners
@@ -43,22 +47,24 @@ class Partials:
         )
         self._latest = Column(self._partial)
 
-    def send(self, inputs: Inputs, totals: Totals, parts: Int64s) -> Iterator[Round]:
-        """Exchange the partials of these parts' homes. Each part must be sent once it exists."""
-        grid, graph = self._grid, self._graph
-        partials = np.empty(len(parts), self._partial)
-        partials["id"] = graph.seniority.real_ids(graph.homes.ids[parts])
-        partials["sender"], partials["degree"] = grid.index, graph.degrees.array[parts]
-        partials["sums"], partials["peaks"], partials["counts"] = (each[parts] for each in totals)
-        partials["rough_sums"] = _rough_sums(inputs, totals, parts)
-        due_to = owners(partials["id"], grid.workers)
-        table = Table.sort(partials[:, np.newaxis], due_to, grid.workers)
-        (arrived,) = yield from scatter(grid, table)
+    def send(self, inputs: Inputs, totals: Totals, homes: Int64s) -> Iterator[Round]:
+        """Exchange the partials of the parts among `homes`. Each must be sent once it exists."""
+        grid = self._grid
+        parts, due_to = self._parts_among(homes)
+        partials = self._partials_of(inputs, totals, parts)[:, np.newaxis]
+        (arrived,) = yield from scatter(grid, Table.sort(partials, due_to, grid.workers))
         self._keep(arrived[:, 0])
 
-    def compute(self, inputs: Inputs, outputs: Rows, staged: Float64s) -> None:
-        """Set the outputs and the degrees of the spread vertices that are owned here."""
-        homes = self._graph.spread_homes()
+    def compute(
+        self, inputs: Inputs, totals: Totals, touched: Int64s, outputs: Rows, staged: Float64s
+    ) -> None:
+        """Set the outputs and the degrees of the spread vertices that are owned here.
+
+        Their own parts, if among `touched`, may have changed since `send`.
+        """
+        homes = self._graph.spread_homes
+        parts, due_to = self._parts_among(touched)
+        self._keep(self._partials_of(inputs, totals, parts[due_to == self._grid.index]))
         latest = self._latest.array.reshape(len(homes), self._grid.workers)
         self._graph.degrees.array[homes] = latest["degree"].sum(axis=1)
         wrapped = latest["sums"].sum(axis=1).astype(np.float64)
@@ -70,9 +76,23 @@ class Partials:
         compute_outputs(inputs, totals, np.arange(len(homes)), rows, changed, staged)
         outputs.array[homes], outputs.written[homes] = rows, changed
 
+    def _parts_among(self, homes: Int64s) -> tuple[Int64s, Int64s]:
+        """Those of the homes that are parts, and the owners of their vertices."""
+        graph = self._graph
+        parts = homes[are_parts(graph.homes.ids[homes])]
+        return parts, owners(graph.seniority.real_ids(graph.homes.ids[parts]), graph.workers)
+
+    def _partials_of(self, inputs: Inputs, totals: Totals, parts: Int64s) -> NDArray[Any]:
+        graph, partials = self._graph, np.empty(len(parts), self._partial)
+        partials["id"] = graph.seniority.real_ids(graph.homes.ids[parts])
+        partials["sender"], partials["degree"] = self._grid.index, graph.degrees.array[parts]
+        partials["sums"], partials["peaks"], partials["counts"] = (each[parts] for each in totals)
+        partials["rough_sums"] = _rough_sums(inputs, totals, parts)
+        return partials
+
     def _keep(self, partials: NDArray[Any]) -> None:
         graph, workers, senders = self._graph, self._grid.workers, partials["sender"]
-        owned = graph.seniority.ranks(graph.homes.ids[graph.spread_homes()])
+        owned = graph.seniority.ranks(graph.homes.ids[graph.spread_homes])
         ranks = graph.seniority.ranks(partials["id"].copy())
         if not np.isin(ranks, owned).all() or ((senders < 0) | (senders >= workers)).any():
             raise Garbled("a partial is for a vertex that is not spread from here")

@@ -42,10 +42,10 @@ def compile_kernels(model: Model | None = None) -> None:
     ]
     feed, tuning = _Steps(batches), Tuning(hub_order=2, dense_share=100)
     worker = Worker(model, 0, 1, None, tuning)
-    worker.spreading.learn(ids[1:2])
     for _ in batches:
         _run_alone(worker.window(feed))
         worker.read(ids)
+        worker.spreading.learn(ids[1:2])  # not at first: a lone worker then packs no row
     worker.graph.mirrors.release_in_place(ids[:0])
     _run_alone(Worker(model, 0, 1, worker.image(), tuning).join(feed))
 

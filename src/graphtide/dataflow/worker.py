@@ -245,7 +245,7 @@ class Worker:
         graph, counters = self.graph, self.counters
         counters.vertices, counters.mirrors = len(graph.homes), len(graph.mirrors)
         counters.hubs = int(np.count_nonzero(graph.is_hub.array)) - len(graph.seniority)
-        counters.spread = len(graph.spread_homes())
+        counters.spread = len(graph.spread_homes)
 
     def _build_layers(self, model: Model, tuning: Tuning) -> list[Layer]:
         """Chain the layers. The last one's own rows and outputs are read, so are kept twice."""

@@ -22,7 +22,7 @@ from graphtide.graph.index import FREE, Index
 from graphtide.graph.lists import Lists
 from graphtide.graph.records import TAG_MASK, VERTEX, Edges, edges_of, ops_of, outlast_removals
 from graphtide.graph.restoring import fill_sources, fill_targets, require_sound
-from graphtide.graph.spread import UNLISTED, Seniority, part_ids
+from graphtide.graph.spread import UNLISTED, Seniority, are_parts, part_ids
 from graphtide.graph.subscribers import Subscribers
 from graphtide.model.compiling import kernel
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
@@ -53,6 +53,7 @@ class Partition:
         self.is_hub = Column(np.bool_)
         self.seniority = Seniority(np.zeros(0, np.int64))
         self.is_spread = Column(np.bool_)  # the homes of listed vertices, and their parts
+        self.spread_homes: Int64s = np.zeros(0, np.int64)  # those homes, in the order of the list
         self._keepers = Column(np.uint16)  # by mirror: who has its edges' arcs the other way
         self._homes_after_sweep = self._swept_to = 0
         self._extend()
@@ -87,6 +88,7 @@ class Partition:
         ranks = len(self.seniority) + np.arange(len(ids))
         self.seniority = Seniority(np.concatenate([self.seniority.ids, ids]))
         homes = self.homes.add(ids[owners(ids, self.workers) == self._index])
+        self.spread_homes = np.append(self.spread_homes, homes)
         parts = self.homes.add(part_ids(ranks))
         self._add_mirrors(ids)
         self.is_spread.array[homes] = self.is_spread.array[parts] = self.is_hub.array[parts] = True
@@ -101,11 +103,6 @@ class Partition:
         ranks = self.seniority.ranks(ids)
         return self.homes.find(part_ids(ranks[ranks != UNLISTED]))
 
-    def spread_homes(self) -> Int64s:
-        """The homes of the listed vertices that are owned here, in the order of the list."""
-        homes = self.homes.find(self.seniority.ids)
-        return homes[np.flatnonzero(homes)]
-
     def sweep(self) -> None:
         """After a window: free some numbers of vertices that have nothing left here."""
         self._sweep_mirrors()
@@ -118,17 +115,17 @@ class Partition:
 
     def live_homes(self) -> Int64s:
         """The homes of the vertices that have an edge, or features other than zeros."""
-        return np.flatnonzero(self._is_live() & (self.homes.ids >= 0))
+        return np.flatnonzero(self._is_live() & ~are_parts(self.homes.ids))
 
     def largest_hubs(self, count: int) -> dict[int, int]:
         """Their degrees, by id."""
-        hubs = np.flatnonzero(self.is_hub.array & (self.homes.ids >= 0))
+        hubs = np.flatnonzero(self.is_hub.array & ~are_parts(self.homes.ids))
         hubs = hubs[np.argsort(-self.degrees.array[hubs])[:count]]
         return {int(self.homes.ids[home]): int(self.degrees.array[home]) for home in hubs}
 
     def image(self, position: int) -> Image:
         """A copy of all that cannot be derived."""
-        plain, spread = np.flatnonzero(self._is_live() & ~self.is_spread.array), self.spread_homes()
+        plain, spread = np.flatnonzero(self._is_live() & ~self.is_spread.array), self.spread_homes
         homes = np.concatenate([plain, spread])
         ids, features = self.homes.ids[homes], self.features.array.take(homes, axis=0)
         lengths, entries = self.sources.gather(np.append(plain, self.parts(ids[len(plain) :])))

@@ -9,7 +9,7 @@ import msgspec
 from graphtide.protocol.errors import Error
 
 LOG_FORMAT = 1  # all that the log keeps or carries: cuts, parcels, checkpoints, registry, requests
-PEER_FORMAT = 1  # what nodes send straight to each other: rounds, datagrams, snapshots' transfers
+PEER_FORMAT = 2  # what nodes send straight to each other: rounds, datagrams, snapshots' transfers
 FOLDER_FORMAT = 1  # the files in the folder of a cluster that `up` started
 
 

@@ -245,7 +245,7 @@ def run_trial(seed: int, any_model: bool = False) -> Counter[str]:
             dense_passes=counters.dense_passes,
             segments_repaired=counters.segments_repaired,
             resumptions=counters.resumptions,
-            spread=len(worker.graph.spread_homes()),
+            spread=len(worker.graph.spread_homes),
             audits=len(worker.audits),
         )
     return trial.events

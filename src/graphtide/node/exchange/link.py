@@ -19,8 +19,8 @@ from graphtide.protocol.arrays import Bytes
 
 HEADER = struct.Struct("<II")
 ROUND_NUMBERS = 1 << 32
-# Chunks are copied together up to this size, so that a tiny round is one packet to each peer.
-GATHER_BYTES = 4096
+# Chunks are copied together up to this size, so that most rounds are one send to each peer.
+GATHER_BYTES = 128 << 10
 # The kernel doubles its wait from 0.2 s, so this many unanswered attempts take 3 s or more.
 MAX_RETRANSMITS = 4
 KEEPALIVE_S = 1
