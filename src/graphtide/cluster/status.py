@@ -54,6 +54,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     streams: dict[str, StreamHealth | None]
     snapshots: list[SnapshotStatus | None]  # by partition
 
+    @property
+    def audit_failures(self) -> int:
+        """Of the workers that answered, since each started."""
+        return sum(node.worker.audit_failures for node in self.nodes if node.worker)
+
 
 class Roster(NamedTuple):
     """What whoever started the nodes knows of them. The log knows only those that hold seats."""

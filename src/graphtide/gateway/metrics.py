@@ -105,7 +105,7 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     about = "Age of the rows of the worst partition, in its best replica. Stale from 2."
     yield _gauge("lag_seconds", about, _lag(seen.lag_s))
     yield _gauge("spares", "Idle workers.", len(seen.spares))
-    findings = sum(each.audit_findings + each.disagreements for each in sample.workers)
+    findings = sum(each.audit_failures for each in sample.workers)
     yield _gauge("audit_failures", "Wrong state found by workers that are running.", findings)
     largest = max((each.resident_bytes for each in sample.workers), default=0)
     yield _gauge("largest_worker_bytes", "The most memory that any worker uses.", largest)

@@ -184,7 +184,7 @@ def _problems(
     problems += [
         f"{each.node} has failed an audit, or disagreed with another replica"
         for each in sample.workers
-        if each.audit_findings or each.disagreements
+        if each.audit_failures
     ]
     for replica in serving:
         states = [each.state for each in replica.workers]

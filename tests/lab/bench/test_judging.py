@@ -31,10 +31,10 @@ def record(lag_s=0.2):
     return Recording(writes, {}, reads, reads.copy(), {}, 0.0)
 
 
-def unmet(recording, outage=None, replicas=1, live=RIGHT, final=RIGHT):
+def unmet(recording, outage=None, replicas=1, live=RIGHT, final=RIGHT, audit_failures=0):
     recovery = outage and figures.recovery(SCENARIO, recording, outage)
     traffic = figures.traffic(SCENARIO, tally(SCENARIO, recording))
-    found = Measurements(0, traffic, None, None, outage, recovery, live, final, 0)
+    found = Measurements(0, traffic, None, None, outage, recovery, live, final, 0, audit_failures)
     return {each.name for each in conditions(found, replicas) if not each.is_met}
 
 
@@ -69,6 +69,7 @@ def test_answers_must_be_checked_and_found_right():
     wrong = Checked(positions=1, rows=100, wrong=1)
     assert unmet(record(), live=wrong) == {"wrong rows in live samples"}
     assert unmet(record(), final=wrong) == {"wrong rows once quiet"}
+    assert unmet(record(), audit_failures=1) == {"audits that failed"}
     assert unmet(record(), live=Checked()) == {"checks not made"}
     assert unmet(record(), final=Checked()) == {"checks not made"}
 

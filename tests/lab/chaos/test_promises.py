@@ -11,6 +11,7 @@ from graphtide.lab.chaos.history import (
     Calm,
     Crash,
     EventFile,
+    FailedAudits,
     FailedRead,
     Fault,
     Handover,
@@ -53,6 +54,11 @@ def everything_that_is_allowed(script: Script) -> None:
     script.read(7, stale=True)
     script.events.append(FailedRead("a", script.now, script.now + 1, 1.0, "Unavailable"))
     script.events.append(Fault("kill", 0, 1, recovered=2))
+
+
+@breaks(EXACT)
+def wrong_state_that_nobody_read(script: Script) -> None:
+    script.events.append(FailedAudits(1))
 
 
 @breaks()

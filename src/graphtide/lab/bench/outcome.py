@@ -49,6 +49,13 @@ class Measurements(msgspec.Struct):
     live_check: Checked
     final_check: Checked
     generator_cores: float
+    audit_failures: int
+
+    @property
+    def kept(self) -> list[Condition]:
+        """What must be so of the answers, however slowly they came."""
+        kept = promises(self.traffic, self.live_check, self.final_check)
+        return [*kept, audits_passed(self.audit_failures)]
 
 
 class Outcome(msgspec.Struct):
@@ -65,9 +72,7 @@ class Outcome(msgspec.Struct):
     @property
     def is_right(self) -> bool:
         """Whether every answer kept the promises, however slowly."""
-        found = self.measurements
-        kept = promises(found.traffic, found.live_check, found.final_check)
-        return all(condition.is_met for condition in kept)
+        return all(condition.is_met for condition in self.measurements.kept)
 
 
 def conditions(found: Measurements, replicas: int) -> list[Condition]:
@@ -78,8 +83,7 @@ def conditions(found: Measurements, replicas: int) -> list[Condition]:
         particular = _overloaded(found.cost, found.recovery)
     else:
         particular = _faulty(found.traffic, found.outage, found.recovery, replicas)
-    checks = found.live_check, found.final_check
-    return [*particular, *promises(found.traffic, *checks), checks_made(*checks)]
+    return [*particular, *found.kept, checks_made(found.live_check, found.final_check)]
 
 
 def promises(traffic: Traffic, live: Checked, final: Checked) -> list[Condition]:
@@ -90,6 +94,11 @@ def promises(traffic: Traffic, live: Checked, final: Checked) -> list[Condition]
         Condition("wrong rows in live samples", live.wrong, 0),
         Condition("wrong rows once quiet", final.wrong, 0),
     ]
+
+
+def audits_passed(failures: int) -> Condition:
+    """A worker mends what its audit finds wrong, and so would hide it from the last check."""
+    return Condition("audits that failed", failures, 0)
 
 
 def checks_made(live: Checked, final: Checked) -> Condition:

@@ -12,7 +12,7 @@ from rich.table import Table
 from graphtide.lab.bench.board import Progress
 from graphtide.lab.bench.figures import Traffic
 from graphtide.lab.bench.histogram import Spread
-from graphtide.lab.bench.outcome import Condition, Measurements, Outcome, promises
+from graphtide.lab.bench.outcome import Condition, Measurements, Outcome
 from graphtide.lab.bench.replay import Checked
 from graphtide.lab.bench.rig import Rig
 from graphtide.lab.bench.scenario import Scenario
@@ -94,9 +94,8 @@ def describe_load(scenario: Scenario) -> str:
 def print_summary(outcome: Outcome, console: Console) -> None:
     """The main figures and the promises, with no verdict on speed."""
     found = outcome.measurements
-    kept = promises(found.traffic, found.live_check, found.final_check)
     figures = _service(found, len(outcome.rig.server_cpus))
-    console.print("", _figure_table(figures), "", _condition_table(kept), "")
+    console.print("", _figure_table(figures), "", _condition_table(found.kept), "")
 
 
 def print_outcome(outcome: Outcome, console: Console) -> None:

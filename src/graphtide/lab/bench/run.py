@@ -186,6 +186,7 @@ def _conclude(
         live_check=checks[0],
         final_check=checks[1],
         generator_cores=round(recording.generator_cores, 2),
+        audit_failures=evidence.status.audit_failures,
     )
     judged = conditions(found, rig.replicas)
     holds = all(condition.is_met for condition in judged)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.lab.chaos.history import Columns, History, Sent, Start
+from graphtide.lab.chaos.history import Columns, FailedAudits, History, Sent, Start
 from graphtide.lab.chaos.witnesses import sightings
 from graphtide.lab.chaos.workload import FIRST_WITNESS_ID, as_updates
 from graphtide.lab.oracle import Oracle
@@ -47,6 +47,8 @@ def exact(history: History) -> Iterator[str]:
                 f"witness {seen.witness} of position {position} shows {seen.applications} "
                 f"applications at position {seen.position}, not {expected}"
             )
+    for failed in history.all(FailedAudits):  # also of the ballast, which is never read
+        yield f"{failed.count} of the workers' own audits failed"
     named = dict.fromkeys(read.model for read in history.reads)
     replays = [replay for model in named for replay in _replays(history, model)]
     if len(replays) <= 1:

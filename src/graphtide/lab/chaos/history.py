@@ -152,9 +152,16 @@ class Upkeep(msgspec.Struct, tag=True):
     relayed_rows: int = 0
 
 
+class FailedAudits(msgspec.Struct, tag=True):
+    """Workers found their own state wrong, or another replica's different, so many times."""
+
+    count: int
+
+
 Call = Write | Read | FailedRead
 Operation = Fault | Rollout | Replacement
-Event = Start | Sent | Call | Handover | Operation | Calm | Healed | Quiet | Crash | Upkeep
+Finding = Upkeep | FailedAudits
+Event = Start | Sent | Call | Handover | Operation | Calm | Healed | Quiet | Crash | Finding
 Kind = TypeVar("Kind")
 
 

@@ -20,7 +20,7 @@ from graphtide.cluster.status import ClusterStatus
 from graphtide.lab.chaos import replacements, sandbox
 from graphtide.lab.chaos.clients import Load
 from graphtide.lab.chaos.faults import Blow
-from graphtide.lab.chaos.history import Calm, EventFile, Fault, Upkeep
+from graphtide.lab.chaos.history import Calm, EventFile, FailedAudits, Fault, Upkeep
 from graphtide.lab.chaos.plan import KINDS, Plan, Step
 from graphtide.lab.chaos.promises import RECOVERY_LIMIT_S
 from graphtide.lab.chaos.recorder import recording
@@ -107,6 +107,8 @@ def _note_upkeep(rig: Rig, events: EventFile) -> None:
     trimmed = status.sequencer.trimmed_position if status.sequencer else 0
     relays = [relay.counters for node in status.nodes for relay in node.relays if relay.counters]
     events.note(Upkeep(oldest_snapshot, trimmed, sum(counters.ids for counters in relays)))
+    if status.audit_failures:
+        events.note(FailedAudits(status.audit_failures))
 
 
 def show_progress() -> None:

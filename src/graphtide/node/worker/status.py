@@ -57,6 +57,10 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     audit_findings: int = 0  # audits in which it found its own state wrong
     disagreements: int = 0  # audits in which another replica had another digest
 
+    @property
+    def audit_failures(self) -> int:
+        return self.audit_findings + self.disagreements
+
 
 def resident_bytes() -> int:
     """The memory of this process."""
