@@ -56,3 +56,15 @@ async def test_a_handover_mixes_no_models_and_goes_nowhere_backwards(relays):
         result = await half_done
         assert result.model == "new"
         assert set(result.positions[:MAX_IDS]) == {11}
+
+
+@on_loop
+async def test_a_failure_to_follow_is_reported_and_reads_go_on(caplog):
+    async with fake_cluster(1) as cluster:
+        directory = ScriptedDirectory(cluster)
+        follower = await Follower.start(directory, TOKEN)
+        directory.cohorts = {}
+        directory.news.put_nowait(None)
+        await until(lambda: "servers last heard of" in caplog.text)
+        assert len((await follower.read(ids_of(0, 1, 5), 0, 60)).positions) == 5
+        follower.close()

@@ -5,6 +5,7 @@ reads in flight start again from nothing, so that no response has rows of two mo
 """
 
 import asyncio
+import logging
 import time
 from typing import Self
 
@@ -13,6 +14,8 @@ from graphtide.client.directory import Directory
 from graphtide.client.lookup import Counters
 from graphtide.client.reader import Reader
 from graphtide.protocol.arrays import Int64s
+
+logger = logging.getLogger(__name__)
 
 
 class _HandedOver(Exception):
@@ -30,6 +33,7 @@ class Follower:
         self._directory = directory
         self._token = token
         self._following = asyncio.create_task(self._follow())
+        self._following.add_done_callback(_report_failure)
 
     @classmethod
     async def start(cls, directory: Directory, token: str) -> Self:
@@ -67,6 +71,12 @@ class Follower:
                 successor.floors.adopt(self.reader.floors.encode())
                 self.reader.close(_HandedOver)
                 self.reader = successor
+
+
+def _report_failure(following: asyncio.Task[None]) -> None:
+    """Nobody awaits that task."""
+    if not following.cancelled() and (failure := following.exception()):
+        logger.error("from now on, reads go to the servers last heard of", exc_info=failure)
 
 
 async def _ready_reader(directory: Directory, token: str, counters: Counters) -> Reader:
