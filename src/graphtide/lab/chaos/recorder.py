@@ -11,11 +11,13 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from graphtide.cluster.errors import ClusterError
+from graphtide.lab.chaos.background import in_background
 from graphtide.lab.chaos.clients import Assignment, Load
 from graphtide.lab.chaos.history import SUFFIX, Crash, EventFile, Healed, Start
 from graphtide.lab.chaos.promises import RECOVERY_LIMIT_S
@@ -94,7 +96,8 @@ def recording(
         residents = [stack.enter_context(start("resident", i)) for i in range(load.residents)]
         for resident in residents:
             resident.await_first_event()
-        with _visits(start("visitor", index) for index in itertools.count()):
+        visitors = (start("visitor", index) for index in itertools.count())
+        with in_background(partial(_host, visitors)):
             yield events
         events.note(Healed(time.monotonic(), [resident.name for resident in residents]))
         for resident in residents:
@@ -105,20 +108,8 @@ def recording(
         last.await_finish()
 
 
-@contextmanager
-def _visits(visitors: Iterator[ClientProcess]) -> Iterator[None]:
-    """One visitor after another, for as long as the block runs."""
-    over = threading.Event()
-
-    def host() -> None:
-        while not over.wait(VISIT_INTERVAL_S):
-            with next(visitors) as visitor:
-                visitor.await_finish()
-
-    thread = threading.Thread(target=host, name="visits")
-    thread.start()
-    try:
-        yield
-    finally:
-        over.set()
-        thread.join()
+def _host(visitors: Iterator[ClientProcess], over: threading.Event) -> None:
+    """One visitor after another."""
+    while not over.wait(VISIT_INTERVAL_S):
+        with next(visitors) as visitor:
+            visitor.await_finish()

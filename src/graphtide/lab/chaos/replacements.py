@@ -5,12 +5,12 @@ import logging
 import random
 import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
+from functools import partial
 
 from graphtide.cluster import local
 from graphtide.cluster.replacing import Wish
+from graphtide.lab.chaos.background import in_background
 from graphtide.lab.chaos.history import EventFile, Replacement, Rollout
 from graphtide.lab.chaos.rig import Rig
 from graphtide.model.files import stand_in
@@ -21,17 +21,9 @@ PATIENCE_S = 300.0
 logger = logging.getLogger(__name__)
 
 
-@contextmanager
-def replacing(rig: Rig, events: EventFile, seed: int) -> Iterator[None]:
+def replacing(rig: Rig, events: EventFile, seed: int) -> AbstractContextManager[None]:
     """Keep replacing the replicas while the block runs. The last replacement is seen through."""
-    stop = threading.Event()
-    with ThreadPoolExecutor(1) as thread:
-        outcome = thread.submit(_keep_replacing, rig, events, random.Random(seed), stop)
-        try:
-            yield
-        finally:
-            stop.set()
-        outcome.result()
+    return in_background(partial(_keep_replacing, rig, events, random.Random(seed)))
 
 
 def _keep_replacing(rig: Rig, events: EventFile, rng: random.Random, stop: threading.Event) -> None:
