@@ -1,14 +1,13 @@
 """Writing all embeddings, at one position, to a Parquet file, while the stream runs.
 
-One replica's workers copy their embeddings after the same window (`node.dumps`). The copies are
-then fetched a piece at a time, so this process holds one row group at most. The file gets its name
-only once it is whole. If a worker is lost with its copy, everything begins again.
+One replica's workers copy their embeddings after the same window (`node.worker.dumps`). The copies
+are then fetched a piece at a time, so this process holds one row group at most. The file gets its
+name only once it is whole. If a worker is lost with its copy, everything begins again.
 """
 
 import asyncio
 import itertools
 import logging
-import os
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable
@@ -22,6 +21,7 @@ import pyarrow.parquet as pq
 
 from graphtide.log.asking import newest_position
 from graphtide.log.connection import Log, NoAnswer
+from graphtide.log.durability import sync
 from graphtide.log.lineup import Replica, read_lineup
 from graphtide.log.registry import Registry
 from graphtide.node.worker.config import Seat
@@ -74,7 +74,9 @@ async def dump(log: Log, path: Path, limits: Limits, report: Callable[[float], N
                 if attempt == ATTEMPTS:
                     raise Unavailable(f"no dump after {ATTEMPTS} attempts: {reason}") from error
                 logger.warning("beginning again: %s", reason)
-        _publish(unfinished, path)
+        sync(unfinished)
+        unfinished.replace(path)
+        sync(path.parent)
     except OSError as error:
         raise InvalidInput(f"cannot write {path}: {error}") from error
     finally:
@@ -156,12 +158,6 @@ async def _write(
         file.add_key_value_metadata({f"graphtide.{key}": value for key, value in about.items()})
     assert copies.position is not None
     return Dumped(copies.position, replica.model, rows)
-
-
-def _publish(unfinished: Path, path: Path) -> None:
-    with unfinished.open("rb") as file:
-        os.fsync(file.fileno())
-    unfinished.replace(path)
 
 
 def _schema(replica: Replica) -> pa.Schema:

@@ -84,7 +84,7 @@ class _Parquet:
         self.name = name
         self.is_ended = False
         parquet = pq.ParquetFile(file, buffer_size=_READ_BYTES, pre_buffer=False)
-        columns = [name for name in parquet.schema_arrow.names if name in COLUMNS]
+        columns = [each for each in parquet.schema_arrow.names if each in COLUMNS]
         if not columns:
             raise InvalidInput(f"{name} has none of the columns {', '.join(COLUMNS)}")
         self._total = parquet.metadata.num_rows

@@ -11,7 +11,6 @@ from graphtide.cli import options as shared
 from graphtide.cli import parsing
 from graphtide.cli.options import setting
 from graphtide.cluster.settings import LOOPBACK, NodeRole, NodeSettings, find_log_node
-from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import Role, narrow
 
 Host = Annotated[str, setting("host", "The address to listen on, and for others to connect to.")]
@@ -78,7 +77,7 @@ def node(
     """Run one node in the foreground. A worker takes a vacant partition, or stands by."""
     from graphtide.cluster import fleet
 
-    access = _as_admin(log, token)
+    access = shared.as_admin(log, token)
     if role is NodeRole.LOG:
         name, port = find_log_node(access, host)
     settings = NodeSettings(
@@ -126,7 +125,7 @@ def init(
     options = shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option)
     options = replace(options, loaders=loaders)
     with progress_bar() as report:
-        fleet.initialise(_as_admin(log, token), options, report, timeout)
+        fleet.initialise(shared.as_admin(log, token), options, report, timeout)
     typer.echo("Serving.")
 
 
@@ -153,9 +152,5 @@ def load(
     keep_freed_memory()
     bucket = parsing.bucket(graph, s3_option) if graph.startswith("s3://") else None
     source = bucket or Path(graph)
-    load_part(_as_admin(log, token), Part(part, source, is_shared, host, scratch), timeout)
+    load_part(shared.as_admin(log, token), Part(part, source, is_shared, host, scratch), timeout)
     typer.echo("Loaded.")
-
-
-def _as_admin(log: str | None, token: str | None) -> Access:
-    return shared.access(None, log, token and narrow(token, Role.ADMIN))

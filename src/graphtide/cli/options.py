@@ -106,6 +106,11 @@ def access(folder: Path | None, log: str | None, token: str | None) -> Access:
     return Access([url if "://" in url else f"nats://{url}" for url in urls], token)
 
 
+def as_admin(log: str | None, token: str | None) -> Access:
+    """Like `access`, and says at once if the token is too weak."""
+    return access(None, log, token and narrow(token, Role.ADMIN))
+
+
 @asynccontextmanager
 async def connected(cluster: Access, role: Role) -> AsyncIterator[Log]:
     """A connection to the log, for a command that needs `role`."""

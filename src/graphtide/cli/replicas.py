@@ -6,7 +6,6 @@ from typing import Annotated
 import typer
 
 from graphtide.cli import options as shared
-from graphtide.protocol.tokens import Role, narrow
 
 Workers = Annotated[
     int | None, typer.Option(min=1, help="Workers in each replica (default: as now).")
@@ -62,6 +61,6 @@ def _replace(
         if folder is not None:
             serving = local.replace(folder, wish, report, timeout_s)
         else:
-            access = shared.access(None, log, token and narrow(token, Role.ADMIN))
+            access = shared.as_admin(log, token)
             serving = replace_replicas(access, wish, Spares(), Patience(timeout_s, report))
     typer.echo(f"Serving model {serving.model} on {serving.workers} workers.")

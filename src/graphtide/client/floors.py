@@ -13,6 +13,7 @@ import numpy as np
 
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.partition import overlapping
 
 _FORMAT = b"GTs2"
 _MAX_UNPACKED_BYTES = 1 << 20
@@ -54,9 +55,8 @@ class Floors:
         theirs = _decode(seen)
         workers = len(self._positions)
         for partition in range(workers):
-            first = partition * len(theirs) // workers
-            stop = -(-(partition + 1) * len(theirs) // workers)
-            self.lift(partition, max(theirs[first:stop]))
+            others = overlapping(partition, workers, len(theirs))
+            self.lift(partition, max(theirs[others.start : others.stop]))
 
 
 def _decode(seen: str) -> list[int]:

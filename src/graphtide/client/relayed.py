@@ -140,18 +140,18 @@ class RelayedRoute:
     def _ask(self, errand: _Errand, rows: Int64s) -> None:
         """Send each relay its stretch of `rows`, which rise."""
         cuts = errand.lookup.owners[rows].searchsorted(self._first_partitions).tolist()
-        shares = {index: rows[a:b] for index, (a, b) in enumerate(pairwise(cuts)) if a < b}
-        links = {index: link for index in shares if (link := self._choose(index, errand))}
-        if not self._relays or len(links) < len(shares):
+        by_stretch = {index: rows[a:b] for index, (a, b) in enumerate(pairwise(cuts)) if a < b}
+        links = {index: link for index in by_stretch if (link := self._choose(index, errand))}
+        if not self._relays or len(links) < len(by_stretch):
             del self._errands[errand.lookup]
             self.direct.begin(errand.lookup)
             return
         errand.asked = links
         errand.sent_s = time.monotonic()
         errand.due_s = errand.sent_s + self._patience_s
-        for stretch, share in shares.items():
-            for start in range(0, len(share), MAX_IDS):
-                self._send(links[stretch], errand, share[start : start + MAX_IDS])
+        for stretch, own in by_stretch.items():
+            for start in range(0, len(own), MAX_IDS):
+                self._send(links[stretch], errand, own[start : start + MAX_IDS])
 
     def _send(self, link: RelayLink, errand: _Errand, rows: Int64s) -> None:
         if not link.is_full:  # or else the rows will be found stranded

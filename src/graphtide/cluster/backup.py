@@ -7,7 +7,6 @@ name only once it is whole and on the disk.
 
 import asyncio
 import logging
-import os
 import secrets
 import shutil
 import tempfile
@@ -31,6 +30,7 @@ from graphtide.graph.spread import Seniority
 from graphtide.log.asking import newest_position
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed
+from graphtide.log.durability import sync
 from graphtide.log.feed import LogFeed
 from graphtide.log.lineup import Replica, read_lineup, read_model
 from graphtide.log.registry import Description, Registry, read_description
@@ -44,7 +44,7 @@ MANIFEST, MODEL = "backup.json", "model.safetensors"
 
 _ATTEMPTS = 5
 _POLL_S = 0.02
-_COPYING_SHARE = 0.2  # of the progress bar
+_COPYING_FRACTION = 0.2  # of the progress bar
 _ROW_GROUP_ROWS = 500_000
 
 logger = logging.getLogger(__name__)
@@ -74,9 +74,9 @@ async def back_up(
             (draft / table).mkdir(parents=True)
         manifest = await _attempt_patiently(log, token, draft, patience_s, progress)
         (draft / MANIFEST).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
-        _sync(*draft.rglob("*"), draft)
+        sync(*draft.rglob("*"), draft)
         draft.rename(folder)
-        _sync(folder.parent)
+        sync(folder.parent)
     except TimeoutError:
         raise ClusterError(f"the log or the stores did not answer for {patience_s:g} s") from None
     except OSError as error:
@@ -105,7 +105,9 @@ async def _attempt_patiently(
                 continue
             for partition in range(replica.workers):
                 await asyncio.to_thread(attempt.convert, partition, seniority)
-                progress(_COPYING_SHARE + (1 - _COPYING_SHARE) * (partition + 1) / replica.workers)
+                progress(
+                    _COPYING_FRACTION + (1 - _COPYING_FRACTION) * (partition + 1) / replica.workers
+                )
         limit = description.schema.feature_limit
         return Manifest(position=position, model=replica.model, feature_limit=limit)
     raise ClusterError("the log is written and trimmed faster than one process can read it")
@@ -167,7 +169,7 @@ class _Attempt(NamedTuple):
                 while (image := await snapshots.load(partition)).position < oldest:
                     logger.info("a server that lags has named an old snapshot")
             await asyncio.to_thread(self._keep, partition, image)
-            progress(_COPYING_SHARE * (partition + 1) / self.replica.workers)
+            progress(_COPYING_FRACTION * (partition + 1) / self.replica.workers)
         async with asyncio.timeout(self.patience_s):
             seniority = Seniority(await extend_spread_list(registry, np.zeros(0, np.int64)))
             return await newest_position(self.log), seniority
@@ -208,12 +210,3 @@ def _edges(image: Image, seniority: Seniority) -> pa.Table:
             "kind": (tags[rows] >> 1).astype(np.uint8),
         }
     )
-
-
-def _sync(*paths: Path) -> None:
-    for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)

@@ -4,6 +4,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from graphtide.log.durability import sync
+
 
 def write_private(path: Path, content: bytes) -> None:
     """Replace `path` atomically and durably with a file that only its owner can read.
@@ -17,11 +19,7 @@ def write_private(path: Path, content: bytes) -> None:
         draft.flush()
         os.fsync(draft.fileno())
     Path(draft.name).replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
+    sync(path.parent)
 
 
 def fingerprint(folder: Path) -> list[tuple[str, list[str]]]:

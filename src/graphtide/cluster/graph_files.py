@@ -19,7 +19,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Bools, Float32s
-from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.updates import MAX_ID, Batch, Op, Schema
 
 _COLUMNS = {"vertices": ("id", "features"), "edges": ("src", "dst", "kind")}
@@ -39,12 +39,6 @@ class Piece(NamedTuple):
     row_groups: range
     first_row: int
     rows: int
-
-
-class _BadRow(Exception):
-    def __init__(self, row: int, reason: str) -> None:
-        self.row = row  # within its batch
-        self.reason = reason
 
 
 def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
@@ -108,7 +102,7 @@ def read_piece(piece: Piece, schema: Schema) -> Iterator[Batch]:
         for rows in file.iter_batches(_BATCH_ROWS, piece.row_groups, columns, use_threads=False):
             try:
                 batch = convert(rows, schema)
-            except _BadRow as bad:
+            except InvalidRow as bad:
                 raise InvalidInput(
                     f"{piece.path}: row {first_row + bad.row}: {bad.reason}"
                 ) from None
@@ -191,7 +185,7 @@ def _edge_batch(rows: pa.RecordBatch, schema: Schema) -> Batch:
 def _integers(rows: pa.RecordBatch, name: str, highest: int) -> NDArray[Any]:
     values: NDArray[Any] = _without_nulls(rows, name).to_numpy()
     if (row := _first((values < 0) | (values > highest))) is not None:
-        raise _BadRow(row, f"{name} is {values[row]}, not from 0 to {highest}")
+        raise InvalidRow(row, f"{name} is {values[row]}, not from 0 to {highest}")
     return values
 
 
@@ -199,21 +193,23 @@ def _features(rows: pa.RecordBatch, schema: Schema) -> Float32s:
     lists = _without_nulls(rows, "features")
     widths = pc.list_value_length(lists).to_numpy()
     if (row := _first(widths != schema.width)) is not None:
-        raise _BadRow(row, f"features have width {widths[row]}, but the model takes {schema.width}")
+        raise InvalidRow(
+            row, f"features have width {widths[row]}, but the model takes {schema.width}"
+        )
     values = lists.flatten().to_numpy(zero_copy_only=False)  # a null becomes NaN
     with np.errstate(over="ignore"):  # what overflows becomes infinite
         features: Float32s = values.astype(np.float32).reshape(len(rows), schema.width)
     if (cell := _first(~(np.abs(features) <= schema.feature_limit))) is not None:
         row = cell // schema.width
         limit = f"{schema.feature_limit:g}"
-        raise _BadRow(row, f"features must be finite numbers, at most {limit} in magnitude")
+        raise InvalidRow(row, f"features must be finite numbers, at most {limit} in magnitude")
     return features
 
 
 def _without_nulls(rows: pa.RecordBatch, name: str) -> pa.Array:
     column = rows.column(name)
     if column.null_count:
-        raise _BadRow(pc.index(column.is_null(), True).as_py(), f"{name} is null")
+        raise InvalidRow(pc.index(column.is_null(), True).as_py(), f"{name} is null")
     return column
 
 

@@ -82,11 +82,18 @@ def stop(runs: list[RunFolder]) -> None:
         if time.monotonic() > deadline:
             raise ClusterError(f"a process of {runs[0].name} will not stop")
         processes = [process for run in runs for process in node_processes(run)]
-        _signal(processes, signal.SIGTERM)
-        _signal(processes, signal.SIGCONT)
-        _signal(_await_exit(processes, STOP_GRACE_S), signal.SIGKILL)
+        send_signal(processes, signal.SIGTERM)
+        send_signal(processes, signal.SIGCONT)
+        send_signal(_await_exit(processes, STOP_GRACE_S), signal.SIGKILL)
         _await_exit(processes, STOP_GRACE_S)
         time.sleep(POLL_S)
+
+
+def send_signal(processes: list[psutil.Process], number: signal.Signals) -> None:
+    """Those that have ended meanwhile are passed over."""
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
 
 
 def _has_processes(run: RunFolder) -> bool:
@@ -140,12 +147,6 @@ def _await_claim(run: RunFolder, process: subprocess.Popen[bytes], deadline: flo
         if exited or time.monotonic() > deadline:
             raise ClusterError(f"{run.name} did not start: {_last_words(run)}")
         time.sleep(POLL_S)
-
-
-def _signal(processes: list[psutil.Process], number: signal.Signals) -> None:
-    for process in processes:
-        with suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
 
 
 def _await_exit(processes: list[psutil.Process], timeout_s: float) -> list[psutil.Process]:

@@ -7,7 +7,6 @@ thread that started it.
 It shares a small machine with a worker, so it imports nothing beyond the standard library.
 """
 
-import ctypes
 import json
 import logging
 import os
@@ -17,13 +16,13 @@ import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.files import fingerprint
 from graphtide.cluster.layout import RunFolder
 from graphtide.cluster.locks import claim, exclusive
+from graphtide.node.children import bound_to_this_process
 from graphtide.node.logs import log_as_json
 
 logger = logging.getLogger("graphtide.cluster.supervisor")
@@ -34,7 +33,6 @@ LONGEST_BACKOFF_S = 3.0
 HEALTHY_AFTER_S = 10.0
 STOP_GRACE_S = 3.0
 SETTLE_S = 1.0
-PR_SET_PDEATHSIG = 1
 
 
 @dataclass(frozen=True)
@@ -87,7 +85,7 @@ class Child:
             self._process = subprocess.Popen(
                 self._command,
                 pass_fds=[self._lock],
-                preexec_fn=partial(bind_to_parent, os.getpid()),
+                preexec_fn=bound_to_this_process(),
             )
         except OSError as error:
             self._retry_later(now, f"could not start: {error}")
@@ -184,13 +182,6 @@ def _end(children: list[Child], grace_s: float) -> None:
     deadline = time.monotonic() + grace_s
     for child in children:
         child.reap(deadline)
-
-
-def bind_to_parent(parent: int) -> None:
-    """Runs in a child before its program does."""
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent:
-        os._exit(1)
 
 
 def main() -> None:

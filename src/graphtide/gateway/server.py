@@ -5,10 +5,7 @@ so it may be killed at any moment.
 """
 
 import asyncio
-import sys
-from pathlib import Path
 
-import msgspec
 import uvicorn
 import uvloop
 
@@ -18,6 +15,7 @@ from graphtide.gateway.config import GatewayConfig
 from graphtide.gateway.monitor import Monitor
 from graphtide.log.connection import Log
 from graphtide.node.logs import log_as_json
+from graphtide.node.startup import read_config
 from graphtide.protocol import tls
 from graphtide.protocol.access import Access
 from graphtide.protocol.certificates import host_identity
@@ -49,7 +47,7 @@ async def _run(config: GatewayConfig, identity_file: str | None) -> None:
 
 
 def main() -> None:
-    config = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=GatewayConfig)
+    config = read_config(GatewayConfig)
     log_as_json(config.node, "gateway")
     if tls.is_encrypted(config.token):
         with tls.in_memory(host_identity(config.token, config.host)) as descriptor:

@@ -56,7 +56,10 @@ from graphtide.protocol.updates import Batch
 
 _ANSWER_PATIENCE_S = 2.0
 _RETRY_PAUSE_S = 0.2
-_ROUTING_SHARE, _FETCHING_SHARE = 0.3, 0.2  # of the progress bar; building and saving get the rest
+_ROUTING_FRACTION, _FETCHING_FRACTION = (
+    0.3,
+    0.2,
+)  # of the progress bar; building and saving get the rest
 
 T = TypeVar("T")
 
@@ -200,7 +203,7 @@ class _Loader:
                     if piece.table == "edges":
                         ends = np.concatenate([batch.src, batch.dst])
                         sample.append(random.choice(ends, random.binomial(len(ends), rate)))
-                    self._bulletin.done += _ROUTING_SHARE * len(batch.op) / rows
+                    self._bulletin.done += _ROUTING_FRACTION * len(batch.op) / rows
                     yield batch
 
         spill.write(batches())
@@ -214,7 +217,7 @@ class _Loader:
         partitions = range(self._part.number, layout.workers, orders.loaders)
 
         def count_fetch() -> None:
-            self._bulletin.done += _FETCHING_SHARE / len(partitions) / orders.loaders
+            self._bulletin.done += _FETCHING_FRACTION / len(partitions) / orders.loaders
 
         def build(partition: int) -> Image:
             request = shuffle.Request(self._token, layout.number, partition)
@@ -223,7 +226,7 @@ class _Loader:
 
         for partition in partitions:
             await snapshots.save_first(partition, await _in_thread(partial(build, partition)))
-            self._bulletin.done += (1 - _ROUTING_SHARE - _FETCHING_SHARE) / len(partitions)
+            self._bulletin.done += (1 - _ROUTING_FRACTION - _FETCHING_FRACTION) / len(partitions)
 
 
 async def _in_thread(work: Callable[[], T]) -> T:

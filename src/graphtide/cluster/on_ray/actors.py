@@ -7,14 +7,12 @@ opinion of which machines are alive is not trusted, since it must be told to be 
 
 import hashlib
 import logging
-import os
 import socket
 import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +24,7 @@ from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.on_ray.placing import Machine
 from graphtide.cluster.processes import server_environment
 from graphtide.cluster.settings import NodeSettings
-from graphtide.cluster.supervisor import bind_to_parent
+from graphtide.node.children import bound_to_this_process
 
 try:
     import ray
@@ -70,7 +68,7 @@ class NodeActor:
                     stdout=output,
                     stderr=output,
                     env=server_environment(),
-                    preexec_fn=partial(bind_to_parent, os.getpid()),
+                    preexec_fn=bound_to_this_process(),
                 )
             while not self._stopping.wait(_RESTART_PAUSE_S) and supervisor.poll() is None:
                 self._run.limit_output()

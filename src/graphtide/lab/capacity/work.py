@@ -33,7 +33,7 @@ class Work(NamedTuple):
 
     arcs: float
     mirrors: float
-    rows_per_second: float  # that it receives, for itself or as a relay
+    rows_per_second: float  # that it receives, for itself or as a carrier
     peers: int
     ids_per_second: float
 

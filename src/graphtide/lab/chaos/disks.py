@@ -43,8 +43,8 @@ def copy(source: Path, target: Path) -> None:
 def corrupt(folder: Path, rng: random.Random) -> None:
     """Damage a few, or most, of the files: flip bits, zero a block, cut one short or lose it."""
     files = sorted(path for path in folder.rglob("*") if path.is_file() and path.stat().st_size)
-    share = rng.choice([0.05, 0.3, 0.9])
-    for path in rng.sample(files, min(len(files), 1 + int(share * len(files)))):
+    fraction = rng.choice([0.05, 0.3, 0.9])
+    for path in rng.sample(files, min(len(files), 1 + int(fraction * len(files)))):
         content = bytearray(path.read_bytes())
         at = rng.randrange(len(content))
         match rng.choice(["flip", "flip", "zero", "truncate", "lose"]):

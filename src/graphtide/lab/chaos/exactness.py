@@ -73,15 +73,15 @@ def _replays(history: History, model: str) -> list[Replay]:
     batches.sort(key=lambda batch: batch[0])
     cores = min(len(os.sched_getaffinity(0)), MOST_PROCESSES)
     count = min(cores, 1 + len(answers) // POSITIONS_PER_PROCESS)
-    shares = np.array_split(np.array(sorted(answers), np.int64), count)
+    stretches = np.array_split(np.array(sorted(answers), np.int64), count)
     return [
         Replay(
             history.start,
             history.models[model],
             batches,
-            {at: answers[at] for at in share.tolist()},
+            {at: answers[at] for at in stretch.tolist()},
         )
-        for share in shares
+        for stretch in stretches
     ]
 
 

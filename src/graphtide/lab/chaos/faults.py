@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 import psutil
 
+from graphtide.cluster.processes import send_signal
 from graphtide.lab.chaos import disks
-from graphtide.lab.chaos.rig import CLIENT_HOSTS, Rig, send
+from graphtide.lab.chaos.rig import CLIENT_HOSTS, Rig
 
 REFILL_S = 0.02
 
@@ -42,7 +43,7 @@ def kill_everything(blow: Blow) -> None:
 
 def kill_one_process(blow: Blow) -> None:
     """The node's supervisor is left to restart it."""
-    send(_one_program(blow), signal.SIGKILL)
+    send_signal(_one_program(blow), signal.SIGKILL)
     time.sleep(blow.seconds)
 
 
@@ -134,9 +135,9 @@ def _one_program(blow: Blow) -> list[psutil.Process]:
 
 
 def _freeze(targets: list[psutil.Process], meanwhile: Callable[[], None]) -> None:
-    send(targets, signal.SIGSTOP)
+    send_signal(targets, signal.SIGSTOP)
     meanwhile()
-    send(targets, signal.SIGCONT)
+    send_signal(targets, signal.SIGCONT)
 
 
 def _split(blow: Blow, one_side: list[str], other_side: list[str]) -> None:

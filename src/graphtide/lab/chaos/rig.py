@@ -6,7 +6,7 @@ It has no keeper: a node that is killed stays down until it is started again.
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
@@ -85,7 +85,8 @@ class Rig:
         processes.launch(self.folder, self.config, nodes)
 
     def kill(self, nodes: list[str]) -> None:
-        send([process for node in nodes for process in self.processes(node)], signal.SIGKILL)
+        victims = [process for node in nodes for process in self.processes(node)]
+        processes.send_signal(victims, signal.SIGKILL)
         processes.stop([self.folder.run(node) for node in nodes])
 
     def processes(self, node: str) -> list[psutil.Process]:
@@ -102,9 +103,3 @@ class Rig:
                 return False
             time.sleep(POLL_S)
         return True
-
-
-def send(targets: list[psutil.Process], number: signal.Signals) -> None:
-    for process in targets:
-        with suppress(psutil.NoSuchProcess):
-            process.send_signal(number)

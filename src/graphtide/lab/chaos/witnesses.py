@@ -37,9 +37,8 @@ def sightings(history: History) -> Iterator[Sighting]:
     expected = {name: witness_embeddings(model) for name, model in history.models.items()}
     for read in history.reads:
         rows = np.flatnonzero(read.ids >= FIRST_WITNESS_ID)
-        matches = (np.abs(read.embeddings[rows, None] - expected[read.model]) <= TOLERANCE).all(
-            axis=2
-        )
+        errors = np.abs(read.embeddings[rows, None] - expected[read.model])
+        matches = (errors <= TOLERANCE).all(axis=2)
         for row, match in zip(rows.tolist(), matches.tolist(), strict=True):
             applications = match.index(True) if True in match else None
             yield Sighting(read, int(read.ids[row]), int(read.positions[row]), applications)

@@ -17,6 +17,7 @@ from typing import BinaryIO
 
 import xxhash
 
+from graphtide.log.durability import sync
 from graphtide.log.storage.blobs import Blob, StorageError
 from graphtide.log.storage.wire import CHUNK_BYTES
 
@@ -38,7 +39,7 @@ class Folder:
         self._allocating = threading.Lock()
         self._turn_at_disk = threading.Lock()
         path.mkdir(parents=True, exist_ok=True)
-        _sync_folder(path.parent)
+        sync(path.parent)
         for partial in path.glob(f"*{_PARTIAL}"):
             partial.unlink()
 
@@ -90,7 +91,7 @@ class Folder:
             raise StorageError(f"the bytes received are not those of {blob.name}")
         self._sync(file, urgent)
         self._partial(blob).rename(self._path / blob.name)
-        _sync_folder(self._path)
+        sync(self._path)
         self._verified.add(blob)
 
     def find_damage(self, blob: Blob, bytes_per_s: int) -> str | None:
@@ -141,11 +142,3 @@ class Folder:
 def _drop_from_cache(file: BinaryIO) -> None:
     """Leave the page cache to the log, and make the next scrub read the disk itself."""
     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
-def _sync_folder(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -7,11 +7,9 @@ hold everything. The decisions are in `graphtide.log.servers`.
 
 import asyncio
 import contextlib
-import ctypes
 import logging
 import os
 import re
-import signal
 from pathlib import Path
 
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
@@ -36,6 +34,7 @@ from graphtide.log.servers.setup import (
     server_settings,
 )
 from graphtide.log.servers.vouching import vouching
+from graphtide.node.children import bound_to_this_process
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver.presence import SILENCE_S, Neighbours
 from graphtide.node.startup import read_config
@@ -54,7 +53,6 @@ _STUCK_AFTER_QUESTIONS = 4
 _LEAST_FREE_BYTES = 8 << 20
 _WAIT_FOR_ROOM_S = 20.0
 _COMPLAINT_INTERVAL_S = 10.0
-_PR_SET_PDEATHSIG = 1
 _DAMAGE = re.compile(rb"\[(WRN|ERR)\].*(corrupt|checksum|Error unmarshal)", re.IGNORECASE)
 _ABOUT_A_CONNECTION = re.compile(rb" - [cr]id:\d+ - ")
 
@@ -283,12 +281,8 @@ async def _spawn(config: ServerConfig) -> asyncio.subprocess.Process:
             pass_fds=descriptors,
             env=server_environment() | dict(os.environ),
             stderr=asyncio.subprocess.PIPE,
-            preexec_fn=_die_with_parent,
+            preexec_fn=bound_to_this_process(),
         )
-
-
-def _die_with_parent() -> None:
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 async def _run(config: ServerConfig) -> None:
