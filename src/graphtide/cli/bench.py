@@ -23,6 +23,13 @@ FAULTS = "With a fault"
 WRONG, TOO_SLOW = 1, 3  # exit codes
 RATE_HELP = "Per second in all, such as 120k, or times the base rate, such as 10x."
 
+
+def _new(folder: Path | None) -> Path | None:
+    if folder and folder.exists():
+        raise typer.BadParameter(f"{folder} exists already")
+    return folder
+
+
 Shares = Annotated[int, typer.Option(min=1, help="Each is 300k vertices, 6M edges and a worker.")]
 Rate = Annotated[
     str | None,
@@ -37,6 +44,9 @@ Scale = Annotated[float, typer.Option(min=0.01, max=1, help="Shrinks each share'
 Cpus = Annotated[
     str | None,
     typer.Option(metavar="0-9", help="For the servers (default: two more than there are workers)."),
+]
+Keep = Annotated[
+    Path | None, typer.Option(help="A new folder to leave the cluster in.", callback=_new)
 ]
 JsonFile = Annotated[Path | None, typer.Option("--json", help="Also write the figures here.")]
 
@@ -54,12 +64,17 @@ def bench(
     scale: Scale = 1.0,
     cpus: Cpus = None,
     json: JsonFile = None,
-    keep: Annotated[Path | None, typer.Option(help="A new folder to leave the cluster in.")] = None,
+    keep: Keep = None,
     victim: Annotated[
         Victim | None, typer.Option("--fault", help="Whose node fails.", rich_help_panel=FAULTS)
     ] = None,
     blow: Annotated[
-        Blow, typer.Option("--fault-by", help="`wipe` also empties it.", rich_help_panel=FAULTS)
+        Blow,
+        typer.Option(
+            "--fault-by",
+            help="`wipe` empties its disk, and `rewind` ages it.",
+            rich_help_panel=FAULTS,
+        ),
     ] = Blow.KILL,
     fault_at: Annotated[
         int, typer.Option(min=0, help="Seconds into the run.", rich_help_panel=FAULTS)
@@ -74,12 +89,10 @@ def bench(
 
     if victim and fault_at + fault_for >= seconds:
         raise typer.BadParameter("the fault must be over before the run is")
-    if keep and keep.exists():
-        raise typer.BadParameter(f"{keep} exists already")
     rate = rate or (RATED_LOAD if workload is Workload.OVERLOAD else "1x")
     scenario = scenario_of(workload, shares, rate, read_rate, seconds, seed, width, scale)
     rig = replace(plan_rig(scenario, replicas, parsing.cpus(cpus)), tls=tls)
-    fault = Fault(victim, blow, fault_at, fault_for) if victim else None
+    fault = Fault(victim, blow, scenario.warm_up_seconds + fault_at, fault_for) if victim else None
     outcome = _run(scenario, rig, fault, keep)
     write_json(json, outcome)
     raise typer.Exit(0 if outcome.holds else TOO_SLOW if outcome.is_right else WRONG)

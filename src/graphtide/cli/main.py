@@ -19,6 +19,7 @@ from graphtide.cli import (
     plan,
     replicas,
     simulate,
+    soak,
     verify,
 )
 from graphtide.protocol.errors import Error
@@ -45,6 +46,7 @@ app.command(rich_help_panel=DATA)(bulk.backup)
 app.command(rich_help_panel=TESTING)(bench.demo)
 app.command(rich_help_panel=TESTING)(bench.bench)
 app.command(rich_help_panel=TESTING)(bench.rated)
+app.command(rich_help_panel=TESTING)(soak.soak)
 app.add_typer(chaos.app, name="chaos", rich_help_panel=TESTING)
 app.command(rich_help_panel=TESTING)(simulate.simulate)
 app.command(rich_help_panel=SEVERAL_MACHINES)(fleet.token)

@@ -25,4 +25,5 @@ class Blow(StrEnum):
 
     KILL = "kill"
     WIPE = "wipe"  # killed, and back with an empty disk
+    REWIND = "rewind"  # its disk is copied; later it is killed, and is back at once with the copy
     PAUSE = "pause"

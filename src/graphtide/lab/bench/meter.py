@@ -1,6 +1,7 @@
-"""The servers' CPU time and memory, read from outside them, from the operating system."""
+"""The servers' CPU time, memory and disks, read from outside them, from the operating system."""
 
-from collections import defaultdict
+import os
+from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -23,6 +24,9 @@ class Reading(NamedTuple):
     seconds: float  # on the run's clock
     cpu_seconds: dict[Program, float]  # since the program first started
     resident_bytes: dict[Program, int]
+    descriptors: dict[Program, int]  # of open files and sockets
+    threads: dict[Program, int]
+    disk_bytes: dict[str, int]  # by node
     busy_seconds: float  # of the servers' cores, whoever kept them busy
 
 
@@ -34,6 +38,7 @@ class Meter:
         self.peak_worker_bytes = 0  # the kernel's high-water mark, so nothing between is missed
         self._cpus = cpus
         self._runs = [ClusterFolder.at(folder).run(name) for name in nodes]
+        self._disks = {name: ClusterFolder.at(folder).data(name) for name in nodes}
         self._programs: dict[psutil.Process, Program] = {}
         self._cpu_seconds: dict[psutil.Process, float] = {}
 
@@ -47,15 +52,33 @@ class Meter:
     def read(self, seconds: float) -> None:
         cores = psutil.cpu_times(percpu=True)
         busy = sum(cores[cpu].user + cores[cpu].nice + cores[cpu].system for cpu in self._cpus)
-        reading = Reading(seconds, defaultdict(float), defaultdict(int), busy)
+        disk_bytes = {node: _bytes_in(disk) for node, disk in self._disks.items()}
+        reading = Reading(
+            seconds, defaultdict(float), Counter(), Counter(), Counter(), disk_bytes, busy
+        )
         for process, program in self._programs.items():
-            with suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
-                self._cpu_seconds[process] = sum(process.cpu_times()[:2])
-                reading.resident_bytes[program] += process.memory_info().rss
-                if program.role == WORKER:
-                    self.peak_worker_bytes = max(self.peak_worker_bytes, _peak_bytes(process))
+            with suppress(psutil.Error, FileNotFoundError, ProcessLookupError):  # it has just ended
+                if process.is_running():  # and not another that has been given its id
+                    self._read_process(process, program, reading)
             reading.cpu_seconds[program] += self._cpu_seconds.get(process, 0.0)
         self.readings.append(reading)
+
+    def _read_process(self, process: psutil.Process, program: Program, reading: Reading) -> None:
+        self._cpu_seconds[process] = sum(process.cpu_times()[:2])
+        reading.resident_bytes[program] += process.memory_info().rss
+        reading.descriptors[program] += process.num_fds()
+        reading.threads[program] += process.num_threads()
+        if program.role == WORKER:
+            self.peak_worker_bytes = max(self.peak_worker_bytes, _peak_bytes(process))
+
+
+def _bytes_in(folder: Path) -> int:
+    total = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with suppress(FileNotFoundError):
+                total += Path(parent, name).stat().st_size
+    return total
 
 
 def _peak_bytes(process: psutil.Process) -> int:

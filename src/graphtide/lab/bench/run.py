@@ -3,6 +3,7 @@
 import shutil
 import tempfile
 import time
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple, Protocol
@@ -15,7 +16,7 @@ from graphtide.cluster.status import ClusterStatus
 from graphtide.lab.bench import figures
 from graphtide.lab.bench.board import Progress
 from graphtide.lab.bench.choices import Workload
-from graphtide.lab.bench.fault import Fault, Outage, Saboteur
+from graphtide.lab.bench.fault import Fault, Outage, sabotage
 from graphtide.lab.bench.freshness import saved
 from graphtide.lab.bench.load import Duty, prepared_load
 from graphtide.lab.bench.meter import Meter
@@ -41,12 +42,13 @@ class Watcher(Protocol):
         """Called once a second while the load is on."""
 
 
-class _Evidence(NamedTuple):
+class Evidence(NamedTuple):
     """What is taken from the cluster before it is stopped."""
 
+    load_seconds: float
     recording: Recording
     meter: Meter
-    outage: Outage | None
+    outages: list[Outage]
     exchange: Exchange | None
     every_vertex: Rows
     status: ClusterStatus
@@ -59,8 +61,14 @@ def run(
     fault: Fault | None = None,
     keep_in: Path | None = None,
 ) -> Outcome:
+    evidence = gather_evidence(scenario, rig, watcher, [fault] if fault else [], keep_in)
+    return _conclude(scenario, rig, evidence, check_answers(scenario, evidence, watcher))
+
+
+def gather_evidence(
+    scenario: Scenario, rig: Rig, watcher: Watcher, faults: Sequence[Fault], keep_in: Path | None
+) -> Evidence:
     """Leaves no process behind, and no file unless there is a new folder to `keep_in`."""
-    model_bytes = stand_in(scenario.market.width)
     with ExitStack() as stack:
         root = keep_in or Path(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="graphtide-"))
@@ -68,7 +76,7 @@ def run(
         folder, graph, model = root / "cluster", root / "graph", root / "model.safetensors"
         watcher.doing("making the graph")
         scenario.market.write_parquet(graph)
-        model.write_bytes(model_bytes)
+        model.write_bytes(stand_in(scenario.market.width))
         options = local.Options(
             workers=scenario.workers,
             replicas=rig.replicas,
@@ -84,14 +92,17 @@ def run(
         load_seconds = round(time.monotonic() - began, 1)
         shutil.rmtree(graph)
         with pinned(rig.load_cpus):
-            evidence = _exercise(folder, scenario, rig, fault, watcher)
-    checks = _check_answers(scenario, model_bytes, evidence, watcher)
-    return _conclude(scenario, rig, load_seconds, evidence, checks)
+            return _exercise(folder, scenario, rig, faults, watcher, load_seconds)
 
 
 def _exercise(
-    folder: Path, scenario: Scenario, rig: Rig, fault: Fault | None, watcher: Watcher
-) -> _Evidence:
+    folder: Path,
+    scenario: Scenario,
+    rig: Rig,
+    faults: Sequence[Fault],
+    watcher: Watcher,
+    load_seconds: float,
+) -> Evidence:
     watcher.doing("starting the clients")
     before = local.status(folder)
     meter = Meter(folder, [node.name for node in before.nodes], rig.server_cpus)
@@ -109,22 +120,21 @@ def _exercise(
         meter.find_processes()
         load.start()
         clock = load.board.clock()
-        saboteur = Saboteur(fault, folder, clock) if fault else None
-        for second in range(int(scenario.total_seconds) + 1):
-            time.sleep(max(0.0, second - clock.now()))
-            meter.read(clock.now())
-            if saboteur is not None:
-                saboteur.act(second - round(scenario.warm_up_seconds))
-            watcher.streaming(load.board.progress())
-            meter.find_processes()
-        watcher.doing("waiting for the last writes")
-        recording = load.finish()
+        with sabotage(faults, folder, clock, watcher.doing) as inflicting:
+            for second in range(int(scenario.total_seconds) + 1):
+                time.sleep(max(0.0, second - clock.now()))
+                meter.read(clock.now())
+                if inflicting.done():
+                    inflicting.result()  # raises now, rather than at the end of a long run
+                watcher.streaming(load.board.progress())
+                meter.find_processes()
+            watcher.doing("waiting for the last writes")
+            recording, outages = load.finish(), inflicting.result()
     watcher.doing("reading every vertex")
     every_vertex = _read_every_vertex(folder, scenario, recording)
     after = local.status(folder)
     exchange = _exchange(before, after, recording)
-    outage = saboteur.outage if saboteur else None
-    return _Evidence(recording, meter, outage, exchange, every_vertex, after)
+    return Evidence(load_seconds, recording, meter, outages, exchange, every_vertex, after)
 
 
 def _read_every_vertex(folder: Path, scenario: Scenario, recording: Recording) -> Rows:
@@ -153,12 +163,12 @@ def _exchange(before: ClusterStatus, after: ClusterStatus, recording: Recording)
     return Exchange(round(rows / updates, 2), round(sent_bytes / updates, 1))
 
 
-def _check_answers(
-    scenario: Scenario, model_bytes: bytes, evidence: _Evidence, watcher: Watcher
+def check_answers(
+    scenario: Scenario, evidence: Evidence, watcher: Watcher
 ) -> tuple[Checked, Checked]:
     """The live samples, and then every vertex."""
     watcher.doing("checking live answers against the oracle")
-    recording = evidence.recording
+    recording, model_bytes = evidence.recording, stand_in(scenario.market.width)
     with replaying(scenario, model_bytes, recording.writes, recording.ticks) as replay:
         live, final = check_samples(replay, recording.samples.values()), Checked()
         watcher.doing("checking every vertex against the oracle")
@@ -167,17 +177,14 @@ def _check_answers(
 
 
 def _conclude(
-    scenario: Scenario,
-    rig: Rig,
-    load_seconds: float,
-    evidence: _Evidence,
-    checks: tuple[Checked, Checked],
+    scenario: Scenario, rig: Rig, evidence: Evidence, checks: tuple[Checked, Checked]
 ) -> Outcome:
-    recording, meter, outage = evidence.recording, evidence.meter, evidence.outage
+    recording, meter = evidence.recording, evidence.meter
+    outage = evidence.outages[0] if evidence.outages else None
     tallies = tally(scenario, recording)
     was_upset = outage is not None or scenario.workload is Workload.OVERLOAD
     found = Measurements(
-        load_seconds=load_seconds,
+        load_seconds=evidence.load_seconds,
         traffic=figures.traffic(scenario, tallies),
         cost=figures.cost(scenario, meter.readings, meter.peak_worker_bytes),
         exchange=evidence.exchange,
