@@ -23,7 +23,7 @@ from graphtide.lab.bench.streams import open_stream
 from graphtide.lab.oracle import TOLERANCE
 from graphtide.protocol.arrays import Float32s, Float64s
 
-_BATCHES_AT_ONCE = 200
+_BATCHES_AT_ONCE = 800
 _BATCHES_PER_MESSAGE = 50
 
 
@@ -122,12 +122,19 @@ def _send_batches(
             batch, changes = next(made)
             if batch in were_saved:
                 waiting[batch] = changes
-        pipe.send([waiting.pop(batch) for batch in wanted])
+        batches = [waiting.pop(batch) for batch in wanted]
+        pipe.send((concatenate(batches), [(len(each.op), len(each.features)) for each in batches]))
 
 
 def _receive_batches(pipe: Connection) -> Iterator[Changes]:
+    """They come joined, since it takes several times as long to receive an array as to slice it."""
     while True:
-        yield from receive(pipe)
+        (op, src, dst, kind, features), sizes = receive(pipe)
+        rows = feature_rows = slice(0, 0)
+        for updates, with_features in sizes:
+            rows = slice(rows.stop, rows.stop + updates)
+            feature_rows = slice(feature_rows.stop, feature_rows.stop + with_features)
+            yield Changes(op[rows], src[rows], dst[rows], kind[rows], features[feature_rows])
 
 
 def _base_graph(scenario: Scenario) -> Iterator[Changes]:

@@ -20,6 +20,7 @@ SHARE_ARRIVALS_PER_SECOND = 15
 SALE_TICKS = 15 * TICKS_PER_SECOND
 SALE_VERTICES = 3
 
+_MOST_SAMPLES = 80  # each costs the oracle a pass over the whole graph
 _CANDIDATES_PER_WORKER = 48  # so many ids all but surely include three of any one partition
 
 
@@ -53,7 +54,7 @@ class Scenario:
     @property
     def samples(self) -> int:
         """At how many moments live answers are kept for the oracle."""
-        return max(8, int(self.seconds) // 30)
+        return min(max(8, int(self.seconds) // 30), _MOST_SAMPLES)
 
     def random(self, purpose: Purpose, *keys: int) -> np.random.Generator:
         """A random stream that every process can make again, and that no earlier run has had."""
