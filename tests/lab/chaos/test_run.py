@@ -60,3 +60,5 @@ def test_a_planted_delta_is_caught(
     monkeypatch.setenv("PLANTED_APPLICATIONS", str(applications))
     verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2), []), sandboxed=False)
     assert verdict.broken == ["3 exact at every position"]
+    found = verdict.violations["3 exact at every position"]
+    assert [each for each in found if "audits failed" not in each]  # by the oracle, that is

@@ -11,7 +11,7 @@ from graphtide.dataflow.routing import Routed
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, TAG_BITS
 from graphtide.graph.image import Image
 from graphtide.graph.index import Index
-from graphtide.graph.records import DETAIL, NEIGHBOUR, OP_MASK, OP_SHIFT, TAG_MASK, VERTEX
+from graphtide.graph.records import NEIGHBOUR, TAG_MASK, VERTEX, ops_of
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.updates import Op
 
@@ -48,7 +48,7 @@ def assemble(segments: list[Routed], width: int, spread_ids: Int64s) -> Image:
 
 
 def _is_edge(records: Int64s) -> Bools:
-    is_edge: Bools = records[:, DETAIL] >> OP_SHIFT & OP_MASK == Op.ADD_EDGE
+    is_edge: Bools = ops_of(records) == Op.ADD_EDGE
     return is_edge
 
 

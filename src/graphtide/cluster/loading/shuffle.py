@@ -22,7 +22,7 @@ import numpy as np
 from graphtide.cluster.loading.messages import SILENCE_S
 from graphtide.cluster.loading.spill import Spill, pack, unpack
 from graphtide.dataflow.routing import Routed
-from graphtide.graph.records import DETAIL, NEIGHBOUR, OP_MASK, OP_SHIFT, VERTEX
+from graphtide.graph.records import NEIGHBOUR, VERTEX, ops_of
 from graphtide.graph.spread import Seniority
 from graphtide.log.lineup import Layout
 from graphtide.log.storage import wire
@@ -93,7 +93,7 @@ class Source(NamedTuple):
         if not self.seniority:
             return routed
         records = routed.records
-        is_edge = records[:, DETAIL] >> OP_SHIFT & OP_MASK == Op.ADD_EDGE
+        is_edge = ops_of(records) == Op.ADD_EDGE
         outranks = self.seniority.outranks(records[:, VERTEX].copy(), records[:, NEIGHBOUR].copy())
         return routed._replace(records=records[~(is_edge & outranks)])
 
