@@ -18,7 +18,7 @@ from graphtide.log.connection import connect
 from graphtide.log.registry import Member, Registry, read_membership
 from graphtide.node.worker.config import Seat
 from graphtide.node.worker.membership import Tenure
-from tests.log.servers import TOKEN, LogCluster
+from tests.log.rig import TOKEN, LogCluster
 
 PROCESSES = 8
 PHASES = ("joining", "idling", "ending a generation")

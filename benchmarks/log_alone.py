@@ -41,7 +41,7 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.protocol.updates import Updates, check, encode
 from tests.log.helpers import SCHEMA, probe_patiently, running_feed
-from tests.log.servers import NODES, LogCluster, free_ports
+from tests.log.rig import NODES, LogCluster, free_ports
 
 PROCESSES = 8  # for writers, and as many for workers; each of those has its own connection
 CALLS = "thousand reads and writes by nats-server"
