@@ -15,11 +15,11 @@ import msgspec
 from graphtide.cluster import local, processes
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.layout import ClusterFolder
+from graphtide.cluster.processes import send_signal
 from graphtide.cluster.status import NodeStatus
 from graphtide.lab.bench.board import Clock
 from graphtide.lab.bench.choices import Blow, Victim
 from graphtide.lab.chaos import disks
-from graphtide.lab.chaos.rig import send
 
 PATIENCE_S = 120.0
 POLL_S = 1.0
@@ -98,20 +98,20 @@ class _Saboteur:
         run, disk = self._folder.run(node.name), self._folder.data(node.name)
         old_disk = self._folder.path / "old-disk"
         targets, began = processes.node_processes(run), self._clock.now()
-        send(targets, signal.SIGKILL if blow in (Blow.KILL, Blow.WIPE) else signal.SIGSTOP)
+        send_signal(targets, signal.SIGKILL if blow in (Blow.KILL, Blow.WIPE) else signal.SIGSTOP)
         if blow is Blow.REWIND:
             disks.copy(disk, old_disk)
-            send(targets, signal.SIGCONT)
+            send_signal(targets, signal.SIGCONT)
         self.called_off.wait(fault.down_seconds)
         if blow in (Blow.WIPE, Blow.REWIND):
-            send(processes.node_processes(run), signal.SIGKILL)
+            send_signal(processes.node_processes(run), signal.SIGKILL)
             processes.stop([run])
             shutil.rmtree(disk)
         if blow is Blow.REWIND:
             old_disk.rename(disk)
         ended = self._clock.now()
         if blow is Blow.PAUSE:
-            send(targets, signal.SIGCONT)
+            send_signal(targets, signal.SIGCONT)
         else:
             local.start_node(self._folder.path, node.name)
         return Outage(fault.victim, blow, node.name, node.leads, began, ended)
