@@ -28,8 +28,9 @@ from graphtide.dataflow.routing import route
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.partition import Partition
+from graphtide.lab.bench.choices import Workload
 from graphtide.lab.bench.marketplace import LISTING_STRIDE, Marketplace
-from graphtide.lab.bench.scenario import TICKS_PER_SECOND, Scenario, Workload
+from graphtide.lab.bench.scenario import TICKS_PER_SECOND, Scenario
 from graphtide.lab.bench.streams import open_stream
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.exchange.mesh import Mesh, Traffic

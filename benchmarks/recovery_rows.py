@@ -48,5 +48,5 @@ def handled(worker):
 
 
 rebuilt, resumed = recover(lost=range(WORKERS)), recover(lost=[1])
-print(f"rows that worker 1 sends, carriers and receives if all rebuild: {rebuilt[1]:,}")
+print(f"rows that worker 1 sends, carries and receives if all rebuild: {rebuilt[1]:,}")
 print(f"as the only newcomer: {resumed[1]:,}, and a survivor: {np.median(resumed):,.0f}")
