@@ -4,7 +4,7 @@ import re
 import secrets
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import msgspec
 import typer
@@ -95,7 +95,7 @@ def bench(
     fault = Fault(victim, blow, scenario.warm_up_seconds + fault_at, fault_for) if victim else None
     outcome = _run(scenario, rig, fault, keep)
     write_json(json, outcome)
-    raise typer.Exit(0 if outcome.holds else TOO_SLOW if outcome.is_right else WRONG)
+    exit_with(outcome.holds, outcome.is_right)
 
 
 def rated(
@@ -187,6 +187,10 @@ def _per_second(text: str, base: int) -> float:
     if number is None:
         raise typer.BadParameter(f"{text!r} is not a rate such as 12000, 120k, 1.2M or 10x")
     return float(number[1]) * {"": 1, "k": 1e3, "M": 1e6, "x": base}[number[2]]
+
+
+def exit_with(holds: bool, is_right: bool) -> NoReturn:
+    raise typer.Exit(0 if holds else TOO_SLOW if is_right else WRONG)
 
 
 def write_json(path: Path | None, figures: object) -> None:

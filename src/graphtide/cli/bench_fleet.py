@@ -110,4 +110,4 @@ def report(
     outcome = merge(folders)
     print_outcome(outcome, Console(highlight=False))
     bench.write_json(json, outcome)
-    raise typer.Exit(0 if outcome.holds else bench.TOO_SLOW if outcome.is_right else bench.WRONG)
+    bench.exit_with(outcome.holds, outcome.is_right)

@@ -40,4 +40,4 @@ def soak(
         outcome = run(scenario, rig, every, view, keep)
     bench.write_json(json, outcome)
     print_outcome(outcome, console)
-    raise typer.Exit(0 if outcome.holds else bench.TOO_SLOW if outcome.is_right else bench.WRONG)
+    bench.exit_with(outcome.holds, outcome.is_right)

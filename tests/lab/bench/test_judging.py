@@ -107,7 +107,16 @@ def test_a_pause_in_acknowledgements_is_timed():
 def test_writes_that_are_never_acknowledged_again_are_found():
     recording, outage = record(), Outage(Victim.SEQUENCER, Blow.KILL, "log-0", [], 5, 10)
     recording.writes["position"][5 * 50 :] = NOT_SAVED
-    assert unmet(recording, outage) == {"writes acknowledged again after, s"}
+    assert unmet(recording, outage) == {
+        "writes acknowledged again after, s",
+        "not recovered by the end",
+    }
+
+
+def test_rows_that_stay_stale_after_a_fault_of_the_log_are_found():
+    recording, outage = record(), Outage(Victim.SEQUENCER, Blow.KILL, "log-0", [], 5, 10)
+    recording.reads["marked"][5 * 50 :] = 1
+    assert unmet(recording, outage) == {"not recovered by the end"}
 
 
 @pytest.mark.parametrize("worst", RATED_WORKLOADS)

@@ -45,6 +45,7 @@ class Outage(msgspec.Struct):
     began: float
     ended: float  # the replacement was started, or the node was woken
     healthy: float = math.inf  # when the cluster's status next said so
+    audit_failures: int = 0  # that its worker had counted, and that a restart forgets
 
 
 @contextmanager
@@ -114,7 +115,10 @@ class _Saboteur:
             send_signal(targets, signal.SIGCONT)
         else:
             local.start_node(self._folder.path, node.name)
-        return Outage(fault.victim, blow, node.name, node.leads, began, ended)
+        failures = node.worker.audit_failures if node.worker else 0
+        return Outage(
+            fault.victim, blow, node.name, node.leads, began, ended, audit_failures=failures
+        )
 
 
 def _choose(fault: Fault, nodes: list[NodeStatus]) -> NodeStatus | None:

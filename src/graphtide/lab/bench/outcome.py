@@ -1,5 +1,7 @@
 """Everything that is known about a finished run, and whether it holds."""
 
+import math
+
 import msgspec
 
 from graphtide.cluster.status import ClusterStatus
@@ -126,12 +128,11 @@ def _overloaded(cost: Cost, recovery: Recovery) -> list[Condition]:
 
 def _faulty(traffic: Traffic, outage: Outage, recovery: Recovery, replicas: int) -> list[Condition]:
     if outage.victim is not Victim.WORKER:
-        limit_s = WRITES_AGAIN_S[outage.victim]
+        waited_s, limit_s = recovery.longest_without_ack_s, WRITES_AGAIN_S[outage.victim]
         return [
-            Condition(
-                "writes acknowledged again after, s", recovery.longest_without_ack_s, limit_s
-            ),
+            Condition("writes acknowledged again after, s", waited_s, limit_s),
             Condition("failed reads", traffic.failed_reads, 0),
+            Condition("not recovered by the end", int(math.isinf(recovery.fresh_again_s)), 0),
         ]
     if replicas > 1:
         slowest = Condition("read p99 in the fault, ms", recovery.read.p99, READ_P99_IN_A_FAULT_MS)

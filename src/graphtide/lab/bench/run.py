@@ -15,7 +15,7 @@ from graphtide.cluster import local
 from graphtide.cluster.status import ClusterStatus
 from graphtide.lab.bench import figures
 from graphtide.lab.bench.board import Progress
-from graphtide.lab.bench.choices import Workload
+from graphtide.lab.bench.choices import Blow, Workload
 from graphtide.lab.bench.fault import Fault, Outage, sabotage
 from graphtide.lab.bench.freshness import saved
 from graphtide.lab.bench.load import Duty, prepared_load
@@ -52,6 +52,11 @@ class Evidence(NamedTuple):
     exchange: Exchange | None
     every_vertex: Rows
     status: ClusterStatus
+
+    @property
+    def audit_failures(self) -> int:
+        forgotten = (each.audit_failures for each in self.outages if each.blow is not Blow.PAUSE)
+        return self.status.audit_failures + sum(forgotten)
 
 
 def run(
@@ -193,7 +198,7 @@ def _conclude(
         live_check=checks[0],
         final_check=checks[1],
         generator_cores=round(recording.generator_cores, 2),
-        audit_failures=evidence.status.audit_failures,
+        audit_failures=evidence.audit_failures,
     )
     judged = conditions(found, rig.replicas)
     holds = all(condition.is_met for condition in judged)

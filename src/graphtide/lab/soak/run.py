@@ -8,7 +8,7 @@ from rich.table import Table
 
 from graphtide.lab.bench import figures, report
 from graphtide.lab.bench.figures import Cost, Traffic
-from graphtide.lab.bench.outcome import Condition, promises
+from graphtide.lab.bench.outcome import Condition, audits_passed, checks_made, promises
 from graphtide.lab.bench.replay import Checked
 from graphtide.lab.bench.rig import Rig
 from graphtide.lab.bench.run import Watcher, check_answers, gather_evidence
@@ -44,8 +44,8 @@ def run(
     tallies, starts = tally(scenario, recording), period_starts(scenario, period_s)
     record = periods(scenario, starts, recording, tallies, meter.readings, evidence.outages)
     traffic = figures.traffic(scenario, tallies)
-    kept = promises(traffic, live, final)
-    judged = flatness.conditions(record) + kept
+    kept = [*promises(traffic, live, final), audits_passed(evidence.audit_failures)]
+    judged = [*flatness.conditions(record), *kept, checks_made(live, final)]
     return Outcome(
         holds=all(condition.is_met for condition in judged),
         is_right=all(condition.is_met for condition in kept),
