@@ -9,6 +9,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 
 **The dataflow**
 
+- [kernels-in-python.md](kernels-in-python.md): NumPy, a plain Numba loop, or lanes and prefetching
 - [folding-the-last-layer.md](folding-the-last-layer.md): hubs, and why nothing is pushed to a buyer
 - [lost-maxima.md](lost-maxima.md): finding a maximum again without scanning a hub
 - [exact-sums.md](exact-sums.md): fixed point that may wrap around

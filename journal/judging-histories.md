@@ -12,7 +12,8 @@ Only the chosen designs were built. The alternatives were turned down by argumen
 lives for a few windows, until a dense pass or an audit happens to mend it. The *core* has 1,000
 vertices, which the plain oracle recomputes from scratch at every position that anyone read: 24,340
 positions in our longest history. Load comes from *ballast* on 40,000 other vertices, which only the
-engine's own audit checks. Three of the core's hubs fill to some 550 neighbours and drain to none
+engine's own audit checks. ([At first nobody asked it](testing-the-tests.md#what-the-checkers-could-pass).)
+Three of the core's hubs fill to some 550 neighbours and drain to none
 every 9 s, so promotion and demotion are always under way somewhere when a fault lands.
 
 **Each batch carries a witness.** The oracle alone would say "position 812 is wrong" for a lost batch,

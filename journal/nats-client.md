@@ -21,4 +21,4 @@ the read server. CPU of the client for one direct get, on uvloop, two runs each 
 | 180 KB | 392, 385 us | 203, 206 us |
 | 4 MB | 6.2, 6.0 ms | 8.9, 3.5 ms |
 
-What we give up: TLS, and NATS's other ways to authenticate.
+What we give up: NATS's other ways to authenticate. At first also TLS, which [we added later](security.md#tls).

@@ -21,13 +21,13 @@ acknowledgements: whoever has heard everyone agree on the next window knows that
 A newcomer is sent everything. After an audit's finding, or with more than a quarter of the workers
 new, all rebuild as before.
 
-`benchmarks/recovery_rows.py` counts the rows that one worker sends, relays and receives after an
+`benchmarks/recovery_rows.py` counts the rows that one worker sends, carries and receives after an
 outage of 15 s, on a hundredth of a share each:
 
 | workers | all rebuild | the newcomer | a survivor |
 |---|---|---|---|
 | 8 | 95,607 | 95,607 | 23,713 |
-| 64, with relays | 373,147 | 250,101 | 62,927 |
+| 64, in a grid | 373,147 | 250,101 | 62,927 |
 
 So survivors do a quarter to a sixth of the work. But **the newcomer sets the time**, and on eight
 workers it saves nothing. We had expected this change to win the 10 s. It makes a broken link cheap,

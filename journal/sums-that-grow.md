@@ -56,3 +56,6 @@ The argument holds for ordinary weights, and 20 was right for the worst. The gai
 them apart, but running the model can. So a file that export has tried may have a gain of 1,000, and
 any other still 20. Export refuses a model like the right-hand one, and a test keeps it so. Between 20
 and 1,000 the promise rests on that trial. Float64 rows would settle it, for twice the mirrors.
+
+The trial was not enough, and neither was the grain above. An independent check broke both, and
+[the rules are now proofs](exact-sums.md#float32-between-layers-was-not-always-enough).

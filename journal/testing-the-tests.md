@@ -108,6 +108,25 @@ must still lose nothing, and `graphtide chaos` never sends one. The runs on sepa
 at `4885533` lost nothing, and showed the price: a log node lost power just as another returned with an
 empty disk, and then waited its full 30 s for the other two to agree. Writes stopped for about 35 s.
 
+## What the checkers could pass
+
+Someone who had written none of them read the benchmark, the soak and chaos, and asked what bad run each
+would accept. Each hole in the first four rows now has a test with a planted record.
+
+| a run in which | passed because | mended in |
+|---|---|---|
+| a worker's audit found wrong state | Nobody looked. The worker rebuilds, so the last check is right. In chaos that left the ballast unjudged. | `74e698d`; the soak in `7c8d94d` |
+| no write was acknowledged again after a log node's fault | We timed the gaps *between* acknowledgements, and the last gap has no end. | `a0801d5` |
+| rows stayed stale to the end after such a fault | Only writes and failed reads had a limit. One recorded run, `order-leader` at `4885533`, held that way, and would not now. | `7c8d94d` |
+| no live row was sampled | None of no rows is wrong. Only the run on many machines demanded some. | `a0801d5` |
+| chaos could not start its visitors | Their thread died alone, and tokens and old pairs went untried by new processes. | `7adf401` |
+
+Earlier runs did not record their audits, so we cannot say that none failed. The first cure had a hole
+of its own: an audit alone could now catch the planted delta, so that test demands that the oracle does too.
+
+**Still unseen.** A worker that chaos kills forgets its failed audits, and `bench-fleet` does not ask for
+them. The benchmark checks a sample's rows only at its commonest position.
+
 ## What reading found
 
 - **A stranger could make a log node discard its disk.** We watch NATS's output for words like
