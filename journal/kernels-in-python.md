@@ -31,10 +31,9 @@ no trick of their own. Kernels allocate nothing, and so are compiled without ref
 
 - Nothing is checked. A wrong index is a wrong answer or a crash, so [the fuzzer](security.md#fuzzing)
   compiles bounds checks in, and found a snapshot on which a kernel never returned.
-- We took LLVM to pick good instructions anywhere. Twice it went lane by lane without AVX-512:
-  [converting to integers](exact-sums.md#the-wrong-guess-that-converting-is-free), and
-  [leaving out zeros](the-grid.md#fewer-bytes).
+- We took LLVM to pick good instructions anywhere, and without AVX-512
+  [a scan cost twice as much](exact-sums.md#the-wrong-guess-that-converting-is-free).
 - The first use compiles for [about 15 s](one-form-of-layer.md#what-it-cost-the-main-job). Numba's cache
   notices only changes to a kernel's own file, so ours is named after all the files that lend it code.
-  At first we had missed one that lends only constants (`1909a6b`).
+  At first that left out files which lend only constants (`1909a6b`).
 - Each call from Python pays for [Numba's dispatcher](read-path.md#the-problem), which makes small reads dear.

@@ -68,7 +68,7 @@ def test_a_broken_link_resends_only_the_last_window():
 
 @pytest.mark.parametrize("first_step", [150, 330])
 def test_a_second_crash_during_a_recovery(first_step):
-    setup = replace(TROUBLED, batches=6, windows_per_batch=1, fatal_share=0.5)
+    setup = replace(TROUBLED, batches=6, windows_per_batch=1, fatal_fraction=0.5)
     for delay in range(1, 200, 2):
         Trial(first_step, setup).run(crash_steps={first_step, first_step + delay})
 

@@ -41,9 +41,9 @@ def test_any_number_of_workers_with_carriers(workers):
     Trial(workers, replace(DELTAS_ONLY, workers=workers, tuning=tuning)).run()
 
 
-@pytest.mark.parametrize("fatal_share", [0, 1], ids=["pause", "crash"])
-def test_a_crash_at_every_step(fatal_share):
-    setup = replace(DELTAS_ONLY, workers=2, batches=4, fatal_share=fatal_share)
+@pytest.mark.parametrize("fatal_fraction", [0, 1], ids=["pause", "crash"])
+def test_a_crash_at_every_step(fatal_fraction):
+    setup = replace(DELTAS_ONLY, workers=2, batches=4, fatal_fraction=fatal_fraction)
     undisturbed = Trial(7, setup)
     undisturbed.run()
     assert all(worker.counters.windows >= 3 for worker in undisturbed.replica.workers)

@@ -42,7 +42,7 @@ class Setup:
     crashes: int
     has_flood: bool = False
     windows_per_batch: int = 1  # with more, a recovery as a rule ends before the next crash
-    fatal_share: float = 0.7  # of the crashes; the others are pauses, which lose no state
+    fatal_fraction: float = 0.7  # of the crashes; the others are pauses, which lose no state
     any_model: bool = False  # or else a GraphSAGE like the stand-in
 
     @staticmethod
@@ -189,7 +189,7 @@ class Trial:
     def _recover(self) -> None:
         """Each stopped worker was either only paused, or comes back from any older snapshot."""
         for index in sorted(self.replica.stopped):
-            is_lost = self._chance.random() < self._setup.fatal_share
+            is_lost = self._chance.random() < self._setup.fatal_fraction
             self.events["crashes" if is_lost else "pauses"] += 1
             if is_lost:
                 self.replica.replace(index, self._chance.choice(self._images[index]))
