@@ -34,10 +34,24 @@ def test_a_client_with_many_callers_is_grouped_however_closely_they_follow_each_
     assert all(verdicts([1 + 0.001 * tick for tick in range(200)], 0.03)[20:])
 
 
+def holds(writers, appends_s):
+    """Each writer has two batches in each of 25 cuts a second, as held writers do."""
+    crowd, found = Crowd(), []
+    for tick, append_s in enumerate(appends_s):
+        found.append(crowd.hold_s(set(map(str, range(writers))), 2 * writers, tick / 25))
+        crowd.note_append(append_s, tick / 25)
+    return found
+
+
 def test_the_hold_grows_with_the_number_of_writers():
     def hold_s(writers):
-        crowd = Crowd()
-        return [crowd.hold_s(set(map(str, range(writers))), tick / 25) for tick in range(50)][-1]
+        return holds(writers, [0.002] * 50)[-1]
 
-    assert hold_s(2) == 0
+    assert holds(2, [0.03] * 50)[-1] == 0
     assert LEAST_HOLD_S == hold_s(8) < hold_s(150) < hold_s(1000) == MOST_HOLD_S
+
+
+def test_a_light_load_is_held_only_while_the_log_is_slow():
+    found = holds(4, [0.03] * 50 + [0.002] * 50)
+    assert all(found[1:50])
+    assert not any(found[65:])

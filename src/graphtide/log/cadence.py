@@ -4,6 +4,9 @@ The log's CPU goes on messages, not on bytes: a parcel of five small batches cos
 one. So a stream of writes to a busy log is held for a moment, and the longer the more writers there
 are. Callers who wait for one write before making the next would only be slowed by that, and are
 not held unless one client has many of them.
+
+Held writes overlap and share cuts, which are the very signs of a busy log. So a hold also needs a
+reason that it does not bring about itself: many batches a second, or a log that is slow to append.
 """
 
 from collections import deque
@@ -14,6 +17,8 @@ MOST_HOLD_S = 0.11  # which leaves more than half of the 250 ms allowed for an a
 _PARCELS_PER_S = 2_000  # that the log should get: each is synced by itself, which a slow disk feels
 _BUSY_WRITERS = 3  # in one cut
 _BUSY_S = 0.5
+_MANY_BATCHES_PER_S = 250
+_SLOW_APPEND_S = 0.01
 
 _PROMPT_S = 0.004  # a write this soon after another began or ended was prompted by it
 _MANY_IN_FLIGHT = 8
@@ -26,18 +31,29 @@ class Crowd:
 
     def __init__(self) -> None:
         self._busy_until_s = 0.0
+        self._slow_until_s = 0.0
         self._writers: set[str] = set()  # seen since the last count
+        self._batches = 0  # likewise
         self._count = 0
+        self._batches_per_s = 0.0
         self._counted_s = 0.0
 
-    def hold_s(self, writers: set[str], now_s: float) -> float:
-        """Note the writers of one cut, and return the hold. It is 0 unless the log is busy."""
+    def note_append(self, duration_s: float, now_s: float) -> None:
+        """A cut took so long to append."""
+        if duration_s >= _SLOW_APPEND_S:
+            self._slow_until_s = now_s + _BUSY_S
+
+    def hold_s(self, writers: set[str], batches: int, now_s: float) -> float:
+        """Note what one cut holds, and return the hold. It is 0 unless the log is busy."""
         if len(writers) >= _BUSY_WRITERS:
             self._busy_until_s = now_s + _BUSY_S
         self._writers |= writers
-        if now_s - self._counted_s >= _BUSY_S:
-            self._count, self._counted_s, self._writers = len(self._writers), now_s, set()
-        if now_s >= self._busy_until_s:
+        self._batches += batches
+        if (elapsed_s := now_s - self._counted_s) >= _BUSY_S:
+            self._count, self._batches_per_s = len(self._writers), self._batches / elapsed_s
+            self._writers, self._batches, self._counted_s = set(), 0, now_s
+        is_strained = self._batches_per_s >= _MANY_BATCHES_PER_S or now_s < self._slow_until_s
+        if now_s >= self._busy_until_s or not is_strained:
             return 0.0
         return min(max(LEAST_HOLD_S, self._count / _PARCELS_PER_S), MOST_HOLD_S)
 

@@ -192,7 +192,7 @@ class Term:
         )
         self._proposed_s = now_s
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
-        hold_s = self._crowd.hold_s({run.writer for run in cut.runs}, now_s)
+        hold_s = self._crowd.hold_s({run.writer for run in cut.runs}, len(draft.positions), now_s)
         answers = [
             (reply, Answer(outcomes, cut.clock_ms, self._name, hold_s))
             for reply, outcomes in decided
@@ -202,6 +202,7 @@ class Term:
     def confirm(self, cut: Cut, now_s: float) -> None:
         """The proposed cut has been appended."""
         self._ledger.apply(cut)
+        self._crowd.note_append(now_s - self._proposed_s, now_s)
         if cut.placements:
             size_bytes = sum(each.location.size_bytes for each in cut.placements)
             self._admission.note_cut(cut.end, size_bytes, now_s)
