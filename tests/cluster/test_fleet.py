@@ -86,3 +86,22 @@ def test_two_copies_of_the_log_may_not_share_a_machine(fleet: Fleet) -> None:
     node = "node", "--config", fleet.config, "--role", "log", "--dir", fleet.root / "a"
     assert "different hosts" in refusal(*node, "--log", "a:1,a:5,b", "--host", "a")
     assert "must be one of" in refusal(*node, "--host", "elsewhere")
+
+
+def test_a_fleet_that_is_restarted_with_a_new_token_loses_nothing(fleet: Fleet) -> None:
+    def start_all() -> None:
+        for host in LOG_HOSTS:
+            fleet.start(host, "--role", "log")
+        fleet.start("127.0.78.1")
+        fleet.command("init", "--workers=1", "--graph", graph)
+
+    expected, graph = Expected(), write_graph(fleet.root / "graph")
+    start_all()
+    with fleet.connect() as client:
+        expected.write(client)
+    fleet.stop()
+    old, fleet.token = fleet.token, succeed(start("token", "--tls")).strip()
+    fleet.config.write_text(fleet.config.read_text().replace(old, fleet.token))
+    start_all()
+    with fleet.connect() as client:
+        expected.check(client)

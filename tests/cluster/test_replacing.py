@@ -84,3 +84,30 @@ def test_a_rollout_that_is_refused_or_killed_harms_nothing(folder: Path, tmp_pat
     local.down(folder)
     succeed(start("up", "--dir", folder, "--model", model, "--replicas=1"))
     expected.check_and_write(folder)
+
+
+def test_after_a_rollout_is_killed_at_the_handover_every_command_knows_the_new_model(
+    folder: Path, tmp_path: Path
+):
+    (old := tmp_path / "old").write_bytes(stand_in())
+    (new := tmp_path / "new").write_bytes(stand_in(seed=1))
+    expected, graph = Expected(), write_graph(tmp_path / "graph")
+    succeed(start("up", "--dir", folder, "--graph", graph, "--model", old, "--workers=1"))
+    with (
+        graphtide.connect(folder) as client,
+        start("rollout", "--dir", folder, "--model", new) as killed,
+    ):
+        eventually(lambda: client.read(IDS, timeout=60).model == model_name(new.read_bytes()), 300)
+        killed.kill()
+    local.down(folder)
+
+    expected.change_model(new.read_bytes())
+    succeed(start("up", "--dir", folder, "--model", new))
+    assert "another model" in refusal("up", "--dir", folder, "--model", old)
+    expected.check_and_write(folder)
+    succeed(start("verify", "--dir", folder))
+    succeed(start("backup", "--dir", folder, tmp_path / "backup"))
+    assert (tmp_path / "backup" / "model.safetensors").read_bytes() == new.read_bytes()
+    assert model_name(new.read_bytes()) in succeed(start("resize", "--dir", folder))
+    assert len(workers(folder)) == 1
+    expected.check_and_write(folder)

@@ -46,6 +46,8 @@ def up(
     keeper: Keeper = None,
     ray: Ray = None,
     tls: shared.Tls = None,
+    certificate: shared.CertificateFile = None,
+    certificate_key: shared.KeyFile = None,
     timeout: shared.Timeout = 300,
     config: shared.ConfigFile = None,
 ) -> None:
@@ -64,6 +66,7 @@ def up(
         keeper=keeper,
         ray=ray,
         tls=tls,
+        certificate=parsing.certificate(certificate, certificate_key),
         placements=parsing.placements(hosts, prefixes),
     )
     with progress_bar() as report:
@@ -105,6 +108,16 @@ def down(folder: shared.Folder) -> None:
 
     local.down(folder)
     typer.echo("Stopped.")
+
+
+def rotate_tokens(folder: shared.Folder, timeout: shared.Timeout = 300) -> None:
+    """Restart a cluster that `up` started with new tokens. The old ones stop working."""
+    from graphtide.cli.display import progress_bar
+    from graphtide.cluster import local
+
+    with progress_bar() as report:
+        local.rotate_tokens(folder, report, timeout)
+    typer.echo(f"Serving. The new tokens are in {folder / 'tokens'}, and clients must reconnect.")
 
 
 def keeper(folder: shared.Folder) -> None:

@@ -72,6 +72,8 @@ def node(
     ] = 1,
     s3: shared.S3 = None,
     snapshot_interval: shared.SnapshotInterval = None,
+    certificate: shared.CertificateFile = None,
+    certificate_key: shared.KeyFile = None,
     config: shared.ConfigFile = None,
 ) -> None:
     """Run one node in the foreground. A worker takes a vacant partition, or stands by."""
@@ -92,6 +94,8 @@ def node(
         has_store=s3 is None,
         snapshot_interval_s=snapshot_interval,
     )
+    if role is NodeRole.GATEWAY:  # other machines may share the options, but not have the files
+        settings = replace(settings, certificate=parsing.certificate(certificate, certificate_key))
     fleet.become_node(settings, folder)
 
 

@@ -91,6 +91,12 @@ SnapshotInterval = Annotated[
     ),
 ]
 Tls = Annotated[bool | None, setting("tls", "Make a cluster that encrypts its traffic.")]
+CertificateFile = Annotated[
+    Path | None, setting("certificate", "A PEM certificate of yours, for the gateway's HTTPS.")
+]
+KeyFile = Annotated[
+    Path | None, setting("certificate-key", "Its PEM key, unless that is in the same file.")
+]
 Timeout = Annotated[float, setting("timeout", "Seconds to wait for the cluster to serve.")]
 
 

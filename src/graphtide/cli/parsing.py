@@ -2,11 +2,14 @@
 
 import re
 import shlex
+import ssl
+from pathlib import Path
 
 import typer
 
 from graphtide.cluster.config import Placement
 from graphtide.cluster.settings import LOOPBACK
+from graphtide.gateway.config import Certificate
 from graphtide.log.storage.config import Bucket
 
 
@@ -66,3 +69,22 @@ def _assignments(texts: list[str] | None) -> dict[str, str]:
         if "=" not in text:
             raise typer.BadParameter(f"{text!r} is not of the form NAME=VALUE")
     return dict(text.split("=", 1) for text in texts or [])
+
+
+def certificate(chain: Path | None, key: Path | None) -> Certificate | None:
+    """The files are tried here, so that a gateway is not stopped for ones that will not do."""
+    if chain is None:
+        if key is not None:
+            raise typer.BadParameter("--certificate-key needs --certificate")
+        return None
+    # Links stay unresolved: renewing a certificate often points them elsewhere.
+    files = Certificate(str(chain.absolute()), str((key or chain).absolute()))
+    try:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(files.chain_file, files.key_file, password="")
+    except OSError as error:
+        raise typer.BadParameter(
+            f"{chain} must be a PEM certificate, and {key or chain} hold its key "
+            f"with no passphrase: {error}"
+        ) from error
+    return files

@@ -20,7 +20,7 @@ from graphtide.cluster.options import Options, read_model_file
 from graphtide.cluster.processes import server_environment
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.connection import connected
-from graphtide.log.lineup import Design, current_lineup, model_name, store_model
+from graphtide.log.lineup import Design, Lineup, current_lineup, model_name, store_model
 from graphtide.log.registry import Description, Registry, describe
 from graphtide.log.servers.setup import create_streams
 from graphtide.log.storage.config import Stores
@@ -154,6 +154,24 @@ def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER
     patience.wait(watch(), lambda: f"waiting for {amiss}")
 
 
+def require_model(access: Access, model: bytes, patience: Patience) -> None:
+    """Raise unless a loaded cluster serves this model. After a rollout, only the log can tell."""
+
+    async def ask() -> Lineup:
+        async with connected(access) as log:
+            return await current_lineup(Registry(log))
+
+    _require_serving(patience.wait(ask(), lambda: "waiting for the log"), model)
+
+
+def _require_serving(lineup: Lineup, model: bytes) -> None:
+    if (serving := lineup.serving[0].model) != model_name(model):
+        raise ClusterError(
+            f"this cluster serves another model ({serving}, not {model_name(model)}); "
+            "leave the 'model' option out, or change it with `graphtide rollout`"
+        )
+
+
 def _limit(feature_limit: float | None) -> float:
     return DEFAULT_FEATURE_LIMIT if feature_limit is None else feature_limit
 
@@ -163,10 +181,9 @@ async def _prepare_log(access: Access, description: Description, model: bytes) -
     async with connected(access) as log:
         await create_streams(log)
         registry = Registry(log)
-        if not (serving := (await current_lineup(registry)).serving):
+        if not (lineup := await current_lineup(registry)).serving:
             await describe(registry, description)
             await store_model(registry, model)
             return False
-        if serving[0].model != model_name(model):
-            raise ClusterError("this cluster has already been initialised, with another model")
+        _require_serving(lineup, model)
         return True

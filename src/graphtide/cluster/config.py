@@ -1,8 +1,10 @@
 """What a cluster that `up` starts is made of: its nodes, where they listen, and their token.
 
-Only replacing the replicas changes it. It holds credentials, so only its owner can read it.
+Only new replicas, new tokens or a new certificate change it. It holds credentials, so only its
+owner can read it.
 """
 
+import hashlib
 from pathlib import Path
 
 import msgspec
@@ -10,6 +12,7 @@ import msgspec
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.files import write_private
 from graphtide.cluster.settings import LOG_NAMES, LOOPBACK, NodeRole, NodeSettings
+from graphtide.gateway.config import Certificate
 from graphtide.log.storage.config import Bucket
 from graphtide.protocol.access import Access
 from graphtide.protocol.formats import FOLDER_FORMAT, format_of, require_format
@@ -77,7 +80,15 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     cpus: tuple[int, ...] | None = None  # that every server process is pinned to
     keeper: bool = True
     ray: str | None = None  # the address of the Ray cluster that the nodes run on, if any
+    certificate: Certificate | None = None  # the operator's own, for the gateway
+    first_name: str | None = None  # keeps `name` when the token changes
     format: int = FOLDER_FORMAT
+
+    @property
+    def name(self) -> str:
+        """Tells this cluster from any other, for good. On Ray, nodes keep their data under it."""
+        digest = hashlib.sha512(self.token.encode()).hexdigest()
+        return self.first_name or f"graphtide-{digest[:12]}"
 
     @property
     def nodes(self) -> list[Node]:
@@ -94,12 +105,18 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 
     @property
     def gateway_url(self) -> str:
-        scheme = "https" if is_encrypted(self.token) else "http"
+        scheme = "https" if self.certificate or is_encrypted(self.token) else "http"
         return f"{scheme}://{self.gateway.placement.host}:{self.gateway.port}"
 
     @property
     def access(self) -> Access:
         return Access(urls=self.urls, token=self.token)
+
+    def with_new_token(self) -> "ClusterConfig":
+        from graphtide.protocol.certificates import new_admin_token
+
+        token = new_admin_token(is_encrypted(self.token))
+        return msgspec.structs.replace(self, token=token, first_name=self.name)
 
     def settings_of(self, node: Node) -> NodeSettings:
         return NodeSettings(
@@ -112,6 +129,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
             is_spare=node.seat is None,
             has_store=self.bucket is None and node.has_store,
             snapshot_interval_s=self.snapshot_interval_s,
+            certificate=self.certificate,
         )
 
     def _role_of(self, node: Node) -> NodeRole:

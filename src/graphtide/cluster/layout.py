@@ -3,7 +3,7 @@
     cluster.json          the configuration, with credentials
     client.json           what a client needs
     tokens/ROLE           the read, write and admin tokens, to hand out
-    cluster.safetensors   the model
+    cluster.safetensors   the model, until the graph is loaded; from then on only the log has it
     operator.lock         held by whichever command is starting or stopping nodes
     origin.json           which graph the cluster starts from, and whether it has been loaded
     crew.json             on Ray, which worker is on which machine

@@ -26,17 +26,18 @@ from graphtide.cluster.local_nodes import LocalNodes, remove_strays
 from graphtide.cluster.locks import exclusive
 from graphtide.cluster.on_ray import launching
 from graphtide.cluster.on_ray.crew_file import load_crew
-from graphtide.cluster.options import Options
+from graphtide.cluster.options import Options, read_model_file
 from graphtide.cluster.ports import PORTS, PORTS_BESIDE_RAY, check_free, reserve_ports
 from graphtide.cluster.replacing import Wish, replace_replicas
 from graphtide.cluster.settings import GATEWAY, LOOPBACK
 from graphtide.cluster.status import ClusterStatus, NodeStatus, Roster, survey
+from graphtide.gateway.config import Certificate
 from graphtide.log.lineup import Replica
+from graphtide.protocol import tls
 from graphtide.protocol.access import ACCESS_FILE
-from graphtide.protocol.tls import certificate, is_encrypted
 from graphtide.protocol.tokens import Role, narrow
 
-__all__ = ["Options", "down", "replace", "running", "start_node", "status", "up"]
+__all__ = ["Options", "down", "replace", "rotate_tokens", "running", "start_node", "status", "up"]
 
 DEFAULTS = Options()
 
@@ -72,7 +73,8 @@ def status(path: Path | str) -> ClusterStatus:
     folder = ClusterFolder.at(path)
     config = load_config(folder.config_file)
     found = survey(config.access, _roster(folder, config))
-    hosts = {node.name: node.placement.host for node in config.nodes}
+    settled = [*config.log_nodes, config.gateway] if config.ray else config.nodes
+    hosts = {node.name: node.placement.host for node in settled}
     hosts |= {worker.name: worker.host for worker in load_crew(folder).workers}
     found.gateway_url = config.gateway_url
     found.nodes.append(NodeStatus(name=GATEWAY, roles=[GATEWAY]))
@@ -105,10 +107,24 @@ def replace(
     folder = ClusterFolder.at(path)
     access = load_config(folder.config_file).access
     patience = bootstrap.Patience(timeout_s, report)
-    serving = replace_replicas(access, wish, LocalNodes(folder), patience)
-    if wish.model is not None:
-        write_private(folder.model_file, wish.model)
-    return serving
+    return replace_replicas(access, wish, LocalNodes(folder), patience)
+
+
+def rotate_tokens(
+    path: Path | str, report: Report = report_nothing, timeout_s: float = 300
+) -> None:
+    """Restart the cluster with new tokens. No node that knows the old ones runs beside the new.
+
+    Nothing that a node stores depends on a token. So if this is interrupted, `up` brings back the
+    cluster with either the old tokens or the new.
+    """
+    folder = ClusterFolder.at(path)
+    load_config(folder.config_file)  # to make no lock where there is no cluster
+    with exclusive(folder.lock):
+        report("stopping the nodes", None)
+        _stop_all(folder)
+        save_config(load_config(folder.config_file).with_new_token(), folder.config_file)
+        _up(folder, DEFAULTS, report, timeout_s)
 
 
 def start_node(path: Path | str, name: str) -> None:
@@ -131,8 +147,12 @@ def running(
 
 def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: float) -> None:
     origin = _read_origin(folder)
+    expected_model = None
     if origin is not None and origin.loaded:
         options.check_agrees_with(_existing_options(folder, origin))
+        expected_model = read_model_file(options.model) if options.model else None
+        if options.certificate:
+            _change_certificate(folder, options.certificate)
     else:
         if origin is not None:
             options = options.over(_existing_options(folder, origin))
@@ -145,13 +165,20 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         _stop(folder, missing)  # waits for any that were killed a moment ago
         check_free(node.port for node in config.nodes if not config.ray)
     try:
-        _start(folder, config, origin, bootstrap.Patience(timeout_s, report))
+        _start(folder, config, origin, expected_model, bootstrap.Patience(timeout_s, report))
     except BaseException:
         if is_cold:
             _stop_all(folder)
         else:
             _stop(folder, missing)
         raise
+
+
+def _change_certificate(folder: ClusterFolder, certificate: Certificate) -> None:
+    """The gateway is stopped even if the paths are the same: the files may have been renewed."""
+    config = load_config(folder.config_file)
+    save_config(msgspec.structs.replace(config, certificate=certificate), folder.config_file)
+    _stop(folder, [GATEWAY])
 
 
 def _create(folder: ClusterFolder, options: Options) -> Origin:
@@ -182,7 +209,11 @@ def _discard(folder: ClusterFolder) -> None:
 
 
 def _start(
-    folder: ClusterFolder, config: ClusterConfig, origin: Origin, patience: bootstrap.Patience
+    folder: ClusterFolder,
+    config: ClusterConfig,
+    origin: Origin,
+    expected_model: bytes | None,
+    patience: bootstrap.Patience,
 ) -> None:
     with bootstrap.compiling_kernels(patience.report) as compiled:
 
@@ -196,6 +227,9 @@ def _start(
             model, options = folder.model_file.read_bytes(), _existing_options(folder, origin)
             bootstrap.initialise(config.access, options, model, folder.path, patience)
             write_private(folder.origin_file, msgspec.json.encode(Origin(origin.graph, True)))
+        elif expected_model is not None:
+            bootstrap.require_model(config.access, expected_model, patience)
+    folder.model_file.unlink(missing_ok=True)
     keep_running()
     _write_credentials(folder, config)
     seats = {node.name: node.seat for node in config.worker_nodes}
@@ -221,8 +255,8 @@ def _write_credentials(folder: ClusterFolder, config: ClusterConfig) -> None:
     folder.tokens.mkdir(mode=0o700, exist_ok=True)
     for role in Role:
         write_private(folder.tokens / role.label, f"{narrow(config.token, role)}\n".encode())
-    if is_encrypted(config.token):
-        write_private(folder.tokens / "authority.pem", certificate(config.token))
+    if tls.is_encrypted(config.token):
+        write_private(folder.tokens / "authority.pem", tls.certificate(config.token))
     write_private(folder.path / ACCESS_FILE, msgspec.json.encode(config.access))
 
 
@@ -244,7 +278,7 @@ def _stop_all(folder: ClusterFolder) -> None:
     _stop(folder, _names(config))
     remove_strays(folder, config)
     if config.ray:
-        launching.stop_nodes(config.ray, folder, config.token)
+        launching.stop_nodes(config.ray, folder, config.name)
 
 
 def _stop(folder: ClusterFolder, names: list[str]) -> None:
@@ -274,4 +308,5 @@ def _graph_of(origin: Origin) -> Path | None:
 
 
 def _existing_options(folder: ClusterFolder, origin: Origin) -> Options:
-    return Options.of(load_config(folder.config_file), folder.model_file, _graph_of(origin))
+    model = None if origin.loaded else folder.model_file
+    return Options.of(load_config(folder.config_file), model, _graph_of(origin))

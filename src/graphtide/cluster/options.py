@@ -8,6 +8,7 @@ from typing import Any
 from graphtide.cluster.config import ClusterConfig, Node, Placement, Shape
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.settings import GATEWAY
+from graphtide.gateway.config import Certificate
 from graphtide.log.storage.config import Bucket
 from graphtide.log.storage.directory import FEW_WORKERS
 from graphtide.protocol.certificates import new_admin_token
@@ -33,9 +34,10 @@ class Options:
     placements: dict[str, Placement] | None = None  # by node name; by default, loopback
     ray: str | None = None  # the address of a Ray cluster to run on
     tls: bool | None = None
+    certificate: Certificate | None = None  # for the gateway to show
 
     @classmethod
-    def of(cls, config: ClusterConfig, model: Path, graph: Path | None) -> "Options":
+    def of(cls, config: ClusterConfig, model: Path | None, graph: Path | None) -> "Options":
         """The options that an existing cluster was made with."""
         return cls(
             **{name: getattr(config.shape, name) for name in _SHAPE},
@@ -55,20 +57,22 @@ class Options:
     @property
     def node_count(self) -> int:
         """How many nodes are given their ports in advance, counting the gateway."""
-        return len(self.shape.log_names() if self.ray else self.shape.names()) + 1
+        return len(self.shape.names()) - (len(self.shape.seats()) if self.ray else 0) + 1
 
     def over(self, earlier: "Options") -> "Options":
         """These options, with the earlier ones wherever these say nothing."""
         return replace(earlier, **self._chosen(_ALL))
 
     def check_agrees_with(self, existing: "Options") -> None:
-        for name, value in self._chosen(_ALL).items():
+        """All but the model, which only the log knows, and the certificate, which may change."""
+        for name, value in self._chosen(_FIXED).items():
             has = getattr(existing, name)
             if _essence(name, value) != _essence(name, has):
                 detail = f" ({has}, not {value})" if name in _SHAPE else ""
+                remedy = "`graphtide resize`" if name in _RESIZED else "a new folder"
                 raise ClusterError(
-                    f"this cluster was created with a different {name!r} option{detail}; "
-                    "leave the option out, or use a new folder"
+                    f"this cluster has a different {name!r} option{detail}; "
+                    f"leave the option out, or use {remedy}"
                 )
 
     def lay_out(self, ports: Iterable[int]) -> ClusterConfig:
@@ -99,8 +103,18 @@ class Options:
 
 
 _ALL = [field.name for field in fields(Options)]
-_SHAPE = ["workers", "replicas", "spares", "relays"]
-_SETTINGS = ["feature_limit", "bucket", "snapshot_interval_s", "cpus", "keeper", "ray"]
+_FIXED = [name for name in _ALL if name not in ("model", "certificate")]
+_RESIZED = ["workers", "replicas"]
+_SHAPE = [*_RESIZED, "spares", "relays"]
+_SETTINGS = [
+    "feature_limit",
+    "bucket",
+    "snapshot_interval_s",
+    "cpus",
+    "keeper",
+    "ray",
+    "certificate",
+]
 
 
 def read_model_file(path: Path) -> bytes:
@@ -112,8 +126,6 @@ def read_model_file(path: Path) -> bytes:
 
 def _essence(name: str, value: Any) -> object:
     """What counts when two values of an option are compared."""
-    if name == "model":
-        return read_model_file(value)
     if name == "placements":
         return {node: placement for node, placement in value.items() if placement != Placement()}
     return value.resolve() if isinstance(value, Path) else value

@@ -86,6 +86,7 @@ def _gateway(node: NodeSettings) -> GatewayConfig:
         token=node.access.token,
         host=node.host,
         port=node.port or DEFAULT_PORT,
+        certificate=node.certificate,
     )
 
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from graphtide.cluster.errors import ClusterError
+from graphtide.gateway.config import Certificate
 from graphtide.log.connection import address_of
 from graphtide.protocol.access import Access, Address
 
@@ -45,6 +46,7 @@ class NodeSettings:
     relays: int = 1  # how many processes a relay node runs
     has_store: bool = True
     snapshot_interval_s: float | None = None  # by default, what suits where it runs
+    certificate: Certificate | None = None  # that a gateway shows, instead of the cluster's own
 
     def port_at(self, offset: int) -> int:
         return self.port and self.port + offset

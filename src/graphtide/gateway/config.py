@@ -5,6 +5,13 @@ import msgspec
 DEFAULT_PORT = 7480
 
 
+class Certificate(msgspec.Struct, frozen=True):
+    """The absolute paths of PEM files, which may be one. A gateway reads them as it starts."""
+
+    chain_file: str
+    key_file: str
+
+
 class GatewayConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The JSON file given to `python -m graphtide.gateway.server`."""
 
@@ -13,3 +20,4 @@ class GatewayConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     token: str
     host: str
     port: int
+    certificate: Certificate | None = None  # by default the cluster's own, if it encrypts

@@ -11,7 +11,7 @@ import uvloop
 
 from graphtide.gateway.app import make_app
 from graphtide.gateway.backend import Backend
-from graphtide.gateway.config import GatewayConfig
+from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.monitor import Monitor
 from graphtide.log.connection import Log
 from graphtide.node.logs import log_as_json
@@ -23,7 +23,7 @@ from graphtide.protocol.certificates import host_identity
 STOP_GRACE_S = 2
 
 
-async def _run(config: GatewayConfig, identity_file: str | None) -> None:
+async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
     backend = Backend(Access(config.log_urls, config.token))
     monitor = Monitor(Log(config.log_urls, config.token))
     settings = uvicorn.Config(
@@ -38,7 +38,8 @@ async def _run(config: GatewayConfig, identity_file: str | None) -> None:
         proxy_headers=False,
         server_header=False,
         timeout_graceful_shutdown=STOP_GRACE_S,
-        ssl_certfile=identity_file,
+        ssl_certfile=certificate.chain_file if certificate else None,
+        ssl_keyfile=certificate.key_file if certificate else None,
     )
     async with asyncio.TaskGroup() as tasks:
         connected = tasks.create_task(backend.run())
@@ -49,11 +50,12 @@ async def _run(config: GatewayConfig, identity_file: str | None) -> None:
 def main() -> None:
     config = read_config(GatewayConfig)
     log_as_json(config.node, "gateway")
-    if tls.is_encrypted(config.token):
+    if config.certificate is None and tls.is_encrypted(config.token):
         with tls.in_memory(host_identity(config.token, config.host)) as descriptor:
-            uvloop.run(_run(config, f"/dev/fd/{descriptor}"))
+            path = f"/dev/fd/{descriptor}"
+            uvloop.run(_run(config, Certificate(path, path)))
     else:
-        uvloop.run(_run(config, None))
+        uvloop.run(_run(config, config.certificate))
 
 
 if __name__ == "__main__":

@@ -121,9 +121,9 @@ def folder(ray: Ray, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]
     folder, graph = root / "cluster", write_graph(root / "graph")
     up = "up", "--dir", folder, "--ray", ray.address, "--graph", graph, "--replicas", 2
     assert "no room for 3" in refusal(*up, "--workers", 3)
-    assert "--role relay" in refusal(*up, "--relays", 1)
+    assert "no machine far" in refusal(*up, "--workers", 1, "--relays", 1, "--host", "relay-0=far")
     try:
-        succeed(start(*up, "--workers", 1))
+        succeed(start(*up, "--workers", 1, "--relays", 1))
         yield folder
     finally:
         on_this_machine = map(ClusterFolder.at(folder).run, (PLACER, GATEWAY))
@@ -150,7 +150,7 @@ def pids(folder: Path) -> dict[str, list[int]]:
 def test_copies_and_replicas_are_on_different_machines(folder: Path, expected: Expected) -> None:
     status = json.loads(succeed(start("status", "--dir", folder, "--json")))
     hosts = [node["host"] for node in status["nodes"] if node["name"] not in (PLACER, GATEWAY)]
-    assert len(hosts) == len(set(hosts) & set(MACHINES)) == 5
+    assert len(hosts) == len(set(hosts) & set(MACHINES)) == 6
     expected.check_and_write(folder)
 
 
@@ -179,6 +179,24 @@ def test_lost_machines_are_replaced(ray: Ray, folder: Path, expected: Expected) 
     ray.start(log.host)
     await_healthy(folder)
     eventually(lambda: len({node.host for node in nodes(folder, "worker")} - {worker.host}) == 2)
+    expected.check_and_write(folder)
+
+
+def test_a_relay_moves_when_its_machine_is_lost(ray: Ray, folder: Path, expected: Expected) -> None:
+    await_healthy(folder)
+    lost = eventually(lambda: nodes(folder, "relay")[0].host)
+    ray.kill(lost)
+    eventually(lambda: nodes(folder, "relay")[0].host not in ("", lost), PATIENCE_S)
+    expected.check_and_write(folder)
+    ray.start(lost)
+    await_healthy(folder)
+
+
+def test_new_tokens_lose_nothing(folder: Path, expected: Expected) -> None:
+    old = (folder / "tokens" / "read").read_text().strip()
+    succeed(start("rotate-tokens", "--dir", folder))
+    with pytest.raises(graphtide.Unauthorized):
+        graphtide.connect(folder, token=old)
     expected.check_and_write(folder)
 
 

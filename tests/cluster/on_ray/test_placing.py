@@ -12,6 +12,7 @@ from graphtide.cluster.on_ray.placing import (
     Crew,
     Machine,
     place_log,
+    place_relays,
 )
 
 
@@ -54,6 +55,12 @@ def test_the_head_is_used_last():
 def test_a_cluster_that_would_not_survive_a_lost_machine_is_refused(cpus, chosen, reason):
     with pytest.raises(ClusterError, match=reason):
         place_log(machines(*cpus), chosen, {0: 1, 1: 1})
+
+
+def test_a_relay_goes_where_it_is_wanted_or_else_where_most_cpus_are_free():
+    preferred = {"new": [], "wanted": ["m1", "m2"], "stays": ["gone", "m2"], "moves": ["gone"]}
+    hosts = place_relays(preferred, machines(8, 1, 4, 3), taken=["m1", "m2", "m3"])
+    assert hosts == {"wanted": "m1", "stays": "m2", "new": "m2", "moves": "m3"}
 
 
 def test_a_worker_that_is_starting_gets_longer_than_one_that_has_answered():

@@ -5,7 +5,6 @@ opinion of which machines are alive is not trusted, since it must be told to be 
 (see `docs/deployment.md`).
 """
 
-import hashlib
 import logging
 import socket
 import subprocess
@@ -23,7 +22,7 @@ from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.on_ray.placing import Machine
 from graphtide.cluster.processes import server_environment
-from graphtide.cluster.settings import NodeSettings
+from graphtide.cluster.settings import NodeRole, NodeSettings
 from graphtide.node.children import bound_to_this_process
 
 try:
@@ -44,13 +43,13 @@ logger = logging.getLogger(__name__)
 class NodeActor:
     """Runs on the node's machine, with the node's files where `up` would keep them on its own."""
 
-    def __init__(self, settings: bytes, path: str) -> None:
+    def __init__(self, settings: bytes, path: str, cluster_name: str) -> None:
         node = msgspec.json.decode(settings, type=NodeSettings)
         folder = ClusterFolder(Path(path))
         folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._run = folder.run(node.name)
         # An earlier cluster in the same folder may have left its data on this machine.
-        data = folder.data(node.name) / _cluster_name(node.access.token)
+        data = folder.data(node.name) / cluster_name
         self._command = programs.prepare(node, self._run, data)
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._keep_running, daemon=True)
@@ -79,8 +78,9 @@ class NodeActor:
 class RayCluster:
     """Made by `joined`. Its calls wait for as long as Ray's head is away."""
 
-    def __init__(self, folder: ClusterFolder) -> None:
+    def __init__(self, folder: ClusterFolder, name: str) -> None:
         self._folder = folder
+        self._name = name
         self._actor_class = ray.remote(NodeActor)
 
     def machines(self) -> list[Machine]:
@@ -103,10 +103,10 @@ class RayCluster:
         self._actor_class.options(
             name=f"{node.name}@{machine.ray_id}",
             lifetime="detached",
-            num_cpus=1,
+            num_cpus=0 if node.role is NodeRole.RELAY else 1,
             max_restarts=-1,
             scheduling_strategy=NodeAffinitySchedulingStrategy(machine.ray_id, soft=False),
-        ).remote(msgspec.json.encode(node), str(self._folder.path))
+        ).remote(msgspec.json.encode(node), str(self._folder.path), self._name)
 
     def kill(self, name: str, ray_id: str) -> None:
         """Does not wait."""
@@ -127,24 +127,19 @@ class RayCluster:
 
 
 @contextmanager
-def joined(address: str, folder: ClusterFolder, token: str) -> Iterator[RayCluster]:
-    """Join Ray as a driver, in a namespace that belongs to the cluster with this token."""
+def joined(address: str, folder: ClusterFolder, name: str) -> Iterator[RayCluster]:
+    """Join Ray as a driver, in the namespace of the cluster that has this name."""
     host, _, port = address.rpartition(":")
     if port.isdigit() and not _accepts((host, int(port))):
         raise ClusterError(f"Ray's head does not answer at {address}")
-    namespace = _cluster_name(token)
     try:
-        ray.init(address, namespace=namespace, log_to_driver=False, logging_level=logging.ERROR)
+        ray.init(address, namespace=name, log_to_driver=False, logging_level=logging.ERROR)
     except (ConnectionError, ValueError, RuntimeError) as error:
         raise ClusterError(f"cannot join Ray at {address}: {error}") from error
     try:
-        yield RayCluster(folder)
+        yield RayCluster(folder, name)
     finally:
         ray.shutdown()
-
-
-def _cluster_name(token: str) -> str:
-    return f"graphtide-{hashlib.sha512(token.encode()).hexdigest()[:12]}"
 
 
 def _machine(node: dict[str, Any]) -> Machine:

@@ -7,7 +7,7 @@ from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.on_ray.placing import place_log
 from graphtide.cluster.options import Options
-from graphtide.cluster.settings import GATEWAY
+from graphtide.cluster.settings import LOG_NAMES
 
 
 def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
@@ -18,24 +18,22 @@ def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
     shape, given = options.shape, options.placements or {}
     if shape.spares or options.cpus or options.keeper is False:
         raise ClusterError("--spares, --cpus and --no-keeper do not apply on Ray")
-    if shape.relays:
-        raise ClusterError(
-            "--relays does not apply on Ray, which does not know where the clients are: "
-            "run `graphtide node --role relay` on their machines"
-        )
-    if given.keys() - {*shape.log_names(), GATEWAY} or any(each.prefix for each in given.values()):
+    if given.keys() & shape.seats().keys() or any(each.prefix for each in given.values()):
         raise ClusterError("on Ray, workers cannot be given a --host, nor any node a --prefix")
-    with joined(options.ray, folder, token="") as ray:
+    with joined(options.ray, folder, name="graphtide") as ray:
         machines = ray.machines()
-    chosen = {name: placement.host for name, placement in given.items() if name != GATEWAY}
+    for name in given.keys() & shape.relay_names():
+        if given[name].host not in {machine.host for machine in machines}:
+            raise ClusterError(f"Ray has no machine {given[name].host} with a CPU")
+    chosen = {name: placement.host for name, placement in given.items() if name in LOG_NAMES}
     hosts = place_log(machines, chosen, dict.fromkeys(range(shape.replicas), shape.workers))
     placed = {name: Placement(host) for name, host in hosts.items()}
     return replace(options, placements=given | placed)
 
 
-def stop_nodes(address: str, folder: ClusterFolder, token: str) -> None:
+def stop_nodes(address: str, folder: ClusterFolder, name: str) -> None:
     """The placer must have stopped first, or it would start them again."""
     from graphtide.cluster.on_ray.actors import joined
 
-    with joined(address, folder, token) as ray:
+    with joined(address, folder, name) as ray:
         ray.stop_all()

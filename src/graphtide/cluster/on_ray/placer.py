@@ -15,7 +15,7 @@ from graphtide.cluster.config import ClusterConfig, Node, Placement, load_config
 from graphtide.cluster.layout import PLACER, ClusterFolder
 from graphtide.cluster.on_ray.actors import RayCluster, joined
 from graphtide.cluster.on_ray.crew_file import load_crew, save_crew
-from graphtide.cluster.on_ray.placing import Absences, Machine
+from graphtide.cluster.on_ray.placing import Absences, Machine, place_relays
 from graphtide.cluster.settings import NodeSettings
 from graphtide.log.connection import SYSTEM_USER, Log
 from graphtide.log.lineup import Lineup, current_lineup
@@ -23,6 +23,7 @@ from graphtide.log.questions import if_answered
 from graphtide.log.registry import Registry
 from graphtide.log.servers.vouching import verified_nodes
 from graphtide.node.logs import log_as_json
+from graphtide.node.relay.status import gather_relay_status
 from graphtide.node.worker.status import gather_status
 
 ROLL_CALL_S = 2.0
@@ -49,17 +50,20 @@ class Placer:
         while True:
             if not is_whole:
                 await asyncio.to_thread(self._place)
-            answers, log_nodes, lineup = await asyncio.gather(
+            answers, log_nodes, lineup, relays = await asyncio.gather(
                 gather_status(log, None, ROLL_CALL_S),
                 verified_nodes(system, config.shape.log_names()),
                 if_answered(current_lineup(Registry(log)), ROLL_CALL_S),
+                if_answered(gather_relay_status(log, ROLL_CALL_S / 2), ROLL_CALL_S),
             )
+            relaying = {relay.node for relay in relays or [] if relay.counters}
             answered = {status.node for status in answers}
             before = list(self._crew.workers)
             if lineup is not None:  # so the log's majority is in reach, and silence means something
                 self._dismiss(lineup, answered)
             is_whole = (
                 len(log_nodes) == len(config.log_nodes)
+                and relaying >= set(config.shape.relay_names())
                 and self._crew.workers == before
                 and len(answered & {each.name for each in before}) == sum(self._sizes.values())
             )
@@ -83,8 +87,10 @@ class Placer:
         machines = {machine.host: machine for machine in self._ray.machines()}
         self._fill(list(machines.values()))
         save_crew(self._folder, self._crew)
-        wanted = {node.name: node for node in self._nodes()}
-        actors = self._ray.actors()
+        actors, nodes = self._ray.actors(), self._nodes()
+        if self._crew.workers:  # they go first, so that relays can keep away from them
+            nodes += self._relays(list(machines.values()), actors, [node.host for node in nodes])
+        wanted = {node.name: node for node in nodes}
         for name in actors.keys() - wanted.keys():
             self._ray.kill(name, actors[name])
         for name, node in wanted.items():
@@ -114,13 +120,30 @@ class Placer:
             for each in self._crew.workers
         ]
 
+    def _relays(
+        self, machines: list[Machine], actors: dict[str, str], taken: list[str]
+    ) -> list[NodeSettings]:
+        """Each goes where the operator wants it, or else stays where it is, if it can."""
+        nodes = self._config.relay_nodes
+        preferred = {
+            node.name: [node.placement.host] * (node.placement != Placement())
+            + [each.host for each in machines if each.ray_id == actors.get(node.name)]
+            for node in nodes
+        }
+        hosts = place_relays(preferred, machines, taken)
+        return [
+            replace(self._config.settings_of(node), host=hosts[node.name], port=0)
+            for node in nodes
+            if node.name in hosts
+        ]
+
 
 def main() -> None:
     log_as_json(PLACER, PLACER)
     folder = ClusterFolder.at(sys.argv[1])
     config = load_config(folder.config_file)
     assert config.ray is not None
-    with joined(config.ray, folder, config.token) as ray:
+    with joined(config.ray, folder, config.name) as ray:
         asyncio.run(Placer(folder, config, ray).run())
 
 

@@ -1,8 +1,9 @@
 """Which machine each node goes on, and when one counts as lost. Decisions only, with no I/O.
 
-A machine holds at most one copy of the log and workers of at most one replica, and each node takes
+A machine holds at most one copy of the log and workers of at most one replica, and each takes
 one of its CPUs. A worker's name is used once, so one that was given up on and comes back is never
 taken for its replacement. Log nodes never move: two servers with one name could both vote.
+Relays keep nothing, so they move freely, and take no CPU away from the spares.
 """
 
 from collections import Counter
@@ -86,6 +87,24 @@ def place_log(
             f"Ray has no room for {without_room} of the workers: "
             "each node takes a CPU, and replicas may not share a machine"
         )
+    return hosts
+
+
+def place_relays(
+    preferred: Mapping[str, Sequence[str]], machines: Sequence[Machine], taken: Sequence[str]
+) -> dict[str, str]:
+    """A host for each relay: the first that it prefers and is there, or else the idlest.
+
+    `taken` has the host of every other node.
+    """
+    there, hosts = {machine.host for machine in machines}, dict[str, str]()
+    for name, choices in preferred.items():
+        if host := next((each for each in choices if each in there), None):
+            hosts[name] = host
+    for name in preferred:
+        if name not in hosts and machines:
+            used = Counter([*taken, *hosts.values()])
+            hosts[name] = min(machines, key=lambda m: (m.is_head, used[m.host] - m.cpus)).host
     return hosts
 
 
