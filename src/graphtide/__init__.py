@@ -52,5 +52,11 @@ _MODULES = {
 def __getattr__(name: str) -> object:
     if name not in _MODULES:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    value = globals()[name] = getattr(importlib.import_module(f"graphtide.{_MODULES[name]}"), name)
+    try:
+        module = importlib.import_module(f"graphtide.{_MODULES[name]}")
+    except ModuleNotFoundError as error:
+        if name == "export":
+            error.add_note("Exporting needs torch and PyG: install Graphtide's extra `[export]`.")
+        raise
+    value = globals()[name] = getattr(module, name)
     return value

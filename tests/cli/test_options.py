@@ -1,3 +1,4 @@
+from importlib.metadata import version
 from pathlib import Path
 
 import pytest
@@ -39,3 +40,8 @@ def test_a_misspelt_setting_is_refused(config):
     result = CliRunner().invoke(app, ["node", "--config", str(config)])
     assert result.exit_code == 2
     assert "wrokers" in result.output
+
+
+def test_the_release_can_be_asked_for():
+    result = CliRunner().invoke(app, ["--version"])
+    assert (result.exit_code, result.output.strip()) == (0, version("graphtide"))

@@ -202,6 +202,8 @@ class TestOneClusterThroughItsLife:
         assert states == ["paused", "paused", "running", "running", "paused", "running", "paused"]
         succeed(start("down", "--dir", folder))
         assert not processes_naming(folder)
+        assert "stopped" in succeed(start("status", "--dir", folder))
+        assert "is the cluster up?" in refusal("resize", "--dir", folder)
         succeed(start("up", "--dir", folder))
         expected.check_and_write(folder)
 
@@ -211,6 +213,8 @@ def test_broken_files_are_refused_before_anything_starts(folder: Path, tmp_path:
     narrow = write_graph(tmp_path / "graph", FEATURES[:, :8])
     assert str(model) in refusal("up", "--dir", folder, "--model", model)
     assert "part.parquet" in refusal("up", "--dir", folder, "--graph", narrow)
+    (narrow / "backup.json").touch()
+    assert "give its --model" in refusal("up", "--dir", folder, "--graph", narrow)
     assert "no cluster" in refusal("status", "--dir", folder)
     assert not processes_naming(folder)
 

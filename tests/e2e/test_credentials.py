@@ -37,7 +37,7 @@ def test_new_tokens_shut_out_the_old_and_keep_the_promises(folder: Path) -> None
         with pytest.raises(graphtide.Unauthorized):
             graphtide.connect(folder, token=token)
         assert Curl(folder).get("/metrics", "--oauth2-bearer", token, role=None).status == 401
-    with graphtide.connect(folder, token=tokens(folder)[1]) as client:
+    with graphtide.connect(folder, token=(folder / "tokens/write").read_text()) as client:
         client.adopt(seen)
         expected.check(client)
         assert client.remove_edges(SRC, DST, kind=9, writer="orders", sequence=1) == named

@@ -134,3 +134,8 @@ def test_weights_that_cancel_get_finer_rows_and_pass_the_trial(tmp_path):
     graphtide.export(cancelling(), tmp_path / "model.safetensors")
     last = load_model((tmp_path / "model.safetensors").read_bytes()).layers[-1]
     assert last.aggregation.row_type == np.float64
+
+
+def test_weights_without_their_model_are_refused(tmp_path):
+    with pytest.raises(graphtide.InvalidInput, match="the model itself"):
+        graphtide.export(torch.nn.Linear(2, 2).state_dict(), tmp_path / "model")

@@ -50,6 +50,8 @@ class Input(Protocol):
 def open_input(path: Path) -> Iterator[Input]:
     """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read."""
     name = "standard input" if path == STANDARD_INPUT else str(path)
+    if path.is_dir():
+        raise InvalidInput(f"{name} is a folder: name its files, such as {path / '*.parquet'}")
     with ExitStack() as stack:
         with _reading(name):
             file = sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb")
@@ -167,7 +169,8 @@ class _JsonLines:
         try:
             return self._decoder.decode(self._held[row])
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise self._complaint(row, str(error)) from error
+            hint = " (only Parquet and JSON lines are read)" * (self._removed + row == 0)
+            raise self._complaint(row, f"{error}{hint}") from error
 
     def _complaint(self, row: int, reason: str) -> InvalidInput:
         return InvalidInput(f"{self.name}: line {self._removed + row + 1}: {reason}")

@@ -69,10 +69,13 @@ def up(
         certificate=parsing.certificate(certificate, certificate_key),
         placements=parsing.placements(hosts, prefixes),
     )
+    config_file = ClusterFolder.at(folder).config_file
+    if graph and not model and not config_file.exists():
+        typer.echo("There is no --model, so this will serve an untrained GraphSAGE of width 16.")
     with progress_bar() as report:
         local.up(folder, options, report, timeout)
     typer.echo(f"Serving. Connect with graphtide.connect({str(folder)!r}).")
-    url = load_config(ClusterFolder.at(folder).config_file).gateway_url
+    url = load_config(config_file).gateway_url
     typer.echo(f"The HTTP API and the status page are at {url}")
 
 

@@ -77,6 +77,8 @@ def watch_status(look: Callable[[], ClusterStatus]) -> NoReturn:
 
 
 def _headline(status: ClusterStatus) -> str:
+    if {node.state for node in status.nodes} == {"down"}:
+        return "[red]stopped[/]; `graphtide up` starts it again"
     health = f"[yellow]waiting for {status.amiss}[/]" if status.amiss else "[green]healthy[/]"
     return f"position {status.position}, {health}"
 
@@ -116,7 +118,7 @@ def _state(node: NodeStatus) -> str:
 
 def _doing(node: NodeStatus, status: ClusterStatus) -> str:
     if "gateway" in node.roles:
-        return f"serves {status.gateway_url}"
+        return f"serves {status.gateway_url}" if node.state == "running" else ""
     if "relay" in node.roles:
         return "relays reads"
     worker = node.worker

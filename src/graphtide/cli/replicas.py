@@ -1,11 +1,14 @@
 """The commands that replace a running cluster's replicas: with another size, or another model."""
 
+import asyncio
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from graphtide.cli import options as shared
+from graphtide.protocol.access import Access
+from graphtide.protocol.tokens import Role
 
 Workers = Annotated[
     int | None, typer.Option(min=1, help="Workers in each replica (default: as now).")
@@ -57,10 +60,17 @@ def _replace(
     from graphtide.cluster.replacing import Spares, Wish, replace_replicas
 
     wish = Wish(workers, replicas, read_model_file(model) if model else None)
+    access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
+    asyncio.run(_require_up(access))
     with progress_bar() as report:
         if folder is not None:
             serving = local.replace(folder, wish, report, timeout_s)
         else:
-            access = shared.as_admin(log, token)
             serving = replace_replicas(access, wish, Spares(), Patience(timeout_s, report))
     typer.echo(f"Serving model {serving.model} on {serving.workers} workers.")
+
+
+async def _require_up(access: Access) -> None:
+    """Or the whole timeout would be spent waiting for a cluster that was stopped."""
+    async with shared.connected(access, Role.ADMIN):
+        return

@@ -14,6 +14,7 @@ Target = str | os.PathLike[str] | Sequence[str]
 
 def resolve(target: Target, token: str | None) -> Access:
     """Where the log is, and the token to show. A given token overrides a folder's."""
+    token = token and token.strip()  # as it was read from its file
     if isinstance(target, str) and "://" in target:
         urls = [url.strip() for url in target.split(",")]
     elif isinstance(target, str | os.PathLike):
@@ -34,5 +35,6 @@ def _read_access(folder: Path) -> Access:
         raise Unauthorized(f"this user may not read {path}") from error
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInput(
-            f"{folder} is neither a cluster's folder nor a URL like nats://host:port ({error})"
+            f"{folder} is neither a folder in which `graphtide up` has finished, "
+            f"nor a URL like nats://host:port ({error})"
         ) from error

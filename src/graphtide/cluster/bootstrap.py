@@ -68,6 +68,7 @@ class Patience:
 
 def checked_model(model: Path | None, graph: Path | None, feature_limit: float | None) -> bytes:
     """The model file's contents, once it and the graph's files have passed a quick check."""
+    from graphtide.cluster import backup
     from graphtide.cluster.graph_files import find_pieces
     from graphtide.model.files import load_model, stand_in
 
@@ -77,6 +78,8 @@ def checked_model(model: Path | None, graph: Path | None, feature_limit: float |
     except InvalidInput as error:
         raise InvalidInput(f"{model or 'the stand-in model'}: {error}") from error
     if graph is not None:
+        if model is None and (graph / backup.MANIFEST).exists():
+            raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
         find_pieces(graph, schema)
     return content
 

@@ -146,7 +146,8 @@ def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
 
 def _column_problem(columns: pa.Schema, name: str, schema: Schema) -> str | None:
     if columns.names.count(name) != 1:
-        return f"there must be one column named {name}, but the columns are {columns.names}"
+        hint = " (give zeros, if all edges are of one kind)" * (name == "kind")
+        return f"there must be one column named {name}, but the columns are {columns.names}{hint}"
     found = columns.field(name).type
     if name != "features":
         return None if pa.types.is_integer(found) else f"{name} must hold integers, not {found}"

@@ -33,7 +33,8 @@ def authorize(request: Request, own_token: str, needed: Role) -> None:
         granted = role_granted(shown, own_token) if scheme.lower() == "bearer" else None
     if granted is None:
         challenge = {"WWW-Authenticate": 'Basic realm="Graphtide"'}  # makes a browser ask
-        raise HTTPException(401, "the token is missing or wrong", challenge)
+        hint = "send one from the cluster's tokens/ as a bearer token, or as a browser's password"
+        raise HTTPException(401, f"the token is missing or wrong: {hint}", challenge)
     if granted < needed:
         raise HTTPException(403, f"this needs the {needed.label} token, as a bearer token")
 

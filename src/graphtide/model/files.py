@@ -71,7 +71,10 @@ def _parse(data: bytes) -> tuple[_Tensors, dict[str, Any]]:
     try:
         tensors = safetensors.numpy.load(data)
     except (safetensors.SafetensorError, KeyError, TypeError) as error:
-        raise InvalidInput(f"the model is not a readable safetensors file: {error}") from error
+        raise InvalidInput(
+            f"the model is not a readable safetensors file ({error}); "
+            "write one with graphtide.export"
+        ) from error
     try:
         header = json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])
         description = json.loads(header["__metadata__"]["graphtide"])

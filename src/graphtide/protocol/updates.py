@@ -160,7 +160,7 @@ def _integers(name: str, values: ArrayLike, count: int | None = None) -> NDArray
     if column.ndim != 1:
         raise InvalidInput(f"{name} must have one dimension, not shape {column.shape}")
     if count is not None and len(column) != count:
-        raise InvalidInput(f"{name} has {len(column)} rows, but op has {count}")
+        raise InvalidInput(f"{name} has {len(column)} rows, but the batch has {count}")
     if len(column) == 0:
         return np.zeros(0, np.int64)
     if column.dtype.kind not in "iu":

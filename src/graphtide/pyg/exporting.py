@@ -45,6 +45,8 @@ def export(
     x, edge_index and, for R-GCN, edge_type. `width` is the number of features, if that is not what
     the model's first module takes.
     """
+    if not isinstance(model, torch.nn.Module):
+        raise InvalidInput(f"export takes the model itself and a path, not {type(model).__name__}")
     if direction not in get_args(Direction):
         raise InvalidInput(f"the direction must be one of {get_args(Direction)}, not {direction!r}")
     model = _for_inference(model)
