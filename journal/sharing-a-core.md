@@ -27,6 +27,30 @@ with it. At nice 10 it gets a tenth.
 Niceness did next to nothing the first time that we tried (p99 18.8 ms without, 17.7 ms with). Each
 node then ran in a session of its own, and Linux shares cores between sessions first.
 
+## Starved by other programs
+
+A tenth of a core is not enough. The independent check twice saw a cluster stay stale for over 90 s on
+an overloaded machine, and the first rehearsal of [the soak](soak.md) fell 30 s behind in the same way.
+A worker that has a core to itself cannot move away, and a replica goes at the pace of its slowest worker.
+
+| option | |
+|---|---|
+| no niceness | the table above: read p99 18 ms, with a limit of 20 |
+| raise the main thread instead, or take the niceness back | takes a privilege |
+| normal priority whenever rows are stale | a recovering replica would starve a healthy one on the same cores, and a one-core machine its own reads. Not built |
+| **normal priority for a minute, once the kernel's count shows the thread waiting behind other programs four times as long as it ran** | chosen. The work moves to a second thread, which was never niced |
+
+`graphtide bench steady --shares 2 --rate 38k --seconds 40`, with one busy loop put on the first
+worker's core after 5 s. One run each, on a machine that was busy besides:
+
+| | send to visible, p50 | stale reads | refused writes |
+|---|---|---|---|
+| always niced | 3.9 s | 34,029 | 831 |
+| now | 0.57 s | 8,003 | 291 |
+
+It looks only between windows, so the first starved windows still make rows stale, and do so again
+each minute for as long as the other program stays.
+
 ## Snapshots that made rows stale
 
 With windows of 0.3 s, send-to-visible was usually under 1 s, but jumped to as much as 2.05 s when

@@ -8,7 +8,8 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
+from functools import partial
 from itertools import islice
 from queue import SimpleQueue
 from typing import NoReturn
@@ -21,6 +22,7 @@ from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.worker import pacing
 from graphtide.node.worker.dumps import Copy, Dumps
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.status import Timings
 
 RECENT_WINDOWS = 32
@@ -31,13 +33,13 @@ logger = logging.getLogger(__name__)
 
 
 class Driver:
-    """Drives `worker` on `thread`, an executor with a single thread."""
+    """Drives `worker` on `thread`."""
 
     def __init__(
         self,
         worker: Worker,
         feed: LogFeed | EmptyFeed,
-        thread: ThreadPoolExecutor,
+        thread: DataflowThread,
         on_published: Callable[[], None],
         dumps: Dumps,
     ) -> None:
@@ -54,7 +56,7 @@ class Driver:
 
     async def run(self, mesh: Mesh) -> None:
         """Work until the generation ends in `LinkBroken` or `Trimmed`, which is raised."""
-        await asyncio.wrap_future(self._thread.submit(self._run, mesh))
+        await asyncio.wrap_future(self._thread.submit(partial(self._run, mesh)))
 
     async def image(self) -> Image:
         """A copy of the graph, made after the next window."""
@@ -63,27 +65,34 @@ class Driver:
         return await asyncio.wrap_future(request)
 
     def _run(self, mesh: Mesh) -> NoReturn:
+        self._thread.step(partial(self._join, mesh))
+        while True:
+            if self.worker.recovering:
+                self._thread.step(partial(self._recover, mesh))
+            self._thread.step(partial(self._advance, mesh))
+
+    def _join(self, mesh: Mesh) -> None:
         logger.info("joined in %.2f s", _run_rounds(self.worker.join(self.feed), mesh))
         if not self._has_memory:
             tuning.return_freed_memory()  # restoring a graph takes almost as much again
             self.worker.claim_memory()
             self._has_memory = True
-        while True:
-            if self.worker.recovering:
-                self._recover(mesh)
-            if isinstance(self.feed, LogFeed):
-                self.feed.wait(self.worker.position, pacing.IDLE_WINDOW_INTERVAL_S)
-            cost_s = self._run_window(mesh) or 0.0
-            ended_s = time.monotonic()
-            self._audit(mesh)
-            self._copy_if_asked()
-            self._dump_if_agreed()
-            if ended_s >= self._hubs_due_s:
-                self._hubs_due_s = ended_s + HUBS_INTERVAL_S
-                self.largest_hubs = self.worker.graph.largest_hubs(HUBS_LISTED)
-            # Feeders set the pace. The others wait for them in the next window's first round.
-            if isinstance(self.feed, LogFeed) and not self.feed.offer().behind:
-                time.sleep(max(0.0, ended_s + pacing.rest_s(cost_s) - time.monotonic()))
+
+    def _advance(self, mesh: Mesh) -> None:
+        """One window, the chores after it, and the rest before the next."""
+        if isinstance(self.feed, LogFeed):
+            self.feed.wait(self.worker.position, pacing.IDLE_WINDOW_INTERVAL_S)
+        cost_s = self._run_window(mesh) or 0.0
+        ended_s = time.monotonic()
+        self._audit(mesh)
+        self._copy_if_asked()
+        self._dump_if_agreed()
+        if ended_s >= self._hubs_due_s:
+            self._hubs_due_s = ended_s + HUBS_INTERVAL_S
+            self.largest_hubs = self.worker.graph.largest_hubs(HUBS_LISTED)
+        # Feeders set the pace. The others wait for them in the next window's first round.
+        if isinstance(self.feed, LogFeed) and not self.feed.offer().behind:
+            time.sleep(max(0.0, ended_s + pacing.rest_s(cost_s) - time.monotonic()))
 
     def _recover(self, mesh: Mesh) -> None:
         """Replay the log, up to the window that rebuilds the derived state and publishes it."""
@@ -106,7 +115,7 @@ class Driver:
         _run_rounds(islice(rounds, 1 + self.worker.grid.has_carriers), mesh)
         cost_s = _run_rounds(rounds, mesh)
         self.timings.window_s += cost_s
-        self.timings.cpu_s = time.thread_time()
+        self.timings.cpu_s = self._thread.cpu_s
         if self.worker.counters.windows == windows:
             return None
         self._on_published()

@@ -14,7 +14,6 @@ import os
 import secrets
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -50,6 +49,7 @@ from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.generations import Generations
 from graphtide.node.worker.membership import StartOver, Tenure
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.proving import Duties, Prover, parent_of
 from graphtide.node.worker.restoring import fetch_start
 from graphtide.node.worker.snapshotting import Pace, Schedule, Snapshotter, time_of_day_s
@@ -73,7 +73,7 @@ class WorkerProcess:
         self._registry = Registry(log)
         self._storage = open_storage(self._registry, description.storage, config.token)
         self._incarnation = secrets.token_hex(8)
-        self._thread = ThreadPoolExecutor(1, "dataflow", tuning.lower_thread_priority)
+        self._thread = DataflowThread()
         self._view = ServedView()
         self._seat: Seat | None = None
         self._running: _Running | None = None
