@@ -24,6 +24,7 @@ from variants import VARIANTS
 from graphtide import Op, Updates
 from graphtide.dataflow.grid import Grid
 from graphtide.dataflow.ports import Offer
+from graphtide.dataflow.rounds import tell_all
 from graphtide.dataflow.routing import route
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Tuning, Worker
@@ -64,6 +65,9 @@ class Feed:
     def marks(self):
         return []
 
+    def peek(self, position):
+        return self.batches
+
     def take(self, position):
         batches, self.batches = self.batches, []
         return batches
@@ -98,12 +102,12 @@ def load_image(options, market, index, schema):
 def timed_window(worker, feed, mesh):
     """CPU seconds in each of PHASES, and seconds in all.
 
-    The layers' rounds are taken to be the last two, so in a grid or with spreading, trust the sum.
+    The layers' rounds are taken to be the last two, so in a grid, trust the sum.
     """
-    rounds = worker.window(feed)
-    mesh.run(next(rounds))  # it waits for the workers that are still generating updates
+    for exchange in tell_all(worker.grid):  # wait for those that are still generating updates
+        mesh.run(exchange)
     began, marks = time.monotonic(), [time.thread_time()]
-    for exchange in rounds:
+    for exchange in worker.window(feed):
         marks.append(time.thread_time())
         mesh.run(exchange)
         marks.append(time.thread_time())

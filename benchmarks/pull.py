@@ -77,6 +77,9 @@ class Feed:
     def marks(self):
         return []
 
+    def peek(self, position):
+        return self.batches
+
     def take(self, position):
         batches, self.batches = self.batches, []
         return batches

@@ -8,6 +8,8 @@ import pytest
 
 from graphtide.dataflow import deltas, mirrors, multicast, reading, rounds
 from graphtide.dataflow.layer import Layer
+from graphtide.dataflow.ports import UNLIMITED
+from graphtide.dataflow.routing import Router
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import partition
 from graphtide.graph.blocks import NUMBER_SHIFT, ORDER_SHIFT
@@ -130,6 +132,12 @@ def forget_what_came_before_a_top_up(apply, graph, records, features, changes):
     apply(graph, records, features, changes)
 
 
+def drop_records_from_beyond_the_window(release, router, after, end):
+    due = release(router, after, end)
+    release(router, after, UNLIMITED)
+    return due
+
+
 @pytest.mark.parametrize(
     ("owner", "method", "bug", "dense_share"),
     [
@@ -140,6 +148,7 @@ def forget_what_came_before_a_top_up(apply, graph, records, features, changes):
         (Partition, "_reclassify", demote_without_moving_the_arcs, 1e9),
         (reading.Reader, "warn", overwrite_without_warning, 0.0),
         (Partition, "apply", forget_what_came_before_a_top_up, 0.0),
+        (Router, "release", drop_records_from_beyond_the_window, 1e9),
     ],
 )
 def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, dense_share):

@@ -1,6 +1,7 @@
 """The exchange that opens a window. Every worker leaves it with the same plan.
 
 Since each hears from all, it also tells a worker that every peer has ended the window before.
+The same rounds carry the records of all that each worker offers, ahead of the plan.
 """
 
 from collections.abc import Generator
@@ -9,7 +10,8 @@ from typing import NamedTuple
 from graphtide.dataflow.grid import Grid
 from graphtide.dataflow.ports import Audit, Feed, Round
 from graphtide.dataflow.recovery import Trust
-from graphtide.dataflow.rounds import tell_all
+from graphtide.dataflow.rounds import announcement, by_worker, scatter
+from graphtide.dataflow.routing import Routed, Router
 
 _NO_MARK = Audit(-1, 0, 0)
 
@@ -35,12 +37,15 @@ class Plan(NamedTuple):
     spread_lengths: list[int]  # by worker
 
 
-def agree(grid: Grid, feed: Feed, standing: Standing) -> Generator[Round, None, Plan]:
+def agree(
+    grid: Grid, feed: Feed, router: Router, standing: Standing
+) -> Generator[Round, None, Plan]:
     """Go as far as the worker that has the least of its share of the log."""
     reach, is_behind, mark = _reach(feed, standing)
-    reaches, behind, trusts, dense, spread_lengths, tickets, *marks = yield from tell_all(
-        grid, reach, is_behind, *standing, *mark
-    )
+    own = announcement(grid, reach, is_behind, *standing, *mark)
+    announced, *routed = yield from scatter(grid, own, *router.route(feed, reach))
+    router.hold(Routed(*routed))
+    reaches, behind, trusts, dense, spread_lengths, tickets, *marks = by_worker(announced)
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log
     return Plan(

@@ -75,8 +75,11 @@ class Feed(Protocol):
     def marks(self) -> list[Audit]:
         """The marks since the last `seek` or `take`, in order, at least up to the last offer."""
 
+    def peek(self, position: int) -> list[tuple[int, Batch]]:
+        """The batches held up to `position`, which was offered, in order of position."""
+
     def take(self, position: int) -> list[tuple[int, Batch]]:
-        """Hand over the batches up to `position`, which was offered, in order of position."""
+        """As `peek`, and hold them no longer."""
 
 
 class EmptyFeed:
@@ -89,6 +92,9 @@ class EmptyFeed:
         return Offer(UNLIMITED, behind=False)
 
     def marks(self) -> list[Audit]:
+        return []
+
+    def peek(self, position: int) -> list[tuple[int, Batch]]:
         return []
 
     def take(self, position: int) -> list[tuple[int, Batch]]:

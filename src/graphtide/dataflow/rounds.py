@@ -51,10 +51,20 @@ def scatter(grid: Grid, *tables: Table) -> Generator[Round, None, list[NDArray[A
 
 def tell_all(grid: Grid, *numbers: int) -> Generator[Round, None, list[list[int]]]:
     """For each of the numbers, what every worker has in its place."""
+    (told,) = yield from scatter(grid, announcement(grid, *numbers))
+    return by_worker(told)
+
+
+def announcement(grid: Grid, *numbers: int) -> Table:
+    """A table that tells every worker these numbers."""
     rows = np.tile(np.array([grid.index, *numbers], np.int64), (grid.workers, 1))
-    (told,) = yield from scatter(grid, Table(rows, np.ones(grid.workers, np.int64)))
-    by_worker: list[list[int]] = told[told[:, 0].argsort(), 1:].T.tolist()
-    return by_worker
+    return Table(rows, np.ones(grid.workers, np.int64))
+
+
+def by_worker(announced: Int64s) -> list[list[int]]:
+    """From everyone's announcements: for each of the numbers, what every worker has there."""
+    numbers: list[list[int]] = announced[announced[:, 0].argsort(), 1:].T.tolist()
+    return numbers
 
 
 def _hop(

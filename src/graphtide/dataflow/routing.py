@@ -2,6 +2,9 @@
 
 Each batch is routed by one worker. Records keep their batch's position and their order within it,
 so an owner that sorts by position, stably, has them in the order of the log.
+
+Batches are routed before the window's end is agreed, and so by a spread list that may be about to
+grow. That only adds records, for the owner of an edge's senior end, who drops them.
 """
 
 from collections.abc import Sequence
@@ -9,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.ports import Garbled
+from graphtide.dataflow.ports import Feed, Garbled
 from graphtide.dataflow.rounds import Table
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import (
@@ -48,13 +51,70 @@ class Routed(NamedTuple):
         )
 
 
+class Router:
+    """One generation's records, from the feed until a window takes them in.
+
+    Each batch is routed once. What arrives from beyond a window's end is held for a later one. It
+    is bounded, since its batches count towards their feed's offer until they are taken.
+    """
+
+    def __init__(self, graph: Partition, positions: Sequence[int]) -> None:
+        """`positions` are those of the workers' graphs, which need no record up to there."""
+        self._graph, self._positions = graph, np.array(positions)
+        self._routed_to = min(positions)
+        self._held = Routed(np.zeros((0, 3), np.int64), graph.features.array[:0])
+
+    def route(self, feed: Feed, reach: int) -> list[Table]:
+        """Each worker's records and features, of the batches up to `reach` not yet routed."""
+        batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._routed_to]
+        self._routed_to = max(self._routed_to, reach)
+        is_due = self._positions < reach
+        return [table.only_for(is_due) for table in _route_all(batches, self._graph)]
+
+    def hold(self, arrived: Routed) -> None:
+        """Keep what all routers had for this worker. Raises `Garbled` unless it is sound."""
+        records, features = _checked(arrived)
+        self._held = Routed(
+            np.concatenate([self._held.records, records]),
+            np.concatenate([self._held.features, features]),
+        )
+
+    def release(self, after: int, end: int) -> Routed:
+        """The records beyond `after` and up to `end`, in the order of the log."""
+        records, features = _sort(self._held, after)
+        due = np.count_nonzero(positions_of(records) <= end)
+        featured = len(features) - np.count_nonzero(ops_of(records[due:]) == Op.SET_FEATURES)
+        self._held = Routed(records[due:].copy(), features[featured:].copy())
+        return Routed(records[:due], features[:featured])
+
+
 def route(batch: Batch, workers: int, positions: Int64s | int = 0) -> list[Routed]:
     """What each partition gets of a batch, if no vertex is spread."""
     records, features = _route(batch, workers, positions, Seniority(np.zeros(0, np.int64)))
     return [Routed(*part) for part in zip(records.split(), features.split(), strict=True)]
 
 
-def route_all(batches: Sequence[tuple[int, Batch]], graph: Partition) -> tuple[Table, Table]:
+def merge(records: Int64s, features: Float32s, after: int) -> Routed:
+    """The records from all routers whose position is beyond `after`, in the order of the log."""
+    return _sort(_checked(Routed(records, features)), after)
+
+
+def _checked(routed: Routed) -> Routed:
+    if not routed.is_sound():
+        raise Garbled("a peer's records are not those of any batch")
+    return routed
+
+
+def _sort(routed: Routed, after: int) -> Routed:
+    records, features = routed
+    positions, sets_features = positions_of(records), ops_of(records) == Op.SET_FEATURES
+    return Routed(
+        records.take(_in_order(positions, after), axis=0),
+        features.take(_in_order(positions[sets_features], after), axis=0),
+    )
+
+
+def _route_all(batches: Sequence[tuple[int, Batch]], graph: Partition) -> tuple[Table, Table]:
     """The records and the features for each worker, from batches in order with their positions."""
     if not batches:
         counts = np.zeros(graph.workers, np.int64)
@@ -64,17 +124,6 @@ def route_all(batches: Sequence[tuple[int, Batch]], graph: Partition) -> tuple[T
     sizes = [len(batch.op) for _, batch in batches]
     positions = np.repeat([position for position, _ in batches], sizes)
     return _route(joined, graph.workers, positions, graph.seniority)
-
-
-def merge(records: Int64s, features: Float32s, after: int) -> Routed:
-    """The records from all routers whose position is beyond `after`, in the order of the log."""
-    if not Routed(records, features).is_sound():
-        raise Garbled("a peer's records are not those of any batch")
-    positions, sets_features = positions_of(records), ops_of(records) == Op.SET_FEATURES
-    return Routed(
-        records.take(_in_order(positions, after), axis=0),
-        features.take(_in_order(positions[sets_features], after), axis=0),
-    )
 
 
 def _route(

@@ -27,9 +27,12 @@ class _Steps:
     def marks(self) -> list[Audit]:
         return []
 
+    def peek(self, position: int) -> list[tuple[int, Batch]]:
+        return list(enumerate(self._batches, 1))[self._position : position]
+
     def take(self, position: int) -> list[tuple[int, Batch]]:
-        positions, self._position = range(self._position + 1, position + 1), position
-        return [(each, self._batches[each - 1]) for each in positions]
+        batches, self._position = self.peek(position), position
+        return batches
 
 
 def compile_kernels(model: Model | None = None) -> None:

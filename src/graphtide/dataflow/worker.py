@@ -2,7 +2,7 @@
 
 A window takes the replica from one position to another:
 
-    agree on its end -> route -> apply to the graph -> each layer in turn -> publish
+    route, and agree on its end -> apply to the graph -> each layer in turn -> publish
 
 The graph is changed in one step, between rounds, and only by records beyond its position, so it is
 right whenever a worker is interrupted. Everything else is derived. After `join`, the first
@@ -30,8 +30,8 @@ from graphtide.dataflow.patchwork import Patchwork
 from graphtide.dataflow.ports import Audit, AuditReport, Feed, Round
 from graphtide.dataflow.reading import Reader
 from graphtide.dataflow.recovery import Trust, newcomers, owed
-from graphtide.dataflow.rounds import scatter, tell_all
-from graphtide.dataflow.routing import merge, route_all
+from graphtide.dataflow.rounds import tell_all
+from graphtide.dataflow.routing import Router
 from graphtide.dataflow.spreading import Spreading
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import ReadableRows, Rows
@@ -90,8 +90,8 @@ class Worker:
         # For audits and dumps, which thus take no lock that a client's read waits for.
         self._own_reader = Reader(model, self.graph.sources.blocks, 0)
         self.layers = self._build_layers(model, tuning)
-        self._routed_to = self.position  # the same on every worker; a graph may be ahead of it
-        self._joined_at = [self.position] * workers  # each graph's position at the last `join`
+        self._agreed_to = self.position  # the same on every worker; a graph may be ahead of it
+        self._router = Router(self.graph, [self.position] * workers)
         self._whole_at = self.position  # before which some graph is ahead, or a patchwork
 
     @property
@@ -125,9 +125,10 @@ class Worker:
         """Begin a generation: go back in the log to the graph that is furthest behind."""
         self._trust, self._due_audit = min(self._trust, Trust.MIRRORS), None
         whole_at = self._patchwork.whole_at if self._patchwork else self.position
-        self._joined_at, wholes = yield from tell_all(self.grid, self.position, whole_at)
-        self._routed_to, self._whole_at = min(self._joined_at), max(wholes)
-        feed.seek(self._routed_to)
+        positions, wholes = yield from tell_all(self.grid, self.position, whole_at)
+        self._agreed_to, self._whole_at = min(positions), max(wholes)
+        self._router = Router(self.graph, positions)
+        feed.seek(self._agreed_to)
         if self._unrestored:  # only now, so that every worker's feed fills meanwhile
             self.graph.restore(self._unrestored)
             self.graph.spread(self._unrestored.spread_ids, Changes())
@@ -145,16 +146,16 @@ class Worker:
         plan = yield from self._agree(feed)
         if self._trust is not Trust.MIRRORS:  # all have what they were sent, or will get every row
             self._changes = Changes()
-        if plan.end == self._routed_to and not self.recovering:
+        if plan.end == self._agreed_to and not self.recovering:
             return
         yield from self.spreading.adopt(plan.spread_lengths, self._changes)
-        yield from self._advance_graph(feed, plan.end)
+        self._advance_graph(feed, plan.end)
         passed = plan.mark
         if plan.tops_up:
             # Those updates took a while to apply. Whatever arrived meanwhile costs little now,
             # and would otherwise wait for all of this window and all of the next.
             plan = yield from self._agree(feed)
-            yield from self._advance_graph(feed, plan.end)
+            self._advance_graph(feed, plan.end)
             passed = plan.mark or passed
         if self.recovering and (plan.is_behind or plan.end < self._whole_at):
             self._changes.arcs.clear()  # no delta will be applied
@@ -177,22 +178,19 @@ class Worker:
     def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
         is_dense, spread_length = self.layers[-1].is_dense, len(self.spreading.known)
         standing = Standing(self._trust, is_dense, spread_length, self.dump_ticket)
-        plan = yield from agree(self.grid, feed, standing)
+        plan = yield from agree(self.grid, feed, self._router, standing)
         self._trust, self.dump_ticket = self._trust.among(plan.trusts), plan.dump_ticket
         return plan
 
-    def _advance_graph(self, feed: Feed, end: int) -> Iterator[Round]:
+    def _advance_graph(self, feed: Feed, end: int) -> None:
         batches = feed.take(end)
         self.counters.updates += sum(len(batch.op) for at, batch in batches if at > self.position)
-        tables = route_all(batches, self.graph)
-        is_due = np.array(self._joined_at) < end
-        received = yield from scatter(self.grid, *(table.only_for(is_due) for table in tables))
-        if len(received[0]):
-            routed = merge(received[0], received[1], after=self.position)
+        routed = self._router.release(self.position, end)
+        if len(routed.records):
             routed = self._patchwork.mend(routed) if self._patchwork else routed
             self.graph.apply(*routed, self._changes)
             self.counters.records += len(routed.records)
-        self._routed_to, self.position = end, max(end, self.position)
+        self._agreed_to, self.position = end, max(end, self.position)
         if self._patchwork and self.position >= self._patchwork.whole_at:
             self._patchwork = None
 

@@ -13,7 +13,8 @@ import contextlib
 import logging
 import threading
 from collections import deque
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
+from itertools import takewhile
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import Audit, Offer
@@ -120,8 +121,15 @@ class LogFeed:
         with self._changed:
             return list(self._stretch.audits)
 
+    def peek(self, position: int) -> list[tuple[int, Batch]]:
+        """The batches held up to `position`, which was offered, in order of position."""
+        with self._changed:
+            return _batches_of(
+                takewhile(lambda held: held.position <= position, self._stretch.held)
+            )
+
     def take(self, position: int) -> list[tuple[int, Batch]]:
-        """Hand over the batches up to `position`, which was offered, in order of position."""
+        """As `peek`, and hold them no longer."""
         stretch = self._stretch
         taken = []
         with self._changed:
@@ -134,7 +142,7 @@ class LogFeed:
         if taken:
             freed_bytes = sum(each.cost_bytes for each in taken)
             self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
-        return [(each.position, each.batch) for each in taken if each.batch is not None]
+        return _batches_of(taken)
 
     async def run(self) -> None:
         """Fill the feed from wherever it was last told to seek, until cancelled."""
@@ -223,6 +231,10 @@ class LogFeed:
                 if step.position > stretch.offered:
                     stretch.offered = step.position
                     self._changed.notify_all()
+
+
+def _batches_of(held: Iterable[_Held]) -> list[tuple[int, Batch]]:
+    return [(each.position, each.batch) for each in held if each.batch is not None]
 
 
 def _cost_bytes(placement: Placement) -> int:

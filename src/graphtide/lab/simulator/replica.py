@@ -43,13 +43,17 @@ class _Feed:
     def marks(self) -> list[Audit]:
         return [mark for mark in self._log.marks if mark.position > self._taken]
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def peek(self, position: int) -> list[tuple[int, Batch]]:
         if not self._taken <= position <= self._held:
             raise AssertionError(f"position {position} was not offered")
-        positions, self._taken = range(self._taken + 1, position + 1), position
+        positions = range(self._taken + 1, position + 1)
         return [
             (p, self._log.batches[p - 1]) for p in positions if p % self._workers == self._index
         ]
+
+    def take(self, position: int) -> list[tuple[int, Batch]]:
+        batches, self._taken = self.peek(position), position
+        return batches
 
 
 class _Runner:
