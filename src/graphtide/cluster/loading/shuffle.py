@@ -31,7 +31,7 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.tls import as_server
 from graphtide.protocol.updates import Op
 
-_FETCHES_AT_ONCE = 4
+_FETCHES_AT_ONCE = 12  # so that a few loaders that are slow to answer hold up no others
 _ANSWERS_AT_ONCE = 16
 _REQUEST_PATIENCE_S = 5.0
 _TRANSFER_PATIENCE_S = 30.0
