@@ -71,9 +71,7 @@ def probe_requests(
     scenario: Scenario, partitions: range, every_s: float
 ) -> Iterator[list[Request]]:
     """A vertex of each of the partitions. Whoever has the first also watches the `landmarks`."""
-    market = scenario.market
-    last = np.arange(market.vertices - 48 * scenario.workers, market.vertices, dtype=np.int32)
-    one_of_each = last[np.unique(owners(market.ids(last), scenario.workers), return_index=True)[1]]
+    market, one_of_each = scenario.market, one_of_each_partition(scenario)
     for start in _block_starts(scenario):
         numbers = one_of_each[partitions]
         if 0 in partitions:
@@ -81,6 +79,13 @@ def probe_requests(
         ids = market.ids(numbers)
         steps = range(round(BLOCK_SECONDS / every_s))
         yield [Request(start + step * every_s, numbers, ids) for step in steps]
+
+
+def one_of_each_partition(scenario: Scenario) -> Int32s:
+    """Vertices of the loaded graph, in the order of their partitions."""
+    market = scenario.market
+    last = np.arange(market.vertices - 48 * scenario.workers, market.vertices, dtype=np.int32)
+    return last[np.unique(owners(market.ids(last), scenario.workers), return_index=True)[1]]
 
 
 def landmarks(scenario: Scenario, tick: int) -> Int32s:

@@ -16,18 +16,21 @@ import graphtide
 from graphtide.lab.bench.load import Duty, prepared_load
 from graphtide.lab.bench.marketplace import Marketplace
 from graphtide.lab.bench.records import Recording, Rows
+from graphtide.lab.bench.requests import one_of_each_partition
 from graphtide.lab.bench.run import CATCH_UP_TIMEOUT_S, Watcher
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import tally
 from graphtide.lab.fleet.checking import Checker
 from graphtide.lab.fleet.oracle import SlicedOracle
 from graphtide.lab.fleet.summary import Checks, Summary
-from graphtide.lab.fleet.team import Team, assembled
+from graphtide.lab.fleet.team import PATIENCE_S, Team, assembled
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.arrays import Int32s
 
 PROBE_EVERY_S = 0.05
+
+_STALE_PAUSE_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -73,18 +76,21 @@ def run(
     watcher.doing("waiting for the other load machines")
     password = msgspec.json.encode([post.cluster.token, scenario, checks_answers])
     with assembled(post.machines, post.index, password) as team:
+        saved = post.folder / "slice.npz"
+        oracle = _oracle(scenario, team, saved, watcher) if checks_answers else None
+        watcher.doing("waiting for the cluster")
+        _await_fresh(post.cluster, scenario)
         note_start = partial(history_file.write_bytes, msgspec.json.encode(after))
         began, recording = _send_load(scenario, post, team, watcher, note_start)
         tallies, cores = tally(scenario, recording), round(recording.generator_cores, 2)
         summary = Summary(scenario, post.index, team.size, began, tallies, cores)
         publish(summary)
-        if not checks_answers:
+        if oracle is None:
             return
-        oracle = _oracle(scenario, team, post.folder / "slice.npz", watcher)
         watcher.doing("checking live answers against the oracle")
         checker = Checker(team, scenario, oracle)
         live = checker.check_live(recording)
-        oracle.slice.save(post.folder / "slice.npz")
+        oracle.slice.save(saved)
         history_file.write_bytes(msgspec.json.encode(_History(after.newcomers)))
         watcher.doing("checking a sample of the quiet cluster")
         final = checker.check_quiet(partial(_read, post.cluster, scenario.market))
@@ -130,6 +136,17 @@ def _oracle(scenario: Scenario, team: Team, saved: Path, watcher: Watcher) -> Sl
         watcher.doing("dealing the loaded graph to the oracle's slices")
         oracle.load()
     return oracle
+
+
+def _await_fresh(cluster: Access, scenario: Scenario) -> None:
+    """It may still be loading. And a relay links to a worker only when it is first asked for it."""
+    ids = scenario.market.ids(one_of_each_partition(scenario))
+    deadline_s = time.monotonic() + PATIENCE_S
+    with graphtide.connect(cluster.urls, token=cluster.token, timeout=PATIENCE_S) as client:
+        while client.read(ids, timeout=PATIENCE_S).stale.any():
+            if time.monotonic() > deadline_s:
+                raise graphtide.Unavailable("the cluster's rows stay stale")
+            time.sleep(_STALE_PAUSE_S)
 
 
 def _read(cluster: Access, market: Marketplace, numbers: Int32s, position: int) -> Rows:
