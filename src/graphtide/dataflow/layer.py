@@ -208,9 +208,10 @@ class Layer:
         self._counters.rows_received += len(mirrors)
         if self.mirrored.is_being_read or not self.is_dense:
             self.mirrored.sift(mirrors, rows)
-        lengths = np.zeros(len(mirrors), np.int64)
-        for targets in () if self.is_dense else self._targets:
-            lengths += targets.lengths(mirrors)
+        if self.is_dense:
+            self.mirrored.overwrite(mirrors, rows)
+            return
+        lengths = np.add.reduce([targets.lengths(mirrors) for targets in self._targets])
         self._deltas_left -= int(lengths.sum())
         self._held.append(_Held(mirrors, rows, np.flatnonzero(lengths)))
         while self.is_dense and self._held:

@@ -5,6 +5,8 @@ A row that arrived twice would therefore change nothing.
 
 A row goes once to each group that needs it, with its *audience*: a bit for each member to hand it
 to. A carrier holds what it is given until the next round, so many rows go in several trips.
+
+A row that most of a group needs is *common*: it is packed once, and all of the group get it.
 """
 
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
@@ -17,11 +19,12 @@ from graphtide.dataflow.packing import Cargo, largest_bytes, pack, unpack
 from graphtide.dataflow.ports import Round
 from graphtide.graph.partition import Partition
 from graphtide.model.compiling import kernel
-from graphtide.protocol.arrays import Bytes, Floats, Int32s, Int64s
+from graphtide.protocol.arrays import Bools, Bytes, Floats, Int32s, Int64s
 
 CARRIED_BYTES = 32 << 20  # about what a carrier holds in one trip
 
 _CHUNK_BYTES = 1 << 18
+_COMMON_SHARE = 0.75  # of a group; below it, the rows sent in vain cost more than packing saves
 _ANOTHER_TRIP = np.zeros(1, np.uint8)  # a chunk that says so; one with rows is longer
 
 
@@ -31,10 +34,20 @@ class _Order(NamedTuple):
     numbers: Int64s
     audiences: Int32s
 
+    def select(self, wanted: Bools) -> "_Order":
+        places = np.flatnonzero(wanted)
+        return _Order(self.numbers[places], self.audiences[places])
+
+    def split(self, members: int) -> tuple["_Order", "_Order"]:
+        """The common rows, and the others. A few are not worth chunks of their own."""
+        sizes = np.bitwise_count(self.audiences.view(np.uint32))
+        is_common = sizes >= max(2, _COMMON_SHARE * members)  # so no introduction is
+        is_common &= 2 * np.count_nonzero(is_common) > len(is_common)
+        return self.select(is_common), self.select(~is_common)
+
     def without(self, place: int) -> "_Order":
         audiences = self.audiences & ~(np.int32(1) << np.int32(place))
-        wanted = np.flatnonzero(audiences)
-        return _Order(self.numbers[wanted], audiences[wanted])
+        return _Order(self.numbers, audiences).select(audiences != 0)
 
 
 def send_rows(
@@ -119,10 +132,13 @@ class _Hop:
             self._take(*unpack(chunk, self._width, has_audiences=self.has_audiences))
 
     def _chunks(self, numbers: Int64s, audiences: Int32s | None) -> Iterator[Bytes]:
-        """Packed only when the runner is ready for them."""
         if self.goes_on:
             yield _ANOTHER_TRIP
         self.rows_sent += len(numbers)
+        yield from self._packed(numbers, audiences)
+
+    def _packed(self, numbers: Int64s, audiences: Int32s | None) -> Iterator[Bytes]:
+        """Each is packed only when it is asked for, and overwrites the one before."""
         at_once = max(1, _CHUNK_BYTES // (4 * self._width))
         space = np.empty(largest_bytes(min(len(numbers), at_once), self._width), np.uint8)
         for first in range(0, len(numbers), at_once):
@@ -157,11 +173,11 @@ class _ToCarriers(_Hop):
         return Cargo(ids, rows), _Order(np.arange(len(ids)), audiences)
 
     def _hold(self, cargo: Cargo, audiences: Int32s) -> None:
-        self._held.append((*cargo, audiences))
+        self._held.append((cargo.ids.copy(), cargo.rows, audiences.copy()))
 
 
 class _ToMembers(_Hop):
-    """Sends each member of the group the rows whose audience it is in."""
+    """Sends each member of the group the common rows, and those whose audience it is in."""
 
     def __init__(
         self,
@@ -172,11 +188,18 @@ class _ToMembers(_Hop):
         goes_on: bool = False,
     ) -> None:
         super().__init__(grid.members, cargo, take, goes_on)
-        self._order, self._first = order, grid.members.start
+        self._first = grid.members.start
+        common, self._order = order.split(len(grid.members))
+        self._common_rows = len(common.numbers)
+        self._common_audience = int(np.bitwise_or.reduce(common.audiences))
+        self._common_chunks = [chunk.copy() for chunk in self._packed(common.numbers, None)]
 
     def outgoing(self, peer: int) -> Iterator[Bytes]:
-        numbers = np.empty_like(self._order.numbers)
-        return self._chunks(numbers[: _select(*self._order, peer - self._first, numbers)], None)
+        place, numbers = peer - self._first, np.empty_like(self._order.numbers)
+        if self._common_audience >> place & 1:
+            self.rows_sent += self._common_rows
+            yield from self._common_chunks
+        yield from self._chunks(numbers[: _select(*self._order, place, numbers)], None)
 
 
 @kernel

@@ -55,13 +55,12 @@ def pack(cargo: Cargo, numbers: Int64s, audiences: Int32s | None, space: Bytes) 
 
 
 def unpack(data: Bytes, width: int, *, has_audiences: bool) -> tuple[Cargo, Int32s]:
-    """A copy of what was packed. Raises `Garbled` if the sizes do not add up."""
+    """What was packed. Only the rows are copied. Raises `Garbled` if the sizes do not add up."""
     chunk = _split(data, width, has_audiences)
-    if int(np.bitwise_count(chunk.masks).sum()) + _SLACK != len(chunk.values):
-        raise Garbled("a chunk's size does not match its masks")
     rows = aligned_empty((len(chunk.ids), width), np.float32)
-    _expand(chunk, rows)
-    return Cargo(chunk.ids.copy(), rows), chunk.audiences.copy()
+    if not _expand(chunk.masks.reshape(-1), chunk.values, rows):
+        raise Garbled("a chunk's size does not match its masks")
+    return Cargo(chunk.ids, rows), chunk.audiences
 
 
 def _split(data: Bytes, width: int, has_audiences: bool) -> _Chunk:
@@ -98,10 +97,12 @@ def _squeeze(cargo: Cargo, numbers: Int64s, chunk: _Chunk) -> int:
 
 
 @kernel
-def _expand(chunk: _Chunk, rows: Float32s) -> None:
+def _expand(masks: Bytes, values: Float32s, rows: Float32s) -> bool:
+    """Whether the masks account for the values exactly. It never reads beyond them."""
     used = 0
-    for i in range(len(rows)):
-        for octet in range(chunk.masks.shape[1]):
-            mask = chunk.masks[i, octet]
-            pick_octet(rows, i * rows.shape[1] + 8 * octet, chunk.values, used, _EXPANDED, mask)
-            used += _COUNTS[mask]
+    for octet in range(len(masks)):
+        if used + _SLACK > len(values):
+            return False
+        pick_octet(rows, 8 * octet, values, used, _EXPANDED, masks[octet])
+        used += _COUNTS[masks[octet]]
+    return used + _SLACK == len(values)

@@ -16,6 +16,7 @@ from graphtide.protocol.partition import scramble
 FREE = -1
 
 _AHEAD = 48
+_STRIDE = 16  # ids between two chances to find the trail again
 _KEY, _NUMBER = range(2)  # the key is the id's complement, so that zero means an empty cell
 
 
@@ -45,8 +46,7 @@ class Index:
     def find_in_order(self, ids: Int64s) -> Int64s:
         """As `find`, and faster where most ids have a number just above the previous one's."""
         numbers = np.empty(len(ids), np.int64)
-        done = _follow(self.table, self.ids[np.newaxis], ids, numbers)
-        look_up(self.table, ids[done:], numbers[done:])
+        _follow(self.table, self.ids[np.newaxis], ids, numbers, np.empty((3, len(ids)), np.int64))
         return numbers
 
     def add(self, ids: Int64s) -> Int64s:
@@ -127,22 +127,47 @@ def look_up(table: Int64s, ids: Int64s, numbers: Int64s) -> None:
         numbers[i] = table[cell, _NUMBER] if table[cell, _KEY] == ~ids[i] else 0
 
 
+@inline
+def _step(known: Int64s, ids: Int64s, numbers: Int64s, i: int, number: int) -> int:
+    """Look for `ids[i]` just after `number`. Returns where to look for the next id."""
+    step = first_lane(load(known, 0, number) == splat(ids[np.uint64(i)]))
+    numbers[np.uint64(i)] = 0 if step == LANES else number + step
+    return number if step == LANES else min(number + step, known.shape[1] - LANES)
+
+
+@inline
+def _resume(table: Int64s, known: Int64s, ids: Int64s, numbers: Int64s, i: int, number: int) -> int:
+    """Where to look for `ids[i]`: at `number`, unless the two ids before it were not there."""
+    if numbers[i - 1] or numbers[i - 2]:
+        return number
+    return min(table[_cell(table, ids, i), _NUMBER], known.shape[1] - LANES)  # type: ignore[no-any-return]
+
+
 @kernel
-def _follow(table: Int64s, known: Int64s, ids: Int64s, numbers: Int64s) -> int:
-    """Look for each id just after the one before. Returns where that stopped paying."""
-    number, misses = 0, 0
+def _follow(table: Int64s, known: Int64s, ids: Int64s, numbers: Int64s, missed: Int64s) -> None:
+    """Look for each id just after the one before, and then look up those that were not there.
+
+    Each step waits for the one before, so the two halves of the ids take turns.
+    """
+    numbers[:] = 0
+    half = len(ids) // 2 if known.shape[1] >= LANES else 0
+    early = late = losses = 0
+    for i in range(2, half):
+        if i % _STRIDE == 2:
+            losses += numbers[i - 1] | numbers[i - 2] == 0
+            if losses > 4 + i // (4 * _STRIDE):
+                break
+            early = _resume(table, known, ids, numbers, i, early)
+            late = _resume(table, known, ids, numbers, half + i, late)
+        early = _step(known, ids, numbers, i, early)
+        late = _step(known, ids, numbers, half + i, late)
+    count = 0
     for i in range(len(ids)):
-        step = LANES
-        if number + LANES <= known.shape[1]:
-            step = first_lane(load(known, 0, number) == splat(ids[i]))
-        number += step
-        if step == LANES:
-            misses += 1
-            if misses > 4 + i // 16:
-                return i
-            number = table[_cell(table, ids, i), _NUMBER]
-        numbers[i] = number
-    return len(ids)
+        missed[0, np.uint64(count)], missed[1, np.uint64(count)] = i, ids[i]
+        count += numbers[i] == 0
+    look_up(table, missed[1, :count], missed[2, :count])
+    for i in range(count):
+        numbers[missed[0, i]] = missed[2, i]
 
 
 @kernel
