@@ -6,10 +6,14 @@ holds up another, or the rest of the process, for longer than that. A turn costs
 one read as for many, so while several clients are reading, turns begin `TURN_INTERVAL_S` apart,
 or further if the clients have been asked to pause anyway.
 
+Waking costs more than a request does, since the dataflow has emptied the caches meanwhile. So while
+turns follow each other closely, the whole loop *dozes* between them, and wakes once for all.
+
 Watches are answered at every publication and every beat, but the longer the pause, the more rarely.
 """
 
 import asyncio
+import time
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -21,7 +25,7 @@ from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import owners
 from graphtide.protocol.reads import ID_BYTES, MAX_IDS, MAX_SILENCE_S, UNPUBLISHED, Answer
 
-TURN_INTERVAL_S = 0.002
+TURN_INTERVAL_S = 0.003
 LONGEST_TURN_INTERVAL_S = 0.01
 TURNS_IN_A_PAUSE = 2.5
 PAUSES_BETWEEN_STATUSES = 4
@@ -93,12 +97,20 @@ class ReadServer(Server):
         self._queue[connection] = None
         if self._turn is None:
             has_company = self._last_served != [connection]
-            paused_s = min(self.pause_ms / 1000 / TURNS_IN_A_PAUSE, LONGEST_TURN_INTERVAL_S)
-            when_s = self._last_turn_s + max(TURN_INTERVAL_S, paused_s) * has_company
+            when_s = self._last_turn_s + self._turn_interval_s() * has_company
             self._turn = self._loop.call_at(when_s, self._take_turn)
 
+    def _turn_interval_s(self) -> float:
+        paused_s = min(self.pause_ms / 1000 / TURNS_IN_A_PAUSE, LONGEST_TURN_INTERVAL_S)
+        return max(TURN_INTERVAL_S, paused_s)
+
+    def _doze(self, until_s: float) -> None:
+        """The loop has sent the last turn's answers, and reads its sockets before the next turn."""
+        time.sleep(max(0.0, until_s - time.monotonic()))
+        self._turn = self._loop.call_soon(self._take_turn)
+
     def _take_turn(self) -> None:
-        self._turn = None
+        self._turn, began_s = None, time.monotonic()
         taken: list[tuple[Connection, bytearray]] = []
         taken_bytes = 0
         for connection in list(self._queue):
@@ -112,6 +124,8 @@ class ReadServer(Server):
                 break
         if self._queue:
             self._turn = self._loop.call_soon(self._take_turn)
+        elif len(taken) > 1 and self._turn_interval_s() == TURN_INTERVAL_S:
+            self._turn = self._loop.call_soon(self._doze, began_s + TURN_INTERVAL_S)
         if taken:
             self._last_turn_s = self._loop.time()
             self._last_served = [connection for connection, _ in taken]
