@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 
 from graphtide import Op, Updates
+from graphtide.dataflow import multicast
 from graphtide.dataflow import worker as worker_module
 from graphtide.dataflow.layer import Layer
+from graphtide.dataflow.packing import pack
 from graphtide.dataflow.recovery import Trust, owed
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.changes import Changes
@@ -53,7 +55,22 @@ def rows_received_in_recovery(replica, lost):
     return np.array([worker.counters.rows_received for worker in replica.workers]) - before
 
 
-def test_survivors_are_sent_little_more_than_the_rows_of_the_newcomer():
+def test_common_rows_are_packed_once_and_few_are_sent_in_vain(monkeypatch):
+    def rebuild():
+        replica, packed = settled_replica(8), []
+        with monkeypatch.context() as patch:
+            patch.setattr(multicast, "pack", lambda *it: packed.append(len(it[1])) or pack(*it))
+            return rows_received_in_recovery(replica, lost=range(8)).sum(), sum(packed)
+
+    received, packed = rebuild()
+    monkeypatch.setattr(multicast, "COMMON_FRACTION", 2)
+    needed, _ = rebuild()
+    assert needed < received < needed / 0.75
+    assert packed < needed / 2
+
+
+def test_survivors_are_sent_little_more_than_the_rows_of_the_newcomer(monkeypatch):
+    monkeypatch.setattr(multicast, "COMMON_FRACTION", 2)  # so that only needed rows are counted
     everything = rows_received_in_recovery(settled_replica(8), lost=range(8))
     received = rows_received_in_recovery(settled_replica(8), lost=[0])
     assert received[0] == everything[0]

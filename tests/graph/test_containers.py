@@ -85,6 +85,18 @@ def test_the_index_numbers_badly_spread_ids_densely_and_reuses_numbers(release):
     assert sorted(index.add(np.arange(2, 102))) == sorted(numbers[:100])
 
 
+@pytest.mark.parametrize("count", [0, 3, 17, 40, 5000])
+@pytest.mark.parametrize("disorder", [0, 0.05, 0.5, 1])
+def test_both_searches_agree_however_the_ids_are_ordered(count, disorder):
+    random, index = np.random.default_rng(count), Index()
+    index.add(random.integers(2**63, size=count))
+    ids = index.ids[1:][random.random(count) < 0.6]
+    strays = np.flatnonzero(random.random(len(ids)) < disorder)
+    ids[strays] = random.permutation(ids[strays])
+    ids[strays[::2]] = random.integers(2**63, size=len(strays[::2]))
+    assert np.array_equal(index.find_in_order(ids), index.find(ids))
+
+
 def test_an_id_released_in_place_is_not_found_by_either_search():
     index, ids = Index(), np.arange(100)
     index.release_in_place(index.add(ids))

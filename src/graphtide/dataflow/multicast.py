@@ -22,9 +22,9 @@ from graphtide.model.compiling import kernel
 from graphtide.protocol.arrays import Bools, Bytes, Floats, Int32s, Int64s
 
 CARRIED_BYTES = 32 << 20  # about what a carrier holds in one trip
+COMMON_FRACTION = 0.75  # of a group; below it, the rows sent in vain cost more than packing saves
 
 _CHUNK_BYTES = 1 << 18
-_COMMON_SHARE = 0.75  # of a group; below it, the rows sent in vain cost more than packing saves
 _ANOTHER_TRIP = np.zeros(1, np.uint8)  # a chunk that says so; one with rows is longer
 
 
@@ -41,7 +41,7 @@ class _Order(NamedTuple):
     def split(self, members: int) -> tuple["_Order", "_Order"]:
         """The common rows, and the others. A few are not worth chunks of their own."""
         sizes = np.bitwise_count(self.audiences.view(np.uint32))
-        is_common = sizes >= max(2, _COMMON_SHARE * members)  # so no introduction is
+        is_common = sizes >= max(2, COMMON_FRACTION * members)  # so no introduction is
         is_common &= 2 * np.count_nonzero(is_common) > len(is_common)
         return self.select(is_common), self.select(~is_common)
 
