@@ -18,7 +18,6 @@ import numpy as np
 import psutil
 
 from graphtide import Op
-from graphtide.dataflow.multicast import _ToMembers
 from graphtide.dataflow.packing import Cargo, largest_bytes, pack
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
@@ -63,7 +62,9 @@ def draw_image(workers):
     features = RANDOM.standard_normal((len(lengths), 16), np.float32)
     entries = entries << NUMBER_SHIFT | 1
     image = Image(0, owned_ids(len(lengths), workers), features, lengths, ids, entries, spread)
-    return image, np.append(degrees, SHARE_EDGES // BUYERS)[numbers.clip(0, len(degrees))]
+    return image, np.append(degrees, SHARE_EDGES // BUYERS)[numbers.clip(0, len(degrees))].astype(
+        np.float32
+    )
 
 
 def records_of(worker, seconds):
@@ -89,12 +90,24 @@ def chunks_of(ids, floor):
         yield pack(Cargo(some, rows), np.arange(len(some)), None, space)
 
 
+def draw_changed(ids, degrees, by_chance, by_degree):
+    """A slice at a time, so that drawing adds little to the peak."""
+    changed = [
+        some[RANDOM.random(len(some)) < -np.expm1(-by_chance - by_degree * their_degrees)]
+        for some, their_degrees in zip(
+            np.array_split(ids, 64), np.array_split(degrees, 64), strict=True
+        )
+    ]
+    return RANDOM.permutation(np.concatenate(changed))
+
+
 def run_layers(worker, chunks_by_layer):
     """Returns the bytes sent."""
     sent, waiting = 0, list(chunks_by_layer)
-    for exchange in worker._run_layers([]):
-        sent += sum(len(chunk) for peer in exchange.peers for chunk in exchange.outgoing(peer))
-        if isinstance(exchange, _ToMembers) and not exchange.goes_on:
+    for number, exchange in enumerate(worker._run_layers([])):
+        sizes = [len(chunk) for peer in exchange.peers for chunk in exchange.outgoing(peer)]
+        sent += sum(sizes)
+        if number % 2 and 1 not in sizes:  # within the group, and no other trip is announced
             for chunk in waiting.pop(0):
                 exchange.receive(0, chunk)
     return sent
@@ -123,17 +136,17 @@ def measure(options, image, degrees):
     worker.graph.spread(image.spread_ids, Changes())
     del image
     tuning.return_freed_memory()
+    worker.claim_memory()
     say("restored")
     run_layers(worker, [chunks_of(ids, -np.inf), chunks_of(ids, 0)])
     worker._publish()
     say("rebuilt")
     by_features = FEATURE_CHANGES / SHARE_VERTICES * options.window
-    by_edges = degrees * np.float32(by_features + EDGE_CHANGES / SHARE_EDGES * options.window)
+    by_edges = by_features + EDGE_CHANGES / SHARE_EDGES * options.window
     profile, times, during_ns, between_ns = cProfile.Profile(time.thread_time), [], [], []
     for window in range(options.windows + 1):
         changed = [
-            RANDOM.permutation(ids[RANDOM.random(len(ids), np.float32) < -np.expm1(-expected)])
-            for expected in (by_features, by_features + by_edges)
+            draw_changed(ids, degrees, by_features, by_degree) for by_degree in (0, by_edges)
         ]
         chunks = [list(chunks_of(changed[0], -np.inf)), list(chunks_of(changed[1], 0))]
         records, began = records_of(worker, options.window), time.thread_time()
@@ -172,7 +185,7 @@ def main():
         drawn = list(pool.apply(draw_image, [options.workers]))
     tuning.keep_freed_memory()
     compile_kernels()
-    measure(options, drawn.pop(0), drawn.pop().astype(np.float32))
+    measure(options, drawn.pop(0), drawn.pop())
 
 
 if __name__ == "__main__":
