@@ -1,5 +1,6 @@
 """What applying records did to a partition, as the layers need to know it."""
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -58,5 +59,6 @@ class Changes:
         pairs = np.concatenate(self._introduced)
         if not (pairs := np.unique(pairs[~sent_anyway[pairs & _HOME_MASK]])).size:
             return []
-        firsts = np.searchsorted(pairs >> _WORKER_SHIFT, np.arange(1, workers))
-        return np.split(pairs & _HOME_MASK, firsts)
+        bounds = np.searchsorted(pairs >> _WORKER_SHIFT, np.arange(workers + 1)).tolist()
+        homes = pairs & _HOME_MASK
+        return [homes[first:stop] for first, stop in pairwise(bounds)]

@@ -17,6 +17,9 @@ FREE = -1
 
 _AHEAD = 48
 _STRIDE = 16  # ids between two chances to find the trail again
+# How full a table is when it is built, and when it is built again. A large one saves memory.
+_LOOSE_LOADS, _TIGHT_LOADS = (0.4, 0.6), (0.6, 0.8)
+_MOST_WITH_LOOSE_LOADS = 1 << 22
 _KEY, _NUMBER = range(2)  # the key is the id's complement, so that zero means an empty cell
 
 
@@ -28,6 +31,7 @@ class Index:
         self._ids.extend_to(1)
         self._free: Int64s = np.zeros(0, np.int64)
         self.table: Int64s = aligned_zeros((16, 2), np.int64)
+        self._capacity = 9  # ids, beyond which the table is too full
 
     @property
     def ids(self) -> Int64s:
@@ -81,7 +85,7 @@ class Index:
         numbers = np.concatenate([reused, unused])
         self._ids.extend_to(len(self.ids) + len(unused))
         self.ids[numbers] = ids
-        if len(self) > 0.6 * len(self.table):
+        if len(self) > self._capacity:
             self._rebuild()
         else:
             _insert(self.table, ids, numbers)
@@ -89,7 +93,9 @@ class Index:
 
     def _rebuild(self) -> None:
         numbers = np.flatnonzero(self.ids != FREE)
-        table = aligned_zeros((16 + int(2.5 * len(numbers)), 2), np.int64)
+        least, most = _TIGHT_LOADS if len(numbers) > _MOST_WITH_LOOSE_LOADS else _LOOSE_LOADS
+        table = aligned_zeros((16 + int(len(numbers) / least), 2), np.int64)
+        self._capacity = int(most * len(table))
         _insert(table, self.ids[numbers], numbers)
         self.table = table
 
