@@ -11,7 +11,9 @@ from graphtide.dataflow.layer import Layer
 from graphtide.dataflow.ports import UNLIMITED
 from graphtide.dataflow.routing import Router
 from graphtide.dataflow.worker import Tuning
+from graphtide.graph import index as index_module
 from graphtide.graph import partition
+from graphtide.graph import subscribers as subscribers_module
 from graphtide.graph.blocks import NUMBER_SHIFT, ORDER_SHIFT
 from graphtide.graph.index import Index
 from graphtide.graph.partition import Partition
@@ -65,6 +67,13 @@ def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
     monkeypatch.setattr(reading, "_IDS_AT_ONCE", 7)
     for seed in range(200, 225):
         run_trial(seed)
+
+
+def test_the_tighter_containers_of_large_replicas(monkeypatch):
+    monkeypatch.setattr(subscribers_module, "_MOST_WITH_WHOLE_BYTES", 0)
+    monkeypatch.setattr(index_module, "_MOST_WITH_LOOSE_LOADS", 0)
+    for seed in range(225, 240):
+        Trial(seed, replace(Setup.draw(seed), has_flood=True)).run()
 
 
 @pytest.mark.parametrize("times", [0, 2], ids=["lost", "applied twice"])

@@ -7,7 +7,7 @@ is pushed, as new minus old, along the arcs that exist now.
 Deltas are counted as rows arrive, and applied only when all are in. If they are so many that
 scanning is cheaper, none is applied, and the layer makes one dense pass. Both give the same bits.
 Where vertices are spread, the arcs and this worker's own rows are applied first, which is all that
-the partials need. They then go out with the rows.
+the partials need. They then go out with the rows, and the others' rows are pushed as they arrive.
 
 The last layer keeps aggregators only for hubs. Any other vertex has few arcs and is changed far
 more often than it is read, so it is folded when it is read.
@@ -216,6 +216,8 @@ class Layer:
         self._held.append(_Held(mirrors, rows, np.flatnonzero(lengths)))
         while self.is_dense and self._held:
             self.mirrored.overwrite(*self._held.pop()[:2])
+        if self._held and self._unapplied is _NO_RESHAPING:  # the arcs went ahead of the partials
+            self._push(self._held.pop())
 
     def _dense_pass(self) -> None:
         self._counters.dense_passes += 1
