@@ -9,6 +9,7 @@ to. A carrier holds what it is given until the next round, so many rows go in se
 A row that most of a group needs is *common*: it is packed once, and all of the group get it.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -67,7 +68,7 @@ def send_rows(
     that is no longer needed. Without `to_self`, the rows of `mirrored_here` are left out.
     """
 
-    def deliver(cargo: Cargo, _: Int32s) -> None:
+    def deliver(cargo: Cargo) -> None:
         absorb(graph.mirrors.find_in_order(cargo.ids), cargo.rows.view(rows.dtype))
 
     own = Cargo(graph.homes.ids, rows.view(np.float32))  # a float64 travels as its two halves
@@ -107,22 +108,16 @@ def _order(
     return _Order(np.concatenate([order.numbers, *extras]), np.concatenate([order.audiences, bits]))
 
 
-class _Hop:
+class _Hop(ABC):
     """A round of rows. It also spreads the word if any worker needs another trip."""
 
     has_audiences = False
 
-    def __init__(
-        self,
-        peers: Sequence[int],
-        cargo: Cargo,
-        take: Callable[[Cargo, Int32s], None],
-        goes_on: bool,
-    ) -> None:
+    def __init__(self, peers: Sequence[int], cargo: Cargo, goes_on: bool) -> None:
         self.peers = peers
         self.goes_on = goes_on
         self.rows_sent = 0
-        self._cargo, self._take = cargo, take
+        self._cargo = cargo
         self._width = cargo.rows.shape[1]
 
     def receive(self, peer: int, chunk: Bytes) -> None:
@@ -130,6 +125,10 @@ class _Hop:
             self.goes_on = True
         else:
             self._take(*unpack(chunk, self._width, has_audiences=self.has_audiences))
+
+    @abstractmethod
+    def _take(self, cargo: Cargo, audiences: Int32s) -> None:
+        """Rows have arrived. All but `cargo.rows` may be overwritten afterwards."""
 
     def _chunks(self, numbers: Int64s, audiences: Int32s | None) -> Iterator[Bytes]:
         if self.goes_on:
@@ -158,7 +157,7 @@ class _ToCarriers(_Hop):
             for carrier, (numbers, audiences) in orders.items()
         }
         goes_on = any(len(order.numbers) for order in self.left.values())
-        super().__init__(grid.carrier_peers, cargo, self._hold, goes_on)
+        super().__init__(grid.carrier_peers, cargo, goes_on)
         self._orders, self._limit = orders, limit
         self._held = [(cargo.ids[:0], cargo.rows[:0], np.zeros(0, np.int32))]
 
@@ -172,7 +171,7 @@ class _ToCarriers(_Hop):
         self._held.clear()
         return Cargo(ids, rows), _Order(np.arange(len(ids)), audiences)
 
-    def _hold(self, cargo: Cargo, audiences: Int32s) -> None:
+    def _take(self, cargo: Cargo, audiences: Int32s) -> None:
         self._held.append((cargo.ids.copy(), cargo.rows, audiences.copy()))
 
 
@@ -184,10 +183,11 @@ class _ToMembers(_Hop):
         grid: Grid,
         cargo: Cargo,
         order: _Order,
-        take: Callable[[Cargo, Int32s], None],
+        deliver: Callable[[Cargo], None],
         goes_on: bool = False,
     ) -> None:
-        super().__init__(grid.members, cargo, take, goes_on)
+        super().__init__(grid.members, cargo, goes_on)
+        self._deliver = deliver
         self._first = grid.members.start
         common, self._order = order.split(len(grid.members))
         self._common_rows = len(common.numbers)
@@ -200,6 +200,9 @@ class _ToMembers(_Hop):
             self.rows_sent += self._common_rows
             yield from self._common_chunks
         yield from self._chunks(numbers[: _select(*self._order, place, numbers)], None)
+
+    def _take(self, cargo: Cargo, audiences: Int32s) -> None:
+        self._deliver(cargo)
 
 
 @kernel
