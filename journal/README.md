@@ -62,6 +62,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 
 **Measuring and checking**
 
+- [a-newcomers-path.md](a-newcomers-path.md): following the README on a clean machine, and making its mistakes
 - [baseline.md](baseline.md): the first version's commit and figures
 - [where-the-time-goes.md](where-the-time-goes.md): profiles, the floor, and sharing ten cores
 - [checking-at-scale.md](checking-at-scale.md): an oracle for 48M edges

@@ -61,12 +61,40 @@ of their own but with a disk that busy neighbours shared:
 | workers' cores | 1.97, 1.93, 1.94, 2.04 | 1.94, 2.01, 1.90, 2.09 |
 | log's cores | 1.04, 1.00, 0.97, 0.85 | 0.52, 0.79, 0.52, 0.59 |
 
-The first TLS run did not hold, and we do not know why. We took the 40 ms for Nagle's algorithm, wrongly:
-it is off on those sockets. The log's CPU is *lower* with TLS, which points to its busy mode, in which
-writers hold their batches and send them in groups. A little more latency seems to tip it into that.
-The cost was not measured on separate machines.
+The first TLS run did not hold, and we do not know why. The cost was not measured on separate machines.
+
+**The 40 ms was not TLS.** Twice we took it for Nagle's algorithm, which is off on those sockets. The clue
+was that the log's CPU is *lower* with TLS: writers were [holding their batches](log-cpu.md). We ran four
+writers at 50 small batches a second each, with the log in memory, and in some runs paused its servers once
+for 120 ms. These are medians in ms, of 8 s runs on a busy machine:
+
+| | plain | TLS |
+|---|---|---|
+| holding switched off | 8.3, 4.4 | 13.6, 5.3 |
+| as it was | **48**, 5.2 | **37**, 5.9 |
+| as it was, with the pause | **51**, 5.1 | **48**, **47** |
+| now (e6f61a5) | 4.2, 4.2, 5.0 | 4.8, 5.1, 4.9 |
+| now, with the pause | 4.3, 5.0, 4.9 | 5.2, 9.4, 5.1 |
+
+A hold began when writes overlapped and shared cuts. Held writes do both, so after one hiccup it never
+ended. It now also needs 250 batches a second, or an append that took 10 ms in the last half second. We did
+not simply drop it at light loads, because a slow disk needs it there too; nor try without it now and
+then, which would hurt most where it is needed. At 400 batches a second nothing changed: p50 60-64 ms, and
+0.96-1.06 cores, before and after (`benchmarks/log_alone.py --kilobytes 10`).
+
+So a slow disk still means holding, with or without TLS. With ours shared by busy neighbours, the benchmark
+above had a p50 of 66 and 64 ms before, and 43 and 63 ms after. That last run lost 3.9 of its 6 cores to
+other programs, and did not hold.
 
 Two chaos runs of 12 faults, changed by hand to use TLS and the write token, kept every promise.
+
+## Changing tokens
+
+Accepting the old and the new for a while would avoid a restart. But the admin token also signs datagrams,
+opens the log's routes and is the TLS key, so each of those would need two. Nothing that a node stores depends
+on it, so `rotate-tokens` stops everything, writes one file and starts again: 9 s for three small workers.
+There was one trap. On Ray, the data folders were named after a hash of the token, so every node would have
+come back empty. A cluster now keeps its first name.
 
 ## Fuzzing
 

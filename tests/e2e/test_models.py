@@ -32,7 +32,7 @@ def write_graph(folder: Path, updates: Updates) -> None:
 
 
 @pytest.mark.parametrize(
-    "name", ["sage", "sage sum", "gin", "gcn", "rgcn", "rgcn inverse", "mixed"]
+    "name", ["sage", "sage sum", "sage min", "gin", "gcn", "rgcn", "rgcn inverse", "mixed"]
 )
 def test_a_cluster_agrees_with_pyg_while_the_graph_changes(name, tmp_path):
     trained = Trained(name, model := tmp_path / "model.safetensors")

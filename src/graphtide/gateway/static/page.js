@@ -166,7 +166,7 @@ function showHubs(now) {
   const rows = now.largest_hubs.map((hub) =>
     row(link(hub.id), meter(hub.degree / now.largest_hubs[0].degree, whole(hub.degree))));
   byId("hubs").replaceChildren(...(rows.length ? [headings(["id"], ["degree"]), ...rows] : []));
-  byId("hub-count").textContent = now.hubs ? `of ${whole(now.hubs)}` : "no vertex has that many edges";
+  byId("hub-count").textContent = now.hubs ? `of ${whole(now.hubs)}` : "none yet";
 }
 
 function showLog(now) {
