@@ -1,0 +1,98 @@
+"""What a window costs each of many workers when it carries almost nothing: calls, not rows.
+
+    python benchmarks/fixed_costs.py --workers 250
+
+All the workers are in this process and take each round in turn, so no socket's cost is counted.
+Each has a few hundred vertices, and hears a few rows from every peer in each layer.
+"""
+
+import argparse
+import cProfile
+import pstats
+import time
+
+import numpy as np
+
+from graphtide import Op, Updates
+from graphtide.dataflow.ports import EmptyFeed, Offer
+from graphtide.dataflow.warmup import compile_kernels
+from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.model.files import load_model, stand_in
+from graphtide.protocol.updates import check
+
+RANDOM, MODEL = np.random.default_rng(0), load_model(stand_in())
+VERTICES, EDGES, CHANGES = 300, 1500, 5  # for each worker
+
+
+class Feed(EmptyFeed):
+    """The whole log, which grows by one batch for each window."""
+
+    def __init__(self):
+        self.position, self.batches = 0, []
+
+    def append(self, updates):
+        self.position += 1
+        self.batches.append((self.position, check(updates, MODEL.schema)))
+
+    def offer(self):
+        return Offer(self.position, behind=False)
+
+    def peek(self, position):
+        return self.batches
+
+    def take(self, position):
+        batches, self.batches = self.batches, []
+        return batches
+
+
+def draw(workers, count, ops):
+    """One edge in ten has one of the first `workers` vertices at an end. Those are spread."""
+    src, dst = RANDOM.integers(VERTICES * workers, size=(2, count))
+    dst[::10] %= workers
+    return Updates(RANDOM.choice(ops, count), src, dst, features=RANDOM.random((count, 16)))
+
+
+def run_window(workers, feed):
+    """Returns how many rounds it took, and how many messages they had."""
+    windows = [worker.window(EmptyFeed() if worker.index else feed) for worker in workers]
+    count = messages = 0
+    while (rounds := [next(window, None) for window in windows])[0]:
+        for sender, own in enumerate(rounds):
+            for peer in own.peers:
+                for chunk in own.outgoing(peer):
+                    rounds[peer].receive(sender, chunk)
+            messages += len(own.peers) - 1
+        count += 1
+    return count, messages
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, default=250)
+    parser.add_argument("--windows", type=int, default=3)
+    parser.add_argument("--profile", action="store_true")
+    options = parser.parse_args()
+    compile_kernels()
+    count, feed, tuning = options.workers, Feed(), Tuning(dense_share=1e9, memo_bytes=0)
+    workers = [Worker(MODEL, index, count, None, tuning) for index in range(count)]
+    workers[0].spreading.learn(np.arange(count))
+    run_window(workers, feed)
+    feed.append(draw(count, EDGES * count, [Op.ADD_EDGE]))
+    run_window(workers, feed)
+    profile, times = cProfile.Profile(), []
+    for _ in range(options.windows):
+        feed.append(draw(count, CHANGES * count, [Op.ADD_EDGE, Op.SET_FEATURES]))
+        began = time.thread_time()
+        rounds, messages = (
+            profile.runcall(run_window, workers, feed)
+            if options.profile
+            else run_window(workers, feed)
+        )
+        times.append((time.thread_time() - began) / count)
+    print(f"{rounds} rounds, {messages / count:.0f} messages, {min(times) * 1e3:.1f} ms of CPU")
+    if options.profile:
+        pstats.Stats(profile).sort_stats("cumtime").print_stats(45)
+
+
+if __name__ == "__main__":
+    main()
