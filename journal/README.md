@@ -21,6 +21,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [reading-during-a-window.md](reading-during-a-window.md): never writing what a reader can see
 - [the-grid.md](the-grid.md): 62 peers instead of 999, multicast, and rows without their zeros
 - [spreading-giants.md](spreading-giants.md): a vertex too large or too busy for one worker
+- [fewer-rounds.md](fewer-rounds.md): six rounds a window instead of twelve, and 500 MiB less at 945 workers
 - [memory-for-mirrors.md](memory-for-mirrors.md): an undo area instead of a second copy
 - [pushing-or-pulling.md](pushing-or-pulling.md): what pulling rows for cold vertices would save
 - [recovery-by-rebuilding.md](recovery-by-rebuilding.md): never replaying a delta

@@ -45,7 +45,7 @@ audits needed no change, and the bits are those of an unspread vertex.
 With more than 16 workers, a vertex is listed beyond 131,072 distinct edges, or when one window
 changes 8,192 of them. That lists about 210 vertices at 250 shares. With fewer workers the limits
 are 128 times as high: each mirrors most of the graph anyway, and every layer would pay for one more
-exchange.
+exchange. ([It no longer does](fewer-rounds.md).)
 
 ## What it costs
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from graphtide import Op
-from graphtide.dataflow.worker import Tuning
+from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, save_chain
 from graphtide.model.steps import Aggregate, Chain
@@ -109,3 +109,24 @@ def test_edges_that_bring_a_spread_vertex_no_message_count_towards_its_digest():
         spread(replica, ids)
         write(replica, Op.ADD_EDGE, 0, [1, 2, 3])
     assert audit(listed) == audit(plain)
+
+
+@pytest.mark.parametrize(("most_direct", "hops"), [(4, 1), (1, 2)], ids=["direct", "grid"])
+def test_a_window_takes_one_exchange_and_one_more_for_each_layer(monkeypatch, most_direct, hops):
+    window, lengths = Worker.window, []
+
+    def counting_window(worker, feed):
+        rounds, published = 0, worker.published
+        for exchange in window(worker, feed):
+            rounds += 1
+            yield exchange
+        if worker.published != published:
+            lengths.append(rounds)
+
+    monkeypatch.setattr(Worker, "window", counting_window)
+    replica = Replica(MODEL, 4, 0, ALWAYS_DELTAS._replace(most_direct=most_direct))
+    write(replica, Op.ADD_EDGE, IDS[1:], 0)
+    spread(replica, [0, 1])
+    lengths.clear()
+    write(replica, Op.ADD_EDGE, [2, 3], [0, 1])
+    assert lengths == [3 * hops] * 4

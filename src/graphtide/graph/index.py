@@ -115,7 +115,7 @@ def _cell(table: Int64s, ids: Int64s, i: int) -> int:
     if i + _AHEAD < len(ids):
         ahead = 2 * first_cell(table, ids[i + _AHEAD])
         prefetch(table, ahead)
-        prefetch(table, ahead + 2)
+        prefetch(table, ahead + 4)  # two cells on, which may be in the next line
     cell, key = first_cell(table, ids[i]), ~ids[i]
     while table[cell, _KEY] != key and table[cell, _KEY] != 0:
         cell = cell + 1 if cell + 1 < len(table) else 0
