@@ -31,7 +31,8 @@ junior's owner, who is where the partial would go anyway.
 
 So a worker applies the window's arcs and its own rows first, and sends partials and rows together
 (`dataflow/pairing.py`). The owner takes its own part afresh afterwards. Spreading now costs no round,
-at any depth.
+at any depth. In one process, 1,000 workers with 1,000 spread vertices, and edges between those, gave
+the same bits as one worker with none.
 
 With the arcs already applied, there is no reason left to hold rows back until all are in. Each chunk
 is pushed as it arrives, while its mirrors are in the cache and slower peers are still sending. For
@@ -69,7 +70,11 @@ now copied together up to 128 kB.
    12 cores that were busy with other work.
 
 We expected the third line to fall too. Most of it is calls for each chunk of rows, and there are as
-many chunks as before. [Scaling](../docs/scaling.md) has the runs on real machines.
+many chunks as before.
+
+On 250 machines at a full share, `696e446` saved 95% of the updates, 1.1 to 2.4 s behind. The run
+before had saved 59%, 5 s behind. But those were other machines, on a more crowded day, so not all of
+that gain is from fewer rounds. [Scaling](../docs/scaling.md) has the final runs.
 
 ## Memory, at 945 workers
 
