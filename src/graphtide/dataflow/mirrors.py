@@ -14,13 +14,14 @@ from graphtide.model.compiling import inline, kernel
 from graphtide.model.lanes import (
     LANES,
     any_lane,
-    copy_row,
+    fence,
     load,
     maximum,
     prefetch,
     prefetch_row,
     splat_like,
     store,
+    stream,
 )
 from graphtide.model.weights import Aggregation
 from graphtide.protocol.arrays import Bytes, Floats, Int32s, Int64s
@@ -142,11 +143,12 @@ def _sift(mirrored: Floats, mirrors: Int64s, rows: Floats, undo: Undo, count: in
             differs |= any_lane(load(rows, i, column) != load(mirrored, mirror, column))
         mirrors[i] *= differs
         if differs and mirror < len(undo.slots) and not is_set_aside(undo, mirror):
-            prefetch_row(undo.rows, count + _AHEAD)
-            copy_row(mirrored, mirror, undo.rows, count)
+            for column in range(0, rows.shape[1], LANES):
+                stream(undo.rows, count, column, load(mirrored, mirror, column))
             undo.flags[mirror >> 3] |= 1 << (mirror & 7)
             undo.slots[mirror] = undo.first_slot + count
             count += 1
+    fence()
     return count
 
 

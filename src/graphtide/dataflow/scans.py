@@ -149,6 +149,7 @@ def scan(
                 ahead = min(i + _SPANS_AHEAD, len(starts) - 1)
                 for cell in range(starts[ahead], stops[ahead] + 7, 8):
                     prefetch(pool, cell)
+                prefetch_row(totals.counts, into[ahead])
                 cells = pool[starts[i] : stops[i]]
                 filled, count = _collect(aggregation, relation, cells, entries, filled)
                 ends[i - group], totals.counts[into[i], relation] = filled, count

@@ -136,6 +136,7 @@ def look_up(table: Int64s, ids: Int64s, numbers: Int64s) -> None:
 @inline
 def _step(known: Int64s, ids: Int64s, numbers: Int64s, i: int, number: int) -> int:
     """Look for `ids[i]` just after `number`. Returns where to look for the next id."""
+    prefetch(known, number + 8 * LANES)
     step = first_lane(load(known, 0, number) == splat(ids[np.uint64(i)]))
     numbers[np.uint64(i)] = 0 if step == LANES else number + step
     return number if step == LANES else min(number + step, known.shape[1] - LANES)

@@ -125,6 +125,30 @@ def store(_: Any, rows: Any, row: Any, column: Any, lanes: Any) -> Any:
 
 
 @_intrinsic
+def stream(_: Any, rows: Any, row: Any, column: Any, lanes: Any) -> Any:
+    """As `store`, but past the caches, to aligned rows. Other cores see it after `fence`."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        address = builder.bitcast(
+            _address(context, builder, signature, args, 2), args[3].type.as_pointer()
+        )
+        instruction = builder.store(args[3], address, align=_CACHE_LINE_BYTES)
+        instruction.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
+
+    return types.void(rows, types.int64, types.int64, _LanesType(rows.dtype)), emit
+
+
+@_intrinsic
+def fence(_: Any) -> Any:
+    """Wait until all that was streamed is in memory."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        builder.fence("seq_cst")
+
+    return types.void(), emit
+
+
+@_intrinsic
 def splat(_: Any, number: Any) -> Any:
     """The number in every lane."""
 
