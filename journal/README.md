@@ -66,6 +66,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [a-newcomers-path.md](a-newcomers-path.md): following the README on a clean machine, and making its mistakes
 - [baseline.md](baseline.md): the first version's commit and figures
 - [where-the-time-goes.md](where-the-time-goes.md): profiles, the floor, and sharing ten cores
+- [finding-a-regression.md](finding-a-regression.md): two versions on the same cores at once, packing once, and dozing
 - [checking-at-scale.md](checking-at-scale.md): an oracle for 48M edges
 - [an-oracle-in-slices.md](an-oracle-in-slices.md): checking and judging on machines that share nothing
 - [on-real-machines.md](on-real-machines.md): 8, 32 and 250 one-core machines, and why the slowest sets the pace

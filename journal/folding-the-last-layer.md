@@ -19,6 +19,7 @@ only two dozen neighbours.
    follower's partial aggregate when that is read. This was the first plan. We did not
    build it: it needs every worker to agree on who is a hub, so promotion is a protocol that must
    survive crashes, and listings just under the threshold still push to hundreds of buyers.
+   A relative of it, aggregating at the source, [was measured later, and lost](finding-a-regression.md).
 3. **Fold by target.** A vertex with few arcs keeps no last-layer state at all. A read scans its
    neighbours' mirrors, which the worker holds anyway. A vertex with many arcs, a *hub*, keeps
    incremental aggregators. Nothing is pushed to a buyer, whoever changed.

@@ -65,6 +65,9 @@ common grid helps only clients that share a clock. We chose 3 ms in the client a
 the server, which leaves 15 of the 20 ms for everything else. A client that has a worker to itself
 is answered at once.
 
+Beside a saturated dataflow that choice was wrong, and the server
+[now blocks the loop for 3 ms](finding-a-regression.md#the-other-third-of-the-core), as in the last row.
+
 ## Fewer folds: the worker remembers rows
 
 At 2M ids/s a worker's loop was two thirds busy, and half of a profile of it was the kernel that

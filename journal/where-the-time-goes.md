@@ -108,17 +108,11 @@ is alternated with `a506775` on one machine, on `celebrity`:
 
 The second copy won nothing, and is removed again. Audits do take 7% of a saturated worker's time, but
 windows are 0.7-0.85 s without them, where they were 0.5-0.65. The dataflow alone, with two copies, costs
-444-576 ms a window against 461-524. **We have not found the cause.** Since a longer window takes in
-more updates, 10% more cost could be enough to explain it, and that is within what these machines'
-noise hides. Next: bisect the whole rig, commit by commit, on one machine.
+444-576 ms a window against 461-524. It took
+[a better way to measure](finding-a-regression.md) to find the cause.
 
-## What we would try next
+## What we meant to try next
 
-1. **Wake the read thread less.** Sleeping 2 ms after each turn, so that one wake-up collects all
-   requests, cut that thread from 0.37-0.40 to 0.27-0.30 of a core in six turns out of six. It also
-   raised the median read from 7 to 10 ms, and p99 to 17 ms and more, too near the limit of 20. An
-   earlier trial saw no gain ([read-path.md](read-path.md)). It may pay if used only while lag is high.
-2. **Audit in smaller steps.** [Since done](windows.md).
-3. **Send fewer bytes.** A ReLU leaves many zeros in a row.
-4. **Stop copying** between the two versions of the mirrors
-   ([reading-during-a-window.md](reading-during-a-window.md)).
+All four have since been done: [waking the read thread less](finding-a-regression.md#the-other-third-of-the-core),
+[auditing in smaller steps](windows.md), [leaving out a ReLU's zeros](the-grid.md), and
+[no longer copying the mirrors](memory-for-mirrors.md).
