@@ -145,7 +145,7 @@ def work(options, index, connections, results):
     scenario = Scenario(options.workload, market, options.shares, options.rate, 0, seconds, 0)
     image, traffic = load_image(options, market, index, model.schema), Traffic()
     began = time.thread_time()
-    tuning = Tuning(options.hub_order, options.dense_share, most_direct=options.most_direct)
+    tuning = Tuning(options.hub_order, options.dense_fraction, most_direct=options.most_direct)
     worker = Worker(model, index, options.shares, image, tuning)
     worker.spreading.learn(listed_ids(options, scenario))
     del image
@@ -225,7 +225,7 @@ def main():
     parser.add_argument("--width", type=int, default=16)
     parser.add_argument("--model", type=Path, help="a model file that takes --width features")
     parser.add_argument("--hub-order", type=int, default=Tuning().hub_order)
-    parser.add_argument("--dense-share", type=float, default=Tuning().dense_share)
+    parser.add_argument("--dense-fraction", type=float, default=Tuning().dense_fraction)
     parser.add_argument("--most-direct", type=int, default=Tuning().most_direct)
     parser.add_argument("--spread", type=int, default=0, help="how many vertices to spread")
     parser.add_argument("--profile", action="store_true", help="list the costliest functions")

@@ -73,7 +73,7 @@ def main():
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     compile_kernels()
-    count, feed, tuning = options.workers, Feed(), Tuning(dense_share=1e9, memo_bytes=0)
+    count, feed, tuning = options.workers, Feed(), Tuning(dense_fraction=1e9, memo_bytes=0)
     workers = [Worker(MODEL, index, count, None, tuning) for index in range(count)]
     workers[0].spreading.learn(np.arange(count))
     run_window(workers, feed)

@@ -60,7 +60,7 @@ def test_bits_depend_on_neither_workers_nor_history(seed):
         features(ids, [oracle.features.get(each, np.zeros(5)) for each in range(len(ids))]),
         Updates(np.full(len(final), Op.ADD_EDGE), *final.T),
     ]
-    worn = serve(content, stream, ids, 5, Tuning(hub_order=2, dense_share=1e9))
+    worn = serve(content, stream, ids, 5, Tuning(hub_order=2, dense_fraction=1e9))
     assert np.array_equal(worn, serve(content, afresh, ids, 1))
 
 
@@ -88,7 +88,7 @@ def test_values_beyond_the_proven_range_crash_nothing_and_leave_no_trace(monkeyp
     content, ids = save_chain(Chain(1, "both", [SUM] * 3)), np.arange(3)
     calm = [features([0], [[1e4]]), edges(0, 1, 1), edges(1, 2, 1)]
     storm = [edges(0, 1, 300_000), edges(0, 1, 300_000, Op.REMOVE_EDGE)]
-    always_deltas = Tuning(dense_share=1e9)
+    always_deltas = Tuning(dense_fraction=1e9)
     assert np.isfinite(serve(content, [*calm, storm[0]], ids, tuning=always_deltas)).all()
     assert np.array_equal(
         serve(content, calm + storm, ids, 2, always_deltas), serve(content, calm, ids)

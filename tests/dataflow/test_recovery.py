@@ -70,11 +70,14 @@ def test_common_rows_are_packed_once_and_few_are_sent_in_vain(monkeypatch):
 
 
 def test_survivors_are_sent_little_more_than_the_rows_of_the_newcomer(monkeypatch):
+    with_common_rows = rows_received_in_recovery(settled_replica(8), lost=[0])
     monkeypatch.setattr(multicast, "COMMON_FRACTION", 2)  # so that only needed rows are counted
     everything = rows_received_in_recovery(settled_replica(8), lost=range(8))
     received = rows_received_in_recovery(settled_replica(8), lost=[0])
     assert received[0] == everything[0]
     assert (received[1:] < everything[1:] / 6).all()
+    assert everything[0] <= with_common_rows[0] < everything[0] * 1.1
+    assert (with_common_rows[1:] < everything[1:] / 6).all()
 
 
 def test_a_broken_link_resends_only_the_last_window():

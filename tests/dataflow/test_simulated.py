@@ -148,7 +148,7 @@ def drop_records_from_beyond_the_window(release, router, after, end):
 
 
 @pytest.mark.parametrize(
-    ("owner", "method", "bug", "dense_share"),
+    ("owner", "method", "bug", "dense_fraction"),
     [
         (Subscribers, "change", take_a_full_count_as_proof_of_a_mirror, 1e9),
         (Subscribers, "change", count_down_from_a_full_count, 1e9),
@@ -160,8 +160,8 @@ def drop_records_from_beyond_the_window(release, router, after, end):
         (Router, "release", drop_records_from_beyond_the_window, 1e9),
     ],
 )
-def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, dense_share):
-    setup = replace(DELTAS_ONLY, batches=20, tuning=Tuning(2, dense_share), has_flood=True)
+def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, dense_fraction):
+    setup = replace(DELTAS_ONLY, batches=20, tuning=Tuning(2, dense_fraction), has_flood=True)
     right = getattr(owner, method)
     monkeypatch.setattr(owner, method, lambda *arguments: bug(right, *arguments))
     with pytest.raises(Violation):

@@ -17,7 +17,7 @@ from graphtide.protocol.partition import owners
 from graphtide.protocol.updates import check
 
 MODEL = load_model(stand_in())
-ALWAYS_DELTAS = Tuning(dense_share=1e9)
+ALWAYS_DELTAS = Tuning(dense_fraction=1e9)
 
 
 def write(replica, op, src, dst=0, features=None):

@@ -26,7 +26,7 @@ def _repeatable_torch():
 def test_engine_and_oracle_agree_with_pyg_at_every_position(name, tmp_path):
     trained = Trained(name, path := tmp_path / "model.safetensors")
     model, oracle = load_model(path.read_bytes()), Oracle(path.read_bytes())
-    replica = Replica(model, 1, 0, Tuning(hub_order=4, dense_share=1e9))
+    replica = Replica(model, 1, 0, Tuning(hub_order=4, dense_fraction=1e9))
     for updates in stream(IDS, 8):
         replica.log.batches.append(check(updates, model.schema))
         replica.run_until_quiet()

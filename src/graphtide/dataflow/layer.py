@@ -59,7 +59,7 @@ _NO_RESHAPING = _Reshaping([], np.zeros(0, np.int64))
 class Layer:
     """Reads `own` rows and mirrors of its neighbours' rows, and writes `outputs`.
 
-    `dense_share` is the number of deltas, as a share of the arcs, that costs as much as a scan.
+    Deltas on `dense_fraction` of the arcs cost as much as a scan of them all.
     """
 
     def __init__(
@@ -73,13 +73,13 @@ class Layer:
         counters: Counters,
         *,
         is_last: bool,
-        dense_share: float,
+        dense_fraction: float,
     ) -> None:
         self.own, self.mirrored, self.outputs = own, mirrored, outputs
         self.aggregators = Aggregators(weights.aggregation, graph.sources, mirrored, counters)
         self._weights, self._graph, self._counters = weights, graph, counters
         self._grid, self._partials = grid, Partials(grid, graph, weights.aggregation)
-        self._is_last, self._dense_share = is_last, dense_share
+        self._is_last, self._dense_fraction = is_last, dense_fraction
         self._targets = [graph.hub_targets] if is_last else [graph.hub_targets, graph.plain_targets]
         self._staged = staging_space(weights)
         self._deltas_left = 0.0
@@ -165,11 +165,11 @@ class Layer:
         """How many deltas cost as much as a dense pass; `_DENSE` if more than that are expected."""
         graph = self._graph
         arcs = graph.hub_targets.copies + graph.plain_targets.copies
-        # Owners are chosen by hash, so about the same share of rows has changed on every worker.
-        expected_share = changed_rows / max(1, len(graph.homes)) + changes.arc_count / max(1, arcs)
-        if expected_share > self._dense_share:
+        # Owners are chosen by hash, so about the same fraction of rows changed on every worker.
+        expected = changed_rows / max(1, len(graph.homes)) + changes.arc_count / max(1, arcs)
+        if expected > self._dense_fraction:
             return _DENSE
-        return self._dense_share * sum(targets.copies for targets in self._targets)
+        return self._dense_fraction * sum(targets.copies for targets in self._targets)
 
     def _exchange(self, homes: Int64s, introductions: Sequence[Int64s]) -> Iterator[Round]:
         self._last_sent, self._held = homes, []

@@ -16,7 +16,7 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.spread import LONGEST_LIST
 from graphtide.protocol.arrays import Int64s
 
-_BUSY_SHARE = 16  # a vertex is too busy if a window changes this fraction of a giant's edges
+_BUSY_DIVISOR = 16  # a vertex is too busy if a window changes a giant's edges divided by this
 _ROOM_FOR_BUSY = LONGEST_LIST // 2  # the rest is for giants, which no worker could hold alone
 
 
@@ -52,7 +52,7 @@ class Spreading:
 
     def survey(self, changes: Changes) -> None:
         """After a window: look for hubs that have grown too large, or that it changed too much."""
-        graph, busy = self._graph, self._giant_length // _BUSY_SHARE
+        graph, busy = self._graph, self._giant_length // _BUSY_DIVISOR
         hubs = np.flatnonzero(graph.is_hub.array)
         is_wanted = graph.sources.lengths(hubs) > self._giant_length
         if len(graph.seniority) < _ROOM_FOR_BUSY and changes.arc_count > busy:

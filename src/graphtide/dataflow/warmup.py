@@ -43,7 +43,7 @@ def compile_kernels(model: Model | None = None) -> None:
         check(Updates(np.full(len(ids), op), ids, ids // 8, features=features), model.schema)
         for op in (*[Op.ADD_EDGE] * 3, Op.SET_FEATURES, Op.REMOVE_EDGE)
     ]
-    feed, tuning = _Steps(batches), Tuning(hub_order=2, dense_share=100)
+    feed, tuning = _Steps(batches), Tuning(hub_order=2, dense_fraction=100)
     worker = Worker(model, 0, 1, None, tuning)
     for _ in batches:
         _run_alone(worker.window(feed))

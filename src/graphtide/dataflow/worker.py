@@ -48,7 +48,7 @@ class Tuning(NamedTuple):
     """Thresholds that change the cost of an answer, never its bits."""
 
     hub_order: int = HUB_ORDER
-    dense_share: float = 0.08
+    dense_fraction: float = 0.08
     memo_bytes: int = MEMO_BYTES
     most_direct: int = MOST_DIRECT  # workers; the same for all of a replica
     giant_length: int | None = None  # by default, according to the number of workers
@@ -262,7 +262,7 @@ class Worker:
                 outputs,
                 self.counters,
                 is_last=outputs is rows[-1],
-                dense_share=tuning.dense_share,
+                dense_fraction=tuning.dense_fraction,
             )
             for weights, (own, outputs) in zip(model.layers, pairwise(rows), strict=True)
         ]

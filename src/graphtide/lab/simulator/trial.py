@@ -57,7 +57,7 @@ class Setup:
             batches=pick((8, 20)),
             tuning=Tuning(
                 hub_order=pick((2, 3, 4)),
-                dense_share=pick((0.0, 0.3, 2.0, 1e9, 1e9)),
+                dense_fraction=pick((0.0, 0.3, 2.0, 1e9, 1e9)),
             ),
             crashes=pick((0, 1, 3, 8)),
             has_flood=pick((False, False, True)),

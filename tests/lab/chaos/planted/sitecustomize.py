@@ -39,7 +39,7 @@ def plant(applications: int) -> None:
 
     Layer.run, deltas.apply_arcs = noting_run, apply_arcs_with_bug
     # A slow machine makes large windows, which are dense and have no delta to get wrong.
-    worker.Tuning = functools.partial(worker.Tuning, dense_share=100)
+    worker.Tuning = functools.partial(worker.Tuning, dense_fraction=100)
 
 
 if "graphtide.node.worker" in sys.orig_argv:
