@@ -8,7 +8,6 @@ Every window holds the same span of the stream, so runs can be compared, and the
 import argparse
 import cProfile
 import multiprocessing
-import pickle
 import pstats
 import resource
 import socket
@@ -33,6 +32,7 @@ from graphtide.lab.bench.choices import Workload
 from graphtide.lab.bench.marketplace import LISTING_STRIDE, Marketplace
 from graphtide.lab.bench.scenario import TICKS_PER_SECOND, Scenario
 from graphtide.lab.bench.streams import open_stream
+from graphtide.log.snapshots.encoding import decode, encode
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.tuning import keep_freed_memory
@@ -89,13 +89,13 @@ def build_image(market, index, schema):
 
 
 def load_image(options, market, index, schema):
-    name = f"{market.shares}-{market.width}-{market.scale}-{index}.pickle"
+    name = f"{market.shares}-{market.width}-{market.scale}-{index}.snapshot"
     cached = options.cache and options.cache / name
     if cached and cached.exists():
-        return pickle.loads(cached.read_bytes())
+        return decode(np.fromfile(cached, np.uint8).data)
     image = build_image(market, index, schema)
     if cached:
-        cached.write_bytes(pickle.dumps(image))
+        cached.write_bytes(b"".join(encode(image)))
     return image
 
 
