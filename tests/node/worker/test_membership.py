@@ -100,3 +100,28 @@ def test_nodes_without_seats_fill_them_all_and_the_one_left_over_replaces_a_sile
 
     with LogCluster(tmp_path, sequencers=False) as cluster:
         asyncio.run(run(cluster))
+
+
+def test_spares_share_out_the_abandoned_seats_and_replace_one_that_dies_on_the_way(
+    tmp_path: Path,
+) -> None:
+    seats = [Seat(0, partition) for partition in range(WORKERS)]
+
+    async def seek(log: Log, node: str) -> Seat:
+        config = WorkerConfig(node=node, log_urls=[], token="", seat=None, is_spare=True)
+        seat, _ = await find_seat(Registry(log), config)
+        return seat
+
+    async def run(cluster: LogCluster) -> None:
+        async with asyncio.timeout(120), cluster.connected() as log:
+            await found_cluster(log, SCHEMA, workers=WORKERS)
+            registry = Registry(log)
+            seen = await read_membership(registry)
+            for seat in seats:
+                await tenure_of(registry, seat, "lost", WORKERS).begin(seen)
+            found = await asyncio.gather(*(seek(log, f"spare{n}") for n in range(WORKERS)))
+            assert sorted(found) == seats
+            assert await seek(log, "late") in seats  # none of those spares went on to sit down
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        asyncio.run(run(cluster))

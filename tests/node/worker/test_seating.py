@@ -34,42 +34,51 @@ def test_a_restarted_node_returns_to_the_seat_that_it_took_over() -> None:
 def nearly_given_up() -> RollCalls:
     roll_calls = RollCalls([(0, 0), (0, 1)])
     for _ in range(MISSED_ROLL_CALLS - 1):
-        assert roll_calls.abandoned_seat(membership("a", "b"), {"a"}) is None
+        assert roll_calls.abandoned_seats(membership("a", "b"), {"a"}) == []
     return roll_calls
 
 
 def test_a_seat_is_abandoned_after_enough_missed_calls_in_a_row() -> None:
-    assert nearly_given_up().abandoned_seat(membership("a", "b"), {"a"}) == Seat(0, 1)
+    assert nearly_given_up().abandoned_seats(membership("a", "b"), {"a"}) == [Seat(0, 1)]
 
 
 def test_one_answer_starts_the_count_again() -> None:
     roll_calls = nearly_given_up()
-    assert roll_calls.abandoned_seat(membership("a", "b"), {"b"}) is None
-    assert roll_calls.abandoned_seat(membership("a", "b"), {"a"}) is None
+    assert roll_calls.abandoned_seats(membership("a", "b"), {"b"}) == []
+    assert roll_calls.abandoned_seats(membership("a", "b"), {"a"}) == []
 
 
 def test_a_holder_that_has_just_registered_is_given_the_full_time() -> None:
-    assert nearly_given_up().abandoned_seat(membership("a", "b", revision=2), {"a"}) is None
+    assert nearly_given_up().abandoned_seats(membership("a", "b", revision=2), {"a"}) == []
 
 
 def test_a_seat_that_nobody_ever_took_is_abandoned_too() -> None:
     roll_calls = RollCalls([(0, 0), (0, 1)])
-    found = [roll_calls.abandoned_seat(membership("a"), {"a"}) for _ in range(MISSED_ROLL_CALLS)]
-    assert found[-2:] == [None, Seat(0, 1)]
+    found = [roll_calls.abandoned_seats(membership("a"), {"a"}) for _ in range(MISSED_ROLL_CALLS)]
+    assert found[-2:] == [[], [Seat(0, 1)]]
+
+
+def test_abandoned_seats_are_offered_together_but_of_one_replica_at_a_time() -> None:
+    roll_calls = RollCalls([(0, 0), (0, 1), (1, 0)])
+    found = [roll_calls.abandoned_seats(membership(), ()) for _ in range(MISSED_ROLL_CALLS)]
+    assert found[-1] == [Seat(0, 0), Seat(0, 1)]
+    for seat in found[-1]:
+        roll_calls.count_afresh(seat)
+    assert roll_calls.abandoned_seats(membership(), ()) == [Seat(1, 0)]
 
 
 def test_a_thousand_seats_are_called_by_turns_and_given_longer() -> None:
     nodes = [f"w{partition}" for partition in range(1000)]
     members = membership(*nodes)
-    roll_calls, missed, found = RollCalls(list(members.members)), 0, None
-    while found is None:
+    roll_calls, missed, found = RollCalls(list(members.members)), 0, list[Seat]()
+    while not found:
         due = roll_calls.due()
         assert len(due) <= SEATS_PER_CALL + 1
         missed += Seat(0, 999) in due
-        found = roll_calls.abandoned_seat(
+        found = roll_calls.abandoned_seats(
             members, {nodes[seat.partition] for seat in due} - {"w999"}
         )
-    assert (found, missed) == (Seat(0, 999), 18)
+    assert (found, missed) == ([Seat(0, 999)], 18)
 
 
 def test_a_node_keeps_to_its_replica_and_to_that_of_others_on_its_machine() -> None:

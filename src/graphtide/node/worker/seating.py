@@ -63,8 +63,11 @@ class RollCalls:
             if key in suspects or place % turns == self._calls % turns
         ]
 
-    def abandoned_seat(self, membership: Membership, answered: Collection[str]) -> Seat | None:
-        """Note which nodes answered one call, and return a seat to take over, if there is one."""
+    def abandoned_seats(self, membership: Membership, answered: Collection[str]) -> list[Seat]:
+        """Note which nodes answered one call, and return the seats that may be taken over.
+
+        They are of one replica, so that spares on one machine do not join two at the same moment.
+        """
         called, earlier, self._missed = self.due(), self._missed, {}
         self._calls += 1
         for seat in called:
@@ -73,5 +76,8 @@ class RollCalls:
                 holding = seat, membership.revisions.get(seat.key, 0)
                 self._missed[holding] = earlier.get(holding, 0) + 1
         enough = MISSED_ROLL_CALLS + len(self.seats) // SEATS_PER_EXTRA_CALL
-        silent = (seat for (seat, _), count in self._missed.items() if count >= enough)
-        return next(silent, None)
+        silent = [seat for (seat, _), count in self._missed.items() if count >= enough]
+        return [seat for seat in silent if seat.replica == silent[0].replica]
+
+    def count_afresh(self, seat: Seat) -> None:
+        self._missed = {held: count for held, count in self._missed.items() if held[0] != seat}

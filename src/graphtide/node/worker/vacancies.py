@@ -1,7 +1,7 @@
 """Finding a seat: the node's own, one that nobody has had, or one whose holder is silent.
 
-The decisions are in `seating`. A seat that nobody has had is first reserved, so that of many nodes
-that start together, those who lose a race need only choose again.
+The decisions are in `seating`. Another's seat, or one that nobody has had, is first reserved, so
+that of many nodes that want it, those who lose the race need only choose again.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.seating import ROLL_CALL_S, RollCalls, allowed_seats, own_seat
 
 _RESERVATIONS_PREFIX = "reservations."
+_TAKEOVERS_PREFIX = "takeovers."
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +51,7 @@ class _Search:
         self._config = config
         self._roll_calls = RollCalls([])
         self._reservations: dict[str, Entry] = {}
+        self._waited_for: dict[Seat, Entry] = {}  # other spares' takeovers
 
     async def follow(self) -> None:
         async for membership in watch_membership(self._registry):
@@ -72,9 +74,24 @@ class _Search:
     async def abandoned_seat(self) -> Seat | None:
         holders = [self.membership.members.get(seat.key) for seat in self._roll_calls.due()]
         answered = await _call_roll(self._registry.log, [each.node for each in holders if each])
-        if seat := self._roll_calls.abandoned_seat(self.membership, answered):
-            logger.warning("taking over %s from %s", seat, self.membership.members.get(seat.key))
-        return seat
+        for seat in self._roll_calls.abandoned_seats(self.membership, answered):
+            if await self._reserve_takeover(seat):
+                holder = self.membership.members.get(seat.key)
+                logger.warning("taking over %s from %s", seat, holder)
+                return seat
+        return None
+
+    async def _reserve_takeover(self, seat: Seat) -> bool:
+        """A spare that got there first is given as many calls as the holder was, and no more."""
+        key = f"{_TAKEOVERS_PREFIX}{seat.replica}.{seat.partition}"
+        holding = str(self.membership.revisions.get(seat.key, 0)).encode()
+        entry = await self._registry.get(key)
+        if entry and entry.value == holding and entry != self._waited_for.get(seat):
+            self._waited_for[seat] = entry
+            self._roll_calls.count_afresh(seat)
+            return False
+        revision = entry.revision if entry else 0
+        return bool(await self._registry.compare_and_set(key, holding, revision))
 
     async def _reserve(self, seats: list[Seat]) -> Seat | None:
         keys = {f"{_RESERVATIONS_PREFIX}{seat.replica}.{seat.partition}": seat for seat in seats}
