@@ -72,4 +72,5 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [on-real-machines.md](on-real-machines.md): 8, 32 and 250 one-core machines, and why the slowest sets the pace
 - [judging-histories.md](judging-histories.md): recording clients under faults
 - [what-faults-found.md](what-faults-found.md): the bugs that fault runs found
+- [soak.md](soak.md): an hour with a fault every minute, and what grows
 - [testing-the-tests.md](testing-the-tests.md): planted bugs, and tests that were too weak
