@@ -23,7 +23,7 @@ mean of one. So a batch also removes and adds a self loop. After n applications 
 loop and n edges, and the embedding tells n. At the end every witness is read.
 
 **Unknown outcomes are settled, not searched.** Checkers of linearizability try each way that a
-timed-out write might have gone. We need not, because the contract lets anyone repeat the pair and learn
+timed-out write might have gone. We need not, because the client lets anyone repeat the pair and learn
 the position. If that answer were false, the witness would contradict it. Three in ten of the batches in
 doubt are left to another process, as after a crash. `Overloaded` is taken at its word, even after
 an `OutcomeUnknown`, and the witness must then never appear. One write in twenty has a 5 ms timeout,
