@@ -84,6 +84,29 @@ never became whole. Our runs had corrupted dozens of disks without that. It took
 one every 2 s, so we guessed that our damage was being trimmed away too soon. A third of all seeds now
 take one every 30 s. Forty more corruptions with that interval still did not provoke it.
 
+## What a third check found, on 15 machines
+
+It ran [a grid, a resize and a rollout](../docs/guarantees.md#from-the-documents-alone-on-separate-machines) through
+power losses and cuts, and saw no wrong answer.
+
+**Spares stampeded.** The judge lists every stretch without a fresh read, and one lasted 29 s, after a machine with
+eight seats was destroyed. The workers' output showed why. All eleven spares asked for the first silent seat. The ten
+losers restarted, as a displaced worker does, and began their 4 s of roll calls afresh. So seats were filled a few at a time.
+
+Choosing a seat at random would only have thinned the collisions, and we did not try it. A spare now reserves the takeover in the
+registry first, as it already did for a seat that nobody has had, and a loser moves on to the next seat. A reservation
+whose maker dies is passed over after another 4 s. On the same machines, without load, eight seats were then filled
+4.9 s after a kill, and no spare restarted.
+
+**Replicas can share a machine.** Reading that code, the checker doubted the rule that keeps replicas apart: it looks at
+seats already taken, and so not at a neighbour who is choosing at the same moment. With four addresses of two workers
+each, two addresses served both replicas at the first try. Letting the first worker claim its machine for one replica
+would trade that for a worse fault: three machines may claim one replica, and leave the other short for ever. It needs
+someone to place the workers, as `up --ray` does. It is not fixed; `--replica` avoids it.
+
+**The judge was wrong once.** It took a pair that was refused as too old for a broken promise. Its first run had been too
+short for any writer to pass 8,192 batches.
+
 ## Seen, and not fixed
 
 - **A slow disk is not a fault that anyone acts on.** With one log node capped at 50 operations a second for
