@@ -77,3 +77,11 @@ for their 62,500 connections. That shows that the coordination holds, and nothin
 
 A failure is not recovered from: everyone stops, and the load is run again. Resuming would need the
 lost machine's files, and without them it would be a silent loss.
+
+## A crash that only two cores showed
+
+The first run of the whole suite on two cores had one failure: a load that was rightly refused also
+printed `Fatal Python error`. A failed load abandons its reading thread, which on a slow machine was still
+inside Arrow when the loader's interpreter shut down. `up`'s loaders now end without shutting theirs
+down. Our first test for it passed without the fix, since the thread must be where Arrow has called back
+into Python. A failed `graphtide load` could still end with that noise after its error.
