@@ -1,6 +1,7 @@
 """Fits the prices in `lab/capacity/prices.py` to `benchmarks/results/fleet.csv`, and shows the fit.
 
-It uses the runs of `steady` that kept up, except the early ones, which had other settings.
+It uses the runs of `steady` that saved 95% of their updates, except the early ones, whose windows
+had twice the rounds.
 """
 
 import csv
@@ -24,7 +25,7 @@ def fleet_runs() -> list[dict[str, str]]:
 
 def is_fitted(run: dict[str, str]) -> bool:
     is_plain = (run["workload"], run["is_early"], run["event"]) == ("steady", "no", "")
-    return is_plain and run["refused"] == run["failed_reads"] == "0"
+    return is_plain and float(run["saved"]) >= 0.95 * float(run["offered"])
 
 
 def work_of(run: dict[str, str]) -> Work:
@@ -44,7 +45,7 @@ def fit(name: str, terms: list[tuple[float, ...]], measured: list[float]) -> Non
 if __name__ == "__main__":
     runs = list(filter(is_fitted, fleet_runs()))
     works, width = list(map(work_of, runs)), prices.MEASURED_WIDTH
-    cpu = [prices.cpu_terms(each, WINDOW_S, width) for each in works]
-    fit("CPU", cpu, [float(run["busy_cores"]) for run in runs])
+    cpu = [prices.cpu_terms(each, width) for each in works]
+    fit("CPU", cpu, [float(run["busiest_cores"]) for run in runs])
     memory = [prices.memory_terms(each, width) for each in works]
     fit("memory", memory, [float(run["peak_mib"]) * 2**20 - prices.IDLE_BYTES for run in runs])

@@ -45,3 +45,5 @@ def plan(
         f"and {each.received_mb_s:.0f} MB/s each way.\n"
         f"Besides: 3 log machines, and {planning.relays(demand, each.workers)} relays."
     )
+    if each.workers > planning.MOST_WORKERS_HELD:
+        typer.echo(f"No run with more than {planning.MOST_WORKERS_HELD} workers has held yet.")

@@ -42,7 +42,8 @@ def test_more_load_and_width_need_more_machines_and_better_ones_fewer():
     assert plan(shares(8, load=2), SMALL).machines > machines
     assert plan(shares(8, load=0.1, width=64), SMALL).machines > machines
     assert plan(shares(8), Machine(8, 32)).machines < machines
-    assert plan(shares(8), Machine(1, 4, speed=2)).machines < machines
+    busy = shares(8, load=2)  # or memory would decide
+    assert plan(busy, Machine(1, 4, speed=2)).machines < plan(busy, SMALL).machines
 
 
 def test_what_no_fleet_could_carry_is_refused():
@@ -54,3 +55,9 @@ def test_the_command_reads_amounts_and_says_that_it_projects():
     words = "plan --vertices 2.4M --edges 48M --updates 12k --reads 320000"
     output = CliRunner().invoke(app, words.split()).output
     assert f"Projected for one replica: {plan(shares(8), SMALL).machines} machines" in output
+    assert "No run" not in output
+
+
+def test_the_command_warns_of_more_workers_than_have_ever_held():
+    words = "plan --vertices 300M --edges 6B --updates 150k --reads 4M"
+    assert "No run with more than 250 workers" in CliRunner().invoke(app, words.split()).output

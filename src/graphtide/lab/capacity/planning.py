@@ -8,10 +8,11 @@ from graphtide.lab.capacity.work import Demand, work
 from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
-MOST_BUSY = 0.45  # of each core: the mean worker of a run that held never used more
-MOST_CORES_USED = 2  # by one worker: its dataflow has one, and reads and the kernel the other
+MOST_BUSY = 0.7  # of each core: runs held up to about this on their busiest machine
+MOST_CORES_USED = 0.9  # by one worker: the most that held on machines with two
 MOST_MEMORY = 0.9
 MOST_WORKERS = 4096
+MOST_WORKERS_HELD = 250  # in a run that was measured
 MOST_WITHOUT_RELAYS = 16  # workers
 IDS_PER_RELAY_SECOND = 320_000
 
@@ -22,11 +23,11 @@ _STEP = 1.02  # from one number of workers that is tried to the next
 class Machine(NamedTuple):
     cores: int
     memory_gib: float
-    speed: float = 1.0  # of a core, over the mean of those measured; the least crowded had 2
+    speed: float = 1.0  # of a core, over the most crowded of those measured; the least had 2
 
 
 class Estimate(NamedTuple):
-    """For the mean worker of a replica."""
+    """For one worker of a replica, on a machine as slow as its slowest."""
 
     workers: int
     busy_cores: float
@@ -44,7 +45,7 @@ class Plan(NamedTuple):
 
 def estimate(demand: Demand, workers: int, speed: float = 1.0) -> Estimate:
     each = work(demand, workers, WINDOW_S)
-    cpu = prices.cpu_terms(each, WINDOW_S, demand.width)
+    cpu = prices.cpu_terms(each, demand.width)
     memory = prices.IDLE_BYTES
     memory += prices.total(prices.memory_terms(each, demand.width), prices.MEMORY_PRICES)
     megabytes = cpu.rows * prices.BYTES_PER_ROW / 1e6
@@ -58,7 +59,7 @@ def plan(demand: Demand, machine: Machine) -> Plan:
     for each in (estimate(demand, workers, machine.speed) for workers in _worker_counts()):
         by_memory = machine.memory_gib * MOST_MEMORY / each.memory_gib
         fit = int(min(machine.cores, machine.cores * MOST_BUSY / each.busy_cores, by_memory))
-        if fit and each.busy_cores <= MOST_BUSY * MOST_CORES_USED:
+        if fit and each.busy_cores <= MOST_CORES_USED:
             plans.append(Plan(math.ceil(each.workers / fit), min(fit, each.workers), each))
     if not plans:
         raise InvalidInput(f"not even {MOST_WORKERS:,} workers on such machines would keep up")

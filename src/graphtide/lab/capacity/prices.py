@@ -1,5 +1,7 @@
 """What a worker's work costs on the machines that were measured.
 
+A replica goes at the pace of its slowest machine, so CPU is priced as on the busiest of each run.
+
 `benchmarks/fit_capacity.py` fits the prices to `benchmarks/results/fleet.csv`. Only width 16 was
 measured. At other widths, whatever is a row is taken to cost in proportion.
 """
@@ -18,7 +20,6 @@ class CpuTerms(NamedTuple):
 
     seconds: float  # whatever the load
     rows: float
-    peer_windows: float
     ids_read: float
 
 
@@ -29,14 +30,14 @@ class MemoryTerms(NamedTuple):
     mirrors: float
 
 
-CPU_PRICES = CpuTerms(seconds=0.31, rows=7.3e-7, peer_windows=1.1e-3, ids_read=1.5e-6)
-MEMORY_PRICES = MemoryTerms(arcs=71, mirrors=270)
+CPU_PRICES = CpuTerms(seconds=0.52, rows=3.1e-7, ids_read=8.8e-7)
+MEMORY_PRICES = MemoryTerms(arcs=75, mirrors=250)
 
 
-def cpu_terms(work: Work, window_s: float, width: int) -> CpuTerms:
+def cpu_terms(work: Work, width: int) -> CpuTerms:
     rows = work.rows_per_second * width / MEASURED_WIDTH
     ids = work.ids_per_second * width / MEASURED_WIDTH
-    return CpuTerms(1, rows, work.peers / window_s, ids)
+    return CpuTerms(1, rows, ids)
 
 
 def memory_terms(work: Work, width: int) -> MemoryTerms:

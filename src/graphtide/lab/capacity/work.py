@@ -34,7 +34,6 @@ class Work(NamedTuple):
     arcs: float
     mirrors: float
     rows_per_second: float  # that it receives, for itself or as a carrier
-    peers: int
     ids_per_second: float
 
 
@@ -59,7 +58,6 @@ def work(demand: Demand, workers: int, window_s: float) -> Work:
         arcs=2 * demand.edges / workers,
         mirrors=float(mirrors.sum()),
         rows_per_second=float(received @ rows_per_window) / window_s,
-        peers=len(grid.peers),
         ids_per_second=demand.reads_per_second / workers,
     )
 
