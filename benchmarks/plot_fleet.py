@@ -4,40 +4,42 @@ import json
 
 import matplotlib.pyplot as plt
 import numpy as np
-from fit_capacity import fleet_runs
+from fit_capacity import fleet_runs, is_fitted
 from plot import DOCS, FRESH_S, RESULTS, draw_limit
 
 from graphtide.lab.bench.marketplace import SHARE_EDGES, SHARE_VERTICES
 from graphtide.lab.bench.scenario import SHARE_READS_PER_SECOND, SHARE_UPDATES_PER_SECOND
-from graphtide.lab.capacity.planning import estimate
+from graphtide.lab.capacity.planning import Estimate, estimate
 from graphtide.lab.capacity.prices import MEASURED_WIDTH
 from graphtide.lab.capacity.work import Demand
 
 SHARE = np.array([SHARE_VERTICES, SHARE_EDGES, SHARE_UPDATES_PER_SECOND, SHARE_READS_PER_SECOND])
 WORKERS = (8, 16, 32, 64, 128, 250, 500, 1000)
+LOADS = {1: "C0", 0.67: "C1", 0.13: "C2"}  # of a share's traffic, and the colour of each
+LOAD_TOLERANCE = 0.04
 CURVES = {  # column of the table: its label, its field in an estimate, and the ratio of their units
-    "busy_cores": ("cores busy", "busy_cores", 1),
+    "busiest_cores": ("cores busy, on the busiest machine", "busy_cores", 1),
     "received_mb_s": ("MB/s received", "received_mb_s", 1),
     "peak_mib": ("peak memory, GiB", "memory_gib", 1024),
 }
 EVENTS = {
-    "flash-sale": "flash sale, a full share",
-    "makeover": "a celebrity changes at 13 s, a fifth",
-    "loss": "a machine is lost at 10 s, a fifth",
+    "flash-sale-931": "931 workers: flash sale",
+    "events-931": "931: a celebrity at 5 s, a loss at 20 s",
+    "events-250": "250: a celebrity at 8 s, a loss at 34 s",
 }
 
 
 def plot_curves() -> None:
-    """For the mean worker, when a full share of `steady` is offered to each."""
-    runs = list(filter(_is_full_share, fleet_runs()))
-    estimates = [estimate(Demand(*SHARE * count, MEASURED_WIDTH), count) for count in WORKERS]
+    """When each worker has a share of the graph, and is offered some of a share of `steady`."""
+    runs = list(filter(is_fitted, fleet_runs()))
     figure, panels = plt.subplots(1, len(CURVES), figsize=(11, 3.4))
     for panel, (column, (label, field, unit)) in zip(panels, CURVES.items(), strict=True):
-        panel.plot(WORKERS, [getattr(each, field) for each in estimates], "--", label="model")
-        for name, marker, has_refused in (("kept up", "o", False), ("refused writes", "x", True)):
-            chosen = [run for run in runs if (run["refused"] != "0") == has_refused]
+        for load, color in LOADS.items():
+            modelled = [getattr(_estimate(count, load), field) for count in WORKERS]
+            panel.plot(WORKERS, modelled, "--", color=color, label=f"model, {load:g} of a share")
+            chosen = [run for run in runs if abs(_load(run) - load) < LOAD_TOLERANCE]
             values = [float(run[column]) / unit for run in chosen]
-            panel.plot([int(run["workers"]) for run in chosen], values, marker, label=name)
+            panel.plot([int(run["workers"]) for run in chosen], values, "o", color=color)
         panel.set(xscale="log", xlabel="workers, and shares", ylabel=label, ylim=(0, None))
         panel.set_xticks([8, 32, 250, 1000], ["8", "32", "250", "1,000"])
     panels[0].legend()
@@ -48,9 +50,9 @@ def plot_curves() -> None:
 def plot_events() -> None:
     figure, panels = plt.subplots(3, len(EVENTS), figsize=(11, 6), sharex="col")
     for (name, title), (visible, reads, cpu) in zip(EVENTS.items(), panels.T, strict=True):
-        series = json.loads((RESULTS / f"{name}-250.json").read_text())
+        series = json.loads((RESULTS / f"{name}.json").read_text())
         visible.plot([ms / 1000 or None for ms in series["visible_max_ms"]], ".-")
-        visible.set(title=title, ylim=(0, None))
+        visible.set(title=title, yscale="log", ylim=(0.5, 60))
         draw_limit(visible, FRESH_S)
         for kind in ("stale", "failed"):
             reads.plot([count / 1000 for count in series[f"{kind}_reads"]], label=kind)
@@ -61,15 +63,18 @@ def plot_events() -> None:
     for panel, label in zip(panels[:, 0], labels, strict=True):
         panel.set_ylabel(label)
     for panel in panels[1:, 0]:
-        panel.legend(loc="lower right")
+        panel.legend(loc="upper right")
     figure.tight_layout()
     figure.savefig(DOCS / "scaling-events.png", dpi=100)
 
 
-def _is_full_share(run: dict[str, str]) -> bool:
-    _, _, updates, reads = SHARE * int(run["workers"])
-    is_full = float(run["offered"]) == updates and abs(float(run["ids_read"]) / reads - 1) < 0.05
-    return is_full and run["workload"] == "steady" and run["is_early"] == "no"
+def _estimate(workers: int, load: float) -> Estimate:
+    return estimate(Demand(*SHARE * workers * [1, 1, load, load], MEASURED_WIDTH), workers)
+
+
+def _load(run: dict[str, str]) -> float:
+    """The updates offered, as a part of its shares'."""
+    return float(run["offered"]) / (SHARE_UPDATES_PER_SECOND * float(run["shares"]))
 
 
 if __name__ == "__main__":

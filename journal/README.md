@@ -69,7 +69,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [finding-a-regression.md](finding-a-regression.md): two versions on the same cores at once, packing once, and dozing
 - [checking-at-scale.md](checking-at-scale.md): an oracle for 48M edges
 - [an-oracle-in-slices.md](an-oracle-in-slices.md): checking and judging on machines that share nothing
-- [on-real-machines.md](on-real-machines.md): 8, 32 and 250 one-core machines, and why the slowest sets the pace
+- [on-real-machines.md](on-real-machines.md): from 8 to 1,000 machines, and why the slowest sets the pace
 - [judging-histories.md](judging-histories.md): recording clients under faults
 - [what-faults-found.md](what-faults-found.md): the bugs that fault runs found
 - [soak.md](soak.md): an hour with a fault every minute, and what grows
