@@ -96,7 +96,8 @@ losers restarted, as a displaced worker does, and began their 4 s of roll calls 
 Choosing a seat at random would only have thinned the collisions, and we did not try it. A spare now reserves the takeover in the
 registry first, as it already did for a seat that nobody has had, and a loser moves on to the next seat. A reservation
 whose maker dies is passed over after another 4 s. On the same machines, without load, eight seats were then filled
-4.9 s after a kill, and no spare restarted.
+4.9 s after a kill. In the repeated check, the destroyed machine cost 5.3 s of fresh reads, and a
+worker machine's power loss 5.5 s, down from 20.
 
 **Replicas can share a machine.** Reading that code, the checker doubted the rule that keeps replicas apart: it looks at
 seats already taken, and so not at a neighbour who is choosing at the same moment. With four addresses of two workers
