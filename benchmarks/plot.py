@@ -11,24 +11,26 @@ RESULTS = Path(__file__).parent / "results"
 DOCS = Path(__file__).parent.parent / "docs"
 WORKLOADS = ("steady", "celebrity", "flash-sale", "purge")
 FIRST_VERSION = "e8385df"
+CURRENT = ("2fc415e", "936ee0d")
 FRESH_S, READ_P99_MS = 2, 20
-SALE_MOVES_AT_S = (15, 30, 45, 60)
+SALE_MOVES_AT_S = range(15, 91, 15)
 
 
 def plot_freshness() -> None:
-    """A point for each run of the standard model and reads that had no fault."""
+    """A point for each run on an EPYC, of the standard model and reads, that had no fault."""
     with (RESULTS / "runs.csv").open() as file:
         runs = [run for run in csv.DictReader(file) if _is_standard(run)]
     figure, panels = plt.subplots(1, 4, figsize=(11, 3.6), sharex=True, sharey=True)
     for workload, panel in zip(WORKLOADS, panels, strict=True):
         chosen = [run for run in runs if run["workload"] == workload]
-        rates = [int(run["offered"]) / 1000 for run in chosen]
-        for quantile, marker in (("max", "^"), ("p99", "s"), ("p50", "o")):
-            seconds = [int(run[f"visible_{quantile}_ms"]) / 1000 for run in chosen]
-            panel.plot(rates, seconds, marker, label=quantile, alpha=0.8)
+        current = [run for run in chosen if run["commit"] in CURRENT]
+        older = [run for run in chosen if run["commit"] not in CURRENT]
+        for quantile, marker in (("max", "^"), ("p50", "o")):
+            panel.plot(*_points(older, quantile), marker, color="lightgrey")
+            panel.plot(*_points(current, quantile), marker, label=quantile, zorder=3)
         draw_limit(panel, FRESH_S)
         panel.set(title=workload, xlabel="thousand updates/s")
-    panels[0].set(ylabel="send to visible, s", ylim=(0, None))
+    panels[0].set(ylabel="send to visible, s", ylim=(0, 4))
     panels[-1].legend(loc="upper left")
     figure.tight_layout()
     figure.savefig(DOCS / "freshness.png", dpi=100)
@@ -37,13 +39,13 @@ def plot_freshness() -> None:
 def plot_timelines() -> None:
     figure, panels = plt.subplots(3, 2, figsize=(11, 6), sharex=True, sharey="row")
     for workload, column in zip(("celebrity", "flash-sale"), panels.T, strict=True):
-        series = json.loads((RESULTS / f"{workload}-500k.json").read_text())
+        series = json.loads((RESULTS / f"{workload}-200k.json").read_text())
         visible, read, cpu = column
         visible.plot([ms / 1000 for ms in series["visible_max_ms"]])
-        visible.set(title=f"{workload}, 500,000 updates/s", ylim=(0, 2.3))
+        visible.set(title=f"{workload}, 200,000 updates/s", ylim=(0, 2.3))
         draw_limit(visible, FRESH_S)
         read.plot(series["read_p99_ms"])
-        read.set(ylim=(0, 23))
+        read.set(ylim=(0, 33))
         draw_limit(read, READ_P99_MS)
         cpu.plot(series["busiest_worker_percent"], label="busiest in that second")
         cpu.plot(series["mean_worker_percent"], label="mean")
@@ -58,9 +60,14 @@ def plot_timelines() -> None:
     figure.savefig(DOCS / "timelines.png", dpi=100)
 
 
+def _points(runs: list[dict[str, str]], quantile: str) -> tuple[list[float], list[float]]:
+    rates = [int(run["offered"]) / 1000 for run in runs]
+    return rates, [int(run[f"visible_{quantile}_ms"]) / 1000 for run in runs]
+
+
 def _is_standard(run: dict[str, str]) -> bool:
     is_varied = any(option in run["options"] for option in ("--fault", "--read-rate", "--width"))
-    return not is_varied and run["commit"] != FIRST_VERSION
+    return not is_varied and run["commit"] != FIRST_VERSION and run["rig"] != "Xeon"
 
 
 def draw_limit(panel: Axes, limit: float) -> None:

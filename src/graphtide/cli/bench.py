@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from graphtide.lab.bench.rig import Rig
     from graphtide.lab.bench.scenario import Scenario
 
-RATED_LOAD = "300k"  # of the standard rig; what `overload` doubles, unless it is told a rate
+RATED_LOAD = "200k"  # of the standard rig; what `overload` doubles, unless it is told a rate
 FAULTS = "With a fault"
 WRONG, TOO_SLOW = 1, 3  # exit codes
 RATE_HELP = "Per second in all, such as 120k, or times the base rate, such as 10x."

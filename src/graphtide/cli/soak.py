@@ -7,7 +7,7 @@ import typer
 from graphtide.cli import bench, parsing
 from graphtide.lab.bench.choices import Workload
 
-HALF_THE_RATED_LOAD = "150k"
+HALF_THE_RATED_LOAD = "100k"
 
 
 def soak(
