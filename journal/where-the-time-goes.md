@@ -111,6 +111,14 @@ windows are 0.7-0.85 s without them, where they were 0.5-0.65. The dataflow alon
 444-576 ms a window against 461-524. It took
 [a better way to measure](finding-a-regression.md) to find the cause.
 
+## A minute is not enough
+
+We rated the rig at 500k updates/s, and later at 300k, on runs of a minute. With the regression gone,
+`celebrity` held 400k for a minute three times in three, at worst 1.88 s behind, and we expected it to hold
+for ten. It did not, and nor did 300k, whose first eight minutes had stayed under 1.7 s (`936ee0d`, an EPYC).
+The promise binds the worst batch, so one slow spell fails a run. The rating is now
+[200k](../docs/performance.md#ten-minutes). We have not found what caused the spells.
+
 ## What we meant to try next
 
 All four have since been done: [waking the read thread less](finding-a-regression.md#the-other-third-of-the-core),
