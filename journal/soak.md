@@ -10,7 +10,7 @@ The benchmark ran for at most ten minutes, with at most one fault. The fault tes
 
 | question | options | chosen, and why |
 |---|---|---|
-| build on what | the fault tests record every row, and could not take 540M updates; the benchmark makes its batches again from the seed | the benchmark. Its clients keep 53 bytes for each request, 1 GB in the hour, and no update |
+| build on what | the fault tests record every row, and could not take hundreds of millions of updates; the benchmark makes its batches again from the seed | the benchmark. Its clients keep 53 bytes for each request, 1 GB in the hour, and no update |
 | who is restarted | anybody; all but two | all but two. With a fault a minute, a log node would live for some eight minutes, and no leak could show |
 | what is compared | a fitted slope; peaks; medians | medians, of two quarters. One log server's memory went from 190 to 310 MiB and back within two minutes, and a disk's size is a sawtooth |
 | of what | all servers together; each program | each. A sequencer that doubled would add 0.2% to the sum |
@@ -33,6 +33,7 @@ All shared their cores with other work.
 | 1 | 4, 75,000 | 20, one in 30 s | **no** | Fresh again after 38 s at worst, four periods ended unhealthy, and one log server went from 256 to 346 MiB. The load average reached 70 on 32 cores. |
 | 2 | 4, 75,000 | 48, one in 30 s | yes | The same code. 26 s at worst. |
 | 3 | 8, 150,000 | 14, one in 40 s | yes | 9.5 s at worst. |
+| 4 | 3, 56,000, `flash-sale` | 45, one in 20 s | **no** | A wiped log node took 16.5 s to be healthy, 0.3 s past its period. |
 
 No answer was wrong in any. The first led to the one change in the engine: a dataflow that other
 programs starve [goes back to normal priority](sharing-a-core.md#starved-by-other-programs). The second
@@ -57,12 +58,34 @@ can be reused only by a list of that size. So this is no leak, but it is 200 MiB
 not show. We left it: shrinking sooner costs a copy whenever a list crosses the line, and we did not
 measure that.
 
-**A step of up to 100 MiB at some recoveries.** In the third rehearsal most workers took one, and
-none took two. We did not find which array it is.
+**A step of up to 100 MiB at some recoveries.** In the third rehearsal most workers took one. In
+the hour, `worker-0` gained about 180 MiB at its first two recoveries. We did not find which arrays it is.
+
+**The graph itself, under `flash-sale`.** In the fourth rehearsal a worker gained 16 MiB a minute, and
+the disks grew too. At that rate the generator drains past sales more slowly than it adds new ones,
+which the rule does not allow for.
+
+## The hour
+
+[It did not hold](../docs/soak.md#the-result), and we did not run it again. It turned out to be at the
+whole rated load, and not at half.
+
+The median lag was 0.81 s in minutes 6 to 19, 0.77 s in minutes 33 to 46, and 1.26 s in the last
+fourteen. So it was a step and not a slope, and nothing that we read from outside stepped with it.
+
+| suspect | for | against |
+|---|---|---|
+| the host slowed the machine down | The window that rebuilds took 1.4 to 2.6 s until minute 44, and then 2.8, 3.3 and 3.8 s, for much the same work. The oracle afterwards took 273 s, where we had projected under 200. | We have no reading of the machine's speed. No other program took the servers' cores. |
+| an old worker gets slower: larger pools, more hubs, more mirrors | `worker-0` was never restarted, and the slowest sets the pace. The same rebuilds fit this too. | Those grow smoothly, and were growing while the lag was level. |
+
+The next soak should time a fixed piece of work each minute, and keep each worker's CPU time and
+counters by the minute. That would tell the two apart. This one kept only the whole run's.
 
 ## Wrong guesses
 
+- We watched memory and disk all along, and took the lag for safe.
 - We expected the log to go untrimmed while faults interrupted snapshots, and half-written snapshots to
-  pile up. At this rate a worker saves about every 45 s, by volume, and the disks' medians did not move.
+  pile up. In the rehearsals a worker saved about every 45 s, by volume. In the hour the disks' medians
+  moved by 2%, and the fullest that one ever got was 2,530 MiB.
 - We took the workers' growth for the new vertices. In the table above they add nothing, presumably
   because they draw edges away from the old buyers, whose lists then double less often.
