@@ -59,7 +59,7 @@ not show. We left it: shrinking sooner costs a copy whenever a list crosses the 
 measure that.
 
 **A step of up to 100 MiB at some recoveries.** In the third rehearsal most workers took one. In
-the hour, `worker-0` gained about 180 MiB at its first two recoveries. We did not find which arrays it is.
+the hour, `worker-0` gained about 200 MiB at its first two recoveries. We did not find which arrays it is.
 
 **The graph itself, under `flash-sale`.** In the fourth rehearsal a worker gained 16 MiB a minute, and
 the disks grew too. At that rate the generator drains past sales more slowly than it adds new ones,
