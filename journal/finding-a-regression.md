@@ -81,6 +81,15 @@ rig, `celebrity --rate 500k --seconds 20` had a median of 1.07 s for both, in on
 the undo went past the caches, three pairs at 400k, 500k and 600k had still been 13, 22 and 7% behind.
 [The performance page](../docs/performance.md) has the longer runs.
 
+Later we ran `celebrity` on the whole rig on the Xeon, with nothing else running. Only one run held.
+
+| send to visible p50 / max, s | `a506775` | `ebb90fc` |
+|---|---|---|
+| `--rate 400k --seconds 18`, alternately | 1.51 / 2.69, 1.50 / 2.89, 1.70 / 3.01 | 1.24 / 2.17, 1.39 / 2.23, 1.33 / 2.17 |
+| `--rate 300k --seconds 25`, both at once on 16 cores each | 1.52 / 2.61, 1.98 / 3.21, 1.48 / 2.45, 1.43 / 2.29 | **3.41 / 6.59**, 1.97 / **4.43**, 1.29 / 2.07, 1.24 / 1.86 |
+
+The new version was fresher in five pairs of seven. We cannot explain the other two, which came first.
+
 Layer 1 is still a quarter dearer than it was, and layer 2 cheaper by as much.
 
 ## Wrong guesses
