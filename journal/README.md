@@ -53,6 +53,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [loading-a-graph.md](loading-a-graph.md): from Parquet to snapshot 0
 - [supervising-nodes.md](supervising-nodes.md): starting, finding and stopping processes
 - [joining-a-fleet.md](joining-a-fleet.md): nodes that know only the log's address, and placing them with Ray
+- [keeping-replicas-apart.md](keeping-replicas-apart.md): several workers on one machine, all choosing seats at once
 - [security.md](security.md): tokens, a hole in NATS permissions, TLS and its cost, and what fuzzing found
 
 **Data in and out, and watching**

@@ -103,7 +103,7 @@ worker machine's power loss 5.5 s, down from 20.
 seats already taken, and so not at a neighbour who is choosing at the same moment. With four addresses of two workers
 each, two addresses served both replicas at the first try. Letting the first worker claim its machine for one replica
 would trade that for a worse fault: three machines may claim one replica, and leave the other short for ever. It needs
-someone to place the workers, as `up --ray` does. It is not fixed; `--replica` avoids it.
+someone to place the workers, as `up --ray` does. It was [fixed later](keeping-replicas-apart.md), in that way.
 
 **The judge was wrong once.** It took a pair that was refused as too old for a broken promise. Its first run had been too
 short for any writer to pass 8,192 batches.

@@ -5,6 +5,7 @@ dead, paused or without a quorum.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
@@ -24,7 +25,7 @@ from graphtide.log.storage.config import Stores
 from graphtide.log.streams import STREAMS, StreamHealth
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.worker.status import WorkerStatus, gather_status
-from graphtide.protocol.access import Access
+from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
 
@@ -47,6 +48,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     position: int  # the newest that any node reported; 0 if none answered
     amiss: str | None  # the first thing that keeps the cluster from being healthy
     log_has_copies: bool  # all three of every stream: only then may another log node be lost
+    shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     urls: list[str]
     gateway_url: str | None = None  # known only from a cluster's folder
     nodes: list[NodeStatus]
@@ -96,6 +98,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
         position=max(positions),
         amiss=_amiss(answers, roster),
         log_has_copies=_amiss_in_log(answers, excused=frozenset()) is None,
+        shared_machines=_shared_machines(answers),
         urls=access.urls,
         nodes=[
             *_log_nodes(access, answers),
@@ -160,6 +163,17 @@ def _amiss_among_workers(lineup: Lineup, answers: Answers, roster: Roster) -> st
     return None
 
 
+def _shared_machines(answers: Answers) -> list[str]:
+    """None if all workers and spares are on one machine, where it cannot be helped."""
+    serving = {replica.number for replica in answers.lineup.serving} if answers.lineup else set()
+    held = {(member.host, key[0]) for key, member in answers.members.items() if key[0] in serving}
+    replicas = Counter(host for host, _ in held)
+    hosts = {*replicas, *(worker.host for worker in answers.workers)}
+    if sum(not is_loopback(host) for host in hosts) < 2:
+        return []
+    return sorted(host for host, count in replicas.items() if count > 1)
+
+
 def _log_nodes(access: Access, answers: Answers) -> list[NodeStatus]:
     has_bucket = answers.description and not isinstance(answers.description.storage, Stores)
     nodes = []
@@ -180,7 +194,7 @@ def _worker_nodes(answers: Answers, roster: Roster) -> list[NodeStatus]:
     """Those on the roster, those that hold a seat, and those that answered."""
     answered = {worker.node: worker for worker in answers.workers}
     hosts = {
-        member.node: member.read_address[0]
+        member.node: member.host
         for (replica, _), member in sorted(answers.members.items())
         if not (answers.lineup and answers.lineup.has_retired(replica))
     }
@@ -189,7 +203,7 @@ def _worker_nodes(answers: Answers, roster: Roster) -> list[NodeStatus]:
         worker = answered.get(name)
         is_seated = worker.seat if worker else name in hosts or roster.seats[name]
         node = NodeStatus(name=name, roles=["worker" if is_seated else "spare"], worker=worker)
-        node.host = hosts.get(name, "")
+        node.host = worker.host if worker else hosts.get(name, "")
         node.state = "running" if worker else node.state
         nodes.append(node)
     return nodes

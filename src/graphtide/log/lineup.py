@@ -76,6 +76,11 @@ class Lineup(msgspec.Struct, frozen=True):
         return self.in_state("serving")
 
     @property
+    def newest(self) -> list[Replica]:
+        """Those that were added last, and so together."""
+        return self.in_state("joining") or self.serving
+
+    @property
     def layouts(self) -> set[Layout]:
         """Those in use."""
         return {replica.layout for replica in self.replicas}

@@ -284,6 +284,11 @@ class Member(msgspec.Struct, frozen=True):
     read_address: Address
     proof_port: int = 0  # UDP, on the host of its exchange address
 
+    @property
+    def host(self) -> str:
+        """All that is known of which machine it is on."""
+        return self.read_address[0]
+
 
 class Membership(NamedTuple):
     """Who holds each (replica, partition), and since which revision."""

@@ -1,10 +1,12 @@
+from graphtide.log.lineup import Design, Lineup
 from graphtide.log.registry import Member, Membership
 from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.seating import (
     MISSED_ROLL_CALLS,
     SEATS_PER_CALL,
+    Applicant,
     RollCalls,
-    allowed_seats,
+    extend_plan,
     own_seat,
 )
 
@@ -58,12 +60,14 @@ def test_a_seat_that_nobody_ever_took_is_abandoned_too() -> None:
     assert found[-2:] == [[], [Seat(0, 1)]]
 
 
-def test_abandoned_seats_are_offered_together_but_of_one_replica_at_a_time() -> None:
-    roll_calls = RollCalls([(0, 0), (0, 1), (1, 0)])
-    found = [roll_calls.abandoned_seats(membership(), ()) for _ in range(MISSED_ROLL_CALLS)]
-    assert found[-1] == [Seat(0, 0), Seat(0, 1)]
-    for seat in found[-1]:
-        roll_calls.count_afresh(seat)
+def test_abandoned_seats_are_neglected_once_other_spares_have_had_as_long_again() -> None:
+    roll_calls, neglected = RollCalls([(0, 0), (1, 0)]), []
+    for _ in range(2 * MISSED_ROLL_CALLS + 1):
+        abandoned = roll_calls.abandoned_seats(membership(), ())
+        neglected.append(roll_calls.neglected_seats())
+    assert abandoned == neglected.pop(-2) == [Seat(0, 0), Seat(1, 0)]
+    assert not any(neglected)
+    roll_calls.count_afresh(Seat(0, 0))
     assert roll_calls.abandoned_seats(membership(), ()) == [Seat(1, 0)]
 
 
@@ -81,15 +85,35 @@ def test_a_thousand_seats_are_called_by_turns_and_given_longer() -> None:
     assert (found, missed) == ([Seat(0, 999)], 18)
 
 
-def test_a_node_keeps_to_its_replica_and_to_that_of_others_on_its_machine() -> None:
-    seats = [(0, 0), (0, 1), (1, 0), (1, 1)]
+TWO_OF_FOUR = Lineup().with_load_begun().with_first_replicas(Design(2, 4, "model", 4), 0)
 
-    def allowed(host: str, holder_host: str, replica: int | None = None) -> list[tuple[int, int]]:
-        holder = Member("a", "x", (holder_host, 1), (holder_host, 2))
-        node = WorkerConfig(node="b", log_urls=[], token="", seat=None, host=host, replica=replica)
-        return allowed_seats(node, seats, Membership({(0, 0): holder}, {(0, 0): 1}))
 
-    assert allowed("h", "g") == allowed("127.0.0.1", "127.0.0.1") == seats
-    assert allowed("h", "h") == seats[:2]
-    assert allowed("h", "g", replica=1) == seats[2:]
-    assert allowed("h", "h", replica=1) == []
+def applicants(**sizes: int) -> dict[str, Applicant]:
+    return {f"{host}{n}": Applicant(host) for host, size in sizes.items() for n in range(size)}
+
+
+def test_machines_are_shared_out_largest_first_and_those_left_over_stay_free() -> None:
+    plan = extend_plan({}, TWO_OF_FOUR, applicants(a=2, b=2, c=4, d=1), membership())
+    assert plan == {"c": 0, "a": 1, "b": 1, "d": None}
+
+
+def test_machines_that_come_later_fill_what_earlier_ones_left() -> None:
+    plan = extend_plan({"a": 0}, TWO_OF_FOUR, applicants(a=2, b=2, c=4), membership())
+    assert plan == {"a": 0, "b": 0, "c": 1}
+
+
+def test_a_plan_allows_for_workers_that_were_told_their_seat_or_their_replica() -> None:
+    told = applicants(a=1, b=2, c=2) | {"told": Applicant("a", 1)}
+    plan = extend_plan({}, TWO_OF_FOUR, told, membership("w", "x", "y", "z"))
+    assert plan == {"h": 0, "a": 1, "b": 1, "c": None}
+
+
+def test_a_machine_that_serves_joins_a_new_replica_only_if_that_makes_it_whole() -> None:
+    lineup = TWO_OF_FOUR.with_successors(Design(1, 3, "model", 4))
+
+    def place_of_serving_machine(**sizes: int) -> int | None:
+        return extend_plan({}, lineup, applicants(**sizes), membership("w"))["h"]
+
+    assert place_of_serving_machine(h=3, a=2, b=1) is None
+    assert place_of_serving_machine(h=1, a=1) is None
+    assert place_of_serving_machine(h=2, a=1) == 2

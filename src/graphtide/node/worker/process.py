@@ -158,7 +158,11 @@ class WorkerProcess:
 
     def _encoded_status(self) -> bytes:
         status = WorkerStatus(
-            node=self._config.node, pid=os.getpid(), incarnation=self._incarnation, seat=self._seat
+            node=self._config.node,
+            pid=os.getpid(),
+            incarnation=self._incarnation,
+            host=self._config.host,
+            seat=self._seat,
         )
         if self._running is not None:
             self._running.describe(status, self._view)

@@ -3,11 +3,14 @@ last word, so a wrong decision here costs a recovery, and never gives one seat t
 """
 
 import math
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
 
+import msgspec
+
+from graphtide.log.lineup import Lineup
 from graphtide.log.registry import Membership
 from graphtide.node.worker.config import Seat, WorkerConfig
-from graphtide.protocol.access import is_loopback
 
 ROLL_CALL_S = 0.5
 # Long enough for a supervisor to restart a worker in place, which leaves the spare for later.
@@ -15,6 +18,8 @@ MISSED_ROLL_CALLS = 8
 # Among many machines some are always stalling, and a needless takeover holds up all of them.
 SEATS_PER_EXTRA_CALL = 100
 SEATS_PER_CALL = 128  # besides those that have missed the last
+
+Plan = dict[str, int | None]  # by host, the replica whose new seats its workers take
 
 
 def own_seat(config: WorkerConfig, membership: Membership) -> Seat | None:
@@ -26,19 +31,48 @@ def own_seat(config: WorkerConfig, membership: Membership) -> Seat | None:
     return None
 
 
-def allowed_seats(
-    config: WorkerConfig, seats: Sequence[tuple[int, int]], membership: Membership
-) -> list[tuple[int, int]]:
-    """Those of `seats` that the node may take. No machine is to serve in two replicas."""
+class Applicant(msgspec.Struct, frozen=True):
+    """A worker that is free to take a seat in some new replicas. They are listed by node."""
+
+    host: str
+    replica: int | None = None  # if it will take no other
+
+
+def replicas_at(host: str, seats: Sequence[tuple[int, int]], membership: Membership) -> set[int]:
+    """Those in which the machine holds any of `seats`."""
     holders = ((key[0], membership.members.get(key)) for key in seats)
-    replicas = {
-        replica
-        for replica, holder in holders
-        if holder and holder.node != config.node and holder.read_address[0] == config.host
+    return {replica for replica, holder in holders if holder and holder.host == host}
+
+
+def extend_plan(
+    plan: Plan, lineup: Lineup, applicants: Mapping[str, Applicant], membership: Membership
+) -> Plan:
+    """Give each machine that the plan lacks one of the newest replicas, or None if all are full.
+
+    The largest machine goes first, to the replica with most room. Those that serve in an older
+    replica may be about to be switched off: they go last, and only if that fills every seat.
+    """
+    room = {replica.number: replica.workers for replica in lineup.newest}
+    holders = {key: membership.members[key] for key in lineup.seats() if key in membership.members}
+    serving = {member.host for key, member in holders.items() if key[0] not in room}
+    workers = {node: each for node, each in applicants.items() if each.replica in (None, *room)} | {
+        member.node: Applicant(member.host, key[0])
+        for key, member in holders.items()
+        if key[0] in room
     }
-    if is_loopback(config.host):  # there is only the one machine
-        replicas = set()
-    return [key for key in seats if config.replica in (None, key[0]) and replicas <= {key[0]}]
+    sizes = Counter(each.host for each in workers.values())
+    plan = {each.host: each.replica for each in workers.values() if each.replica in room} | plan
+    unwanted = serving if sizes.total() < sum(room.values()) else set()
+    for host, replica in plan.items():
+        if replica is not None:
+            room[replica] -= sizes[host]
+    for host in sorted(sizes.keys() - plan.keys(), key=lambda h: (h in serving, -sizes[h], h)):
+        roomiest = max(room, key=room.__getitem__)
+        plan[host] = None
+        if room[roomiest] > 0 and host not in unwanted:
+            plan[host] = roomiest
+            room[roomiest] -= sizes[host]
+    return plan
 
 
 class RollCalls:
@@ -64,10 +98,7 @@ class RollCalls:
         ]
 
     def abandoned_seats(self, membership: Membership, answered: Collection[str]) -> list[Seat]:
-        """Note which nodes answered one call, and return the seats that may be taken over.
-
-        They are of one replica, so that spares on one machine do not join two at the same moment.
-        """
+        """Note which nodes answered one call, and return the seats that may be taken over."""
         called, earlier, self._missed = self.due(), self._missed, {}
         self._calls += 1
         for seat in called:
@@ -75,9 +106,18 @@ class RollCalls:
             if holder is None or holder.node not in answered:
                 holding = seat, membership.revisions.get(seat.key, 0)
                 self._missed[holding] = earlier.get(holding, 0) + 1
-        enough = MISSED_ROLL_CALLS + len(self.seats) // SEATS_PER_EXTRA_CALL
-        silent = [seat for (seat, _), count in self._missed.items() if count >= enough]
-        return [seat for seat in silent if seat.replica == silent[0].replica]
+        return self._silent_for(self._enough)
+
+    def neglected_seats(self) -> list[Seat]:
+        """Abandoned seats that other spares have had time to take. Offered only now and then."""
+        return [] if self._calls % MISSED_ROLL_CALLS else self._silent_for(2 * self._enough)
 
     def count_afresh(self, seat: Seat) -> None:
         self._missed = {held: count for held, count in self._missed.items() if held[0] != seat}
+
+    @property
+    def _enough(self) -> int:
+        return MISSED_ROLL_CALLS + len(self.seats) // SEATS_PER_EXTRA_CALL
+
+    def _silent_for(self, calls: int) -> list[Seat]:
+        return [seat for (seat, _), count in self._missed.items() if count >= calls]

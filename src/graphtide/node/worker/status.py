@@ -32,11 +32,12 @@ class Timings:
 
 
 class WorkerStatus(msgspec.Struct, kw_only=True):
-    """Totals count from the start of the process. A spare has only the first three fields."""
+    """Totals count from the start of the process. A spare has only the first four fields."""
 
     node: str
     pid: int
     incarnation: str
+    host: str = ""
     seat: Seat | None = None
     generation: int | None = None  # None while it is not connected to its peers
     position: int | None = None  # of its graph, once that is loaded

@@ -2,22 +2,32 @@
 
 The decisions are in `seating`. Another's seat, or one that nobody has had, is first reserved, so
 that of many nodes that want it, those who lose the race need only choose again.
+
+A machine keeps to one replica: for new seats by a plan (`planning`), and for takeovers by the order
+of their reservations. It joins a second only as a last resort, when nobody else has come.
 """
 
 import asyncio
 import logging
 import random
+from collections import Counter
+from collections.abc import Set
 from contextlib import AbstractContextManager
 
+import msgspec
+
 from graphtide.log.connection import Log
-from graphtide.log.lineup import current_lineup, read_lineup
+from graphtide.log.lineup import Lineup, current_lineup, read_lineup
 from graphtide.log.questions import answering, canvass
 from graphtide.log.registry import Entry, Membership, Registry, read_membership, watch_membership
 from graphtide.node.worker.config import Seat, WorkerConfig
-from graphtide.node.worker.seating import ROLL_CALL_S, RollCalls, allowed_seats, own_seat
+from graphtide.node.worker.planning import planned_replica
+from graphtide.node.worker.seating import ROLL_CALL_S, RollCalls, own_seat, replicas_at
+from graphtide.protocol.access import is_loopback
 
 _RESERVATIONS_PREFIX = "reservations."
 _TAKEOVERS_PREFIX = "takeovers."
+_SPARES_SUBJECT = "workers.spares"
 
 logger = logging.getLogger(__name__)
 
@@ -29,29 +39,35 @@ def answering_roll_calls(log: Log, node: str) -> AbstractContextManager[None]:
 
 async def find_seat(registry: Registry, config: WorkerConfig) -> tuple[Seat, Membership]:
     """Stand by until there is a seat to take. Returns it, and the membership judged by."""
-    await read_lineup(registry)
-    search = _Search(registry, config, await read_membership(registry))
+    lineup = await read_lineup(registry)
+    search = _Search(registry, config, lineup, await read_membership(registry))
     if seat := await search.free_seat():
         return seat, search.membership
     logger.info("standing by as a spare")
-    async with asyncio.TaskGroup() as tasks:
-        following = tasks.create_task(search.follow())
-        while not (seat := await search.abandoned_seat() or await search.free_seat()):
-            continue
-        following.cancel()
+    with answering(registry.log, _SPARES_SUBJECT, lambda: msgspec.json.encode(config.replica)):
+        async with asyncio.TaskGroup() as tasks:
+            following = tasks.create_task(search.follow())
+            while not (seat := await search.abandoned_seat() or await search.free_seat()):
+                continue
+            following.cancel()
     return seat, search.membership
 
 
 class _Search:
     """Alternate `free_seat` and `abandoned_seat`. Each judges by `membership` as it leaves it."""
 
-    def __init__(self, registry: Registry, config: WorkerConfig, membership: Membership) -> None:
+    def __init__(
+        self, registry: Registry, config: WorkerConfig, lineup: Lineup, membership: Membership
+    ) -> None:
         self.membership = self._newest = membership
         self._registry = registry
         self._config = config
+        self._lineup = lineup
         self._roll_calls = RollCalls([])
         self._reservations: dict[str, Entry] = {}
         self._waited_for: dict[Seat, Entry] = {}  # other spares' takeovers
+        self._planned: dict[int, int | None] = {}  # this machine's replica, by the first new one
+        self._joining: set[int] = set()  # where its other spares were found to be taking over
 
     async def follow(self) -> None:
         async for membership in watch_membership(self._registry):
@@ -60,38 +76,94 @@ class _Search:
 
     async def free_seat(self) -> Seat | None:
         """Waits for the log's majority, so no roll is called while that is out of reach."""
-        config, lineup = self._config, await current_lineup(self._registry)
-        self.membership = self._newest
-        seats = self._roll_calls.seats = allowed_seats(config, lineup.seats(), self.membership)
-        if (seat := own_seat(config, self.membership)) and seat.key in lineup.seats():
+        config, self._lineup = self._config, await current_lineup(self._registry)
+        self.membership, seats = self._newest, self._lineup.seats()
+        allowed = self._roll_calls.seats = [
+            key for key in seats if config.replica in (None, key[0])
+        ]
+        if (seat := own_seat(config, self.membership)) and seat.key in seats:
             return seat
         if config.seat is not None or config.is_spare:
             return None
-        return await self._reserve(
-            [Seat(*key) for key in seats if key not in self.membership.members]
-        )
+        free = [Seat(*key) for key in allowed if key not in self.membership.members]
+        if free and self._keeps_apart:
+            replica = await self._planned_replica()
+            free = [seat for seat in free if seat.replica == replica]
+        return await self._reserve(free)
 
     async def abandoned_seat(self) -> Seat | None:
         holders = [self.membership.members.get(seat.key) for seat in self._roll_calls.due()]
         answered = await _call_roll(self._registry.log, [each.node for each in holders if each])
-        for seat in self._roll_calls.abandoned_seats(self.membership, answered):
-            if await self._reserve_takeover(seat):
-                holder = self.membership.members.get(seat.key)
-                logger.warning("taking over %s from %s", seat, holder)
+        abandoned = self._roll_calls.abandoned_seats(self.membership, answered)
+        if seat := await self._suitable_seat(abandoned) or await self._last_resort():
+            logger.warning("taking over %s from %s", seat, self.membership.members.get(seat.key))
+        return seat
+
+    @property
+    def _keeps_apart(self) -> bool:
+        """Whether there are several replicas, and can be several machines."""
+        return len(self._lineup.replicas) > 1 and not is_loopback(self._config.host)
+
+    async def _planned_replica(self) -> int | None:
+        if (first := self._lineup.newest[0].number) not in self._planned:
+            self._planned[first] = await planned_replica(self._registry, self._config, self._lineup)
+        return self._planned[first]
+
+    async def _suitable_seat(self, abandoned: list[Seat]) -> Seat | None:
+        """Reserve one that puts this machine in no further replica."""
+        if not abandoned:
+            self._joining = set()
+            return None
+        held = replicas_at(self._config.host, self._lineup.seats(), self.membership)
+        for seat in abandoned:
+            if not self._suits(seat, held | self._joining):
+                continue
+            if not (reservation := await self._reserve_takeover(seat)):
+                continue
+            if self._keeps_apart:
+                self._joining = await self._replicas_joined_before(reservation)
+            if self._suits(seat, self._joining):
+                return seat
+            await self._registry.compare_and_set(_takeover_key(seat), b"", reservation)
+        return None
+
+    def _suits(self, seat: Seat, joined: Set[int]) -> bool:
+        return not (self._keeps_apart and joined) or seat.replica in joined
+
+    async def _replicas_joined_before(self, revision: int) -> set[int]:
+        """Reservations are read first, so a spare that sits down meanwhile is seen either way."""
+        takeovers = await self._registry.entries(_TAKEOVERS_PREFIX)
+        membership, seats = await read_membership(self._registry), self._lineup.seats()
+        joined = replicas_at(self._config.host, seats, membership)
+        for seat in (Seat(*key) for key in seats):
+            entry = takeovers.get(_takeover_key(seat))
+            ours = _holding(seat, membership) + self._config.host.encode()
+            if entry and entry.revision < revision and entry.value == ours:
+                joined.add(seat.replica)
+        return joined
+
+    async def _last_resort(self) -> Seat | None:
+        """A second replica on one machine is worth it only if that replica can be made whole."""
+        if not (neglected := self._roll_calls.neglected_seats()):
+            return None
+        spares = await _replicas_of_spares(self._registry.log)
+        lacking = Counter(seat.replica for seat in neglected)
+        for seat in neglected:
+            can_be_whole = spares[None] + spares[seat.replica] >= lacking[seat.replica]
+            if can_be_whole and await self._reserve_takeover(seat):
                 return seat
         return None
 
-    async def _reserve_takeover(self, seat: Seat) -> bool:
+    async def _reserve_takeover(self, seat: Seat) -> int | None:
         """A spare that got there first is given as many calls as the holder was, and no more."""
-        key = f"{_TAKEOVERS_PREFIX}{seat.replica}.{seat.partition}"
-        holding = str(self.membership.revisions.get(seat.key, 0)).encode()
+        key, holding = _takeover_key(seat), _holding(seat, self.membership)
         entry = await self._registry.get(key)
-        if entry and entry.value == holding and entry != self._waited_for.get(seat):
+        if entry and entry.value.startswith(holding) and entry != self._waited_for.get(seat):
             self._waited_for[seat] = entry
             self._roll_calls.count_afresh(seat)
-            return False
-        revision = entry.revision if entry else 0
-        return bool(await self._registry.compare_and_set(key, holding, revision))
+            return None
+        ours, revision = holding + self._config.host.encode(), entry.revision if entry else 0
+        return await self._registry.compare_and_set(key, ours, revision)
 
     async def _reserve(self, seats: list[Seat]) -> Seat | None:
         keys = {f"{_RESERVATIONS_PREFIX}{seat.replica}.{seat.partition}": seat for seat in seats}
@@ -101,6 +173,27 @@ class _Search:
                 return keys[key]
             self._reservations = await self._registry.entries(_RESERVATIONS_PREFIX)
         return None
+
+
+def _takeover_key(seat: Seat) -> str:
+    return f"{_TAKEOVERS_PREFIX}{seat.replica}.{seat.partition}"
+
+
+def _holding(seat: Seat, membership: Membership) -> bytes:
+    """How a reservation to take over from the present holder begins. The spare's host follows."""
+    return b"%d " % membership.revisions.get(seat.key, 0)
+
+
+async def _replicas_of_spares(log: Log) -> Counter[int | None]:
+    """How many spares keep to each replica, and under None how many will take any."""
+    spares = Counter[int | None]()
+
+    def take(answer: bytes) -> bool:
+        spares[msgspec.json.decode(answer, type=int | None)] += 1
+        return False
+
+    await canvass(log, [_SPARES_SUBJECT], take, ROLL_CALL_S)
+    return spares
 
 
 async def _call_roll(log: Log, nodes: list[str]) -> set[str]:

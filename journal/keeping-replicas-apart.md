@@ -1,0 +1,49 @@
+# Keeping each machine to one replica
+
+## The problem
+
+A worker took no seat while another replica had one at its address. But it judged by seats already taken, so
+neighbours that chose at the same moment joined different replicas, and `status` said healthy. An
+[independent check](what-faults-found.md) found it. The rule had a second fault: once a machine was in one
+replica, its other workers would leave a seat of another empty for ever.
+
+## Options
+
+Only the last was built.
+
+| | |
+|---|---|
+| The first worker claims its machine for a replica | Three machines may claim one replica, and leave the other short. |
+| Each worker computes the same division from a list of workers | Two that read the list at different moments divide it differently. |
+| One record, to which each machine adds itself | A thousand writers race for one key, and none knows how large the later machines are. |
+| **Workers apply, and the first to look places all machines in one record** | Costs 1.5 s before a new seat is taken, if there are several replicas and the address is not loopback. |
+
+The largest machine goes first, to the replica with most room. That is not always the best division: machines of
+3, 3, 2, 2 and 2 workers could make two replicas of 6, and it makes 7 and 5. We left that, since machines are
+mostly alike, and `status` shows the result. A restarted worker goes straight to its own seat, as before.
+
+**Takeovers** have the same race, when two replicas have lost workers. A reservation now names its machine. Its
+maker then reads the other reservations and the seats, and withdraws if a neighbour got into another replica first.
+
+**The last resort.** A seat that is still empty after twice the time of a takeover goes to any spare. Our first
+design stopped there. But then a machine that boots a minute late would find one of its seats taken by another
+replica's spare, which alone could serve nothing. So the spares first count each other, and act only if they can
+make the replica whole.
+
+## Measured
+
+1,000 searches for a seat, begun at once in 8 processes, as 250 machines of 4, for two replicas of 500. The
+registry was real, and there were no workers behind the seats. One run each, on one machine:
+
+| | seats filled | machines in both replicas |
+|---|---|---|
+| before | 948 after 70 s | 185 |
+| after | 1,000 in 4.1 s | 0 |
+
+The check's own case, four addresses with two real workers each, also came out right. None of this has run
+on a thousand machines.
+
+## Left
+
+Spares on two machines may share out one lost machine's seats. Both are then tied to that replica, and a later
+loss in the other is made good only as a last resort. And nothing undoes the sharing once a machine returns.

@@ -1,0 +1,39 @@
+"""What `status` makes of where the workers are."""
+
+from graphtide.cli.display import _headline
+from graphtide.cluster import status
+from graphtide.log.lineup import Design, Lineup
+from graphtide.log.registry import Member
+from graphtide.node.worker.status import WorkerStatus
+from graphtide.protocol.access import Access
+
+LINEUP = Lineup().with_load_begun().with_first_replicas(Design(2, 2, "model", 4), 0)
+
+
+def surveyed(monkeypatch, seats, spares="", lineup=LINEUP):
+    """`seats` has a host for each seat of the lineup, and `spares` one for each spare."""
+    members = {
+        key: Member(str(key), "x", (host, 1), (host, 2))
+        for key, host in zip(lineup.seats(), seats, strict=True)
+    }
+    workers = [WorkerStatus(node=host, pid=1, incarnation="x", host=host) for host in spares]
+
+    async def ask(*_):
+        return status.Answers(lineup=lineup, members=members, workers=workers)
+
+    monkeypatch.setattr(status, "_connect_and_ask", ask)
+    return status.survey(Access([], ""))
+
+
+def test_a_machine_that_serves_in_two_replicas_is_named(monkeypatch):
+    found = surveyed(monkeypatch, "abbc")
+    assert found.shared_machines == ["b"]
+    assert "losing b would stop more than one replica" in _headline(found)
+    assert surveyed(monkeypatch, "aaaa", spares="b").shared_machines == ["a"]
+
+
+def test_none_is_named_if_replicas_are_apart_or_there_is_only_one_machine(monkeypatch):
+    joining = LINEUP.with_successors(Design(1, 1, "model", 4))
+    for seats in ("aabb", "aaaa", ["127.0.0.1", "127.0.0.2"] * 2):
+        assert surveyed(monkeypatch, seats).shared_machines == []
+    assert surveyed(monkeypatch, "aabba", lineup=joining).shared_machines == []
