@@ -84,4 +84,8 @@ The first run of the whole suite on two cores had one failure: a load that was r
 printed `Fatal Python error`. A failed load abandons its reading thread, which on a slow machine was still
 inside Arrow when the loader's interpreter shut down. `up`'s loaders now end without shutting theirs
 down. Our first test for it passed without the fix, since the thread must be where Arrow has called back
-into Python. A failed `graphtide load` could still end with that noise after its error.
+into Python. That did not cover `graphtide load`.
+
+So we then removed the cause, and that remedy with it. A loader's threads now look between steps whether the load is over,
+and are waited for. So are those that hand out its records. The price is that a failed loader ends only after
+the step in hand: a batch, a partition's sort, or up to 30 s if it is talking to a frozen machine.

@@ -1,7 +1,9 @@
 import asyncio
 import subprocess
 import sys
+import threading
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from unittest.mock import patch
@@ -14,6 +16,7 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.cluster.errors import ClusterError
+from graphtide.cluster.loading import loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
 from graphtide.dataflow.routing import route
@@ -120,12 +123,12 @@ Load(*{load[:-1]!r}, id).from_folder({tmp_path / "killed"!r}, {scratch!r})
 """
     stores.pause(1)
     stores.pause(2)  # so that it gets no further than one copy of a partition
-    with subprocess.Popen([sys.executable, "-c", script]) as loader:
+    with subprocess.Popen([sys.executable, "-c", script]) as process:
         try:
             eventually(lambda: stores.files(0, partition=0), timeout_s=300)
-            children = psutil.Process(loader.pid).children()
+            children = psutil.Process(process.pid).children()
         finally:
-            loader.kill()
+            process.kill()
     stores.start(1, 2)
     assert children
     eventually(lambda: not any(map(is_alive, children)))
@@ -222,6 +225,43 @@ def test_loaders_that_share_a_graph_must_see_the_same_files(cluster, tmp_path):
     with loaders(load, folders, "--shared"), pytest.raises(ClusterError, match="different files"):
         load.from_loaders(2, timeout_s=300)
     assert snapshots(log, load) is None
+
+
+@pytest.mark.parametrize("step", ["reading", "fetching"])
+def test_a_failed_loader_stops_its_threads_and_waits_for_them(cluster, tmp_path, monkeypatch, step):
+    """One that is left inside Arrow aborts the process as it ends."""
+    _, _, load = cluster
+    write_graph(tmp_path / "graph", seed=6)
+    is_busy, is_test_over, read_piece = threading.Event(), threading.Event(), loader.read_piece
+
+    def read_without_end(piece, schema):
+        batch = next(read_piece(piece, schema))
+        while not is_test_over.wait(0.05):
+            is_busy.set()
+            yield batch
+
+    def refuse(*_):
+        is_busy.set()
+        raise ConnectionRefusedError
+
+    def fail_if(event):
+        if event.is_set():
+            raise ClusterError("planted")
+
+    monkeypatch.setattr(loader, "bulletin_interval_s", lambda _: fail_if(is_busy) or 0.05)
+    if step == "reading":
+        monkeypatch.setattr(loader, "read_piece", read_without_end)
+    monkeypatch.setattr(shuffle, "_fetch", refuse)
+    part = loader.Part(0, tmp_path / "graph", True, "127.0.0.1", tmp_path)
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(load._from_loaders, 1, lambda _: fail_if(is_test_over))
+        before = set(threading.enumerate())
+        try:
+            with pytest.raises(ClusterError, match="planted"):
+                loader.load_part(load.access, part, timeout_s=300)
+            assert not set(threading.enumerate()) - before
+        finally:
+            is_test_over.set()
 
 
 def test_more_copies_of_an_edge_than_an_entry_can_count():

@@ -1,5 +1,6 @@
 """One loader's share of a graph that is in S3, copied to a folder of its own."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 from graphtide.cluster.graph_files import TABLES, data_files, listing_of, share_of
@@ -10,7 +11,9 @@ from graphtide.protocol.errors import InvalidInput
 _RANGE_BYTES = 16 << 20  # so that no request outlasts its timeout
 
 
-def download_share(graph: Bucket, part: int, parts: int, folder: Path) -> int:
+def download_share(
+    graph: Bucket, part: int, parts: int, folder: Path, stop_if_over: Callable[[], None]
+) -> int:
     """Fetch one of `parts` runs of whole files. Returns the `listing_of` the whole graph."""
     objects = open_objects(graph)
     files: list[tuple[str, int]] = []
@@ -26,6 +29,7 @@ def download_share(graph: Bucket, part: int, parts: int, folder: Path) -> int:
         for path, size in share_of(files, [size for _, size in files], part, parts):
             with (folder / path).open("wb") as file:
                 for start in range(0, size, _RANGE_BYTES):
+                    stop_if_over()
                     end = min(start + _RANGE_BYTES, size)
                     file.write(objects.get_range(path, start=start, end=end))
     return listing_of(files)

@@ -1,7 +1,8 @@
 """One loader: it routes its rows, hands out the records, and saves some partitions' snapshots.
 
 Loader i of n builds the partitions i, i + n and so on, one at a time. The work is done in threads,
-so that the event loop is always free to report.
+so that the event loop is always free to report. They stop at their next step once the load is over,
+and are waited for: one that is still inside Arrow when the interpreter ends aborts the process.
 """
 
 import asyncio
@@ -9,11 +10,10 @@ import socket
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future
-from functools import partial
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
-from typing import IO, NamedTuple, TypeVar
+from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -60,8 +60,6 @@ _ROUTING_FRACTION, _FETCHING_FRACTION = (
     0.3,
     0.2,
 )  # of the progress bar; building and saving get the rest
-
-T = TypeVar("T")
 
 
 class Part(NamedTuple):
@@ -111,6 +109,8 @@ class _Loader:
         self._scratch = scratch
         self._bulletin = Bulletin(part=part.number, address=(part.host, listener.getsockname()[1]))
         self._sources: asyncio.Future[Sources] = asyncio.get_running_loop().create_future()
+        self._is_over = threading.Event()
+        self._serving = ExitStack()
 
     async def run(self, timeout_s: float) -> None:
         if (orders := await self._report(timeout_s)) is None:
@@ -127,6 +127,13 @@ class _Loader:
                     work.result()
         finally:
             work.cancel()
+            self._is_over.set()
+            self._serving.close()
+
+    def _stop_if_over(self) -> None:
+        """For threads to call between their steps."""
+        if self._is_over.is_set():
+            raise ClusterError("the load is over")
 
     async def _report(self, patience_s: float) -> Orders | None:
         """The coordinator's answer, or None once the graph is loaded. Raises if the load failed."""
@@ -164,11 +171,12 @@ class _Loader:
         bulletin, width = self._bulletin, orders.description.schema.width
         try:
             spill = Spill(self._scratch, orders.layout.workers, width)
-            bulletin.sample = (await _in_thread(lambda: self._route(orders, spill))).tobytes()
+            bulletin.sample = (await asyncio.to_thread(self._route, orders, spill)).tobytes()
             bulletin.awaits_sources = True
             sources = await self._sources
             seniority = Seniority(np.frombuffer(sources.spread_ids, np.int64).copy())
-            shuffle.Source(self._token, orders.layout, spill, seniority).serve(self._listener)
+            source = shuffle.Source(self._token, orders.layout, spill, seniority)
+            self._serving.enter_context(source.serving(self._listener))
             await self._build(orders, sources, seniority.ids)
             bulletin.has_saved = True
         except InvalidInput as error:
@@ -181,7 +189,9 @@ class _Loader:
         schema, part = orders.description.schema, self._part
         if isinstance(part.graph, Bucket):
             with tempfile.TemporaryDirectory(dir=part.scratch) as folder:
-                listing = download_share(part.graph, part.number, orders.loaders, Path(folder))
+                listing = download_share(
+                    part.graph, part.number, orders.loaders, Path(folder), self._stop_if_over
+                )
                 self._bulletin.listing = listing
                 return self._spill(find_pieces(Path(folder), schema), orders, spill)
         pieces = find_pieces(part.graph, schema)
@@ -200,6 +210,7 @@ class _Loader:
         def batches() -> Iterator[Batch]:
             for piece in pieces:
                 for batch in read_piece(piece, orders.description.schema):
+                    self._stop_if_over()
                     if piece.table == "edges":
                         ends = np.concatenate([batch.src, batch.dst])
                         sample.append(random.choice(ends, random.binomial(len(ends), rate)))
@@ -221,24 +232,11 @@ class _Loader:
 
         def build(partition: int) -> Image:
             request = shuffle.Request(self._token, layout.number, partition)
-            segments = shuffle.gather(request, sources.addresses, width, count_fetch)
+            segments = shuffle.gather(
+                request, sources.addresses, width, count_fetch, self._stop_if_over
+            )
             return assemble(segments, width, spread_ids)
 
         for partition in partitions:
-            await snapshots.save_first(partition, await _in_thread(partial(build, partition)))
+            await snapshots.save_first(partition, await asyncio.to_thread(build, partition))
             self._bulletin.done += (1 - _ROUTING_FRACTION - _FETCHING_FRACTION) / len(partitions)
-
-
-async def _in_thread(work: Callable[[], T]) -> T:
-    """Unlike `asyncio.to_thread`, this leaves nothing to wait for when the load has failed."""
-    outcome: Future[T] = Future()
-    outcome.set_running_or_notify_cancel()
-
-    def run() -> None:
-        try:
-            outcome.set_result(work())
-        except Exception as error:  # noqa: BLE001 (whoever awaits it gets it)
-            outcome.set_exception(error)
-
-    threading.Thread(target=run, daemon=True).start()
-    return await asyncio.wrap_future(outcome)

@@ -1,6 +1,5 @@
 """A pool of processes that never outlive their use, even if the one that made it is killed."""
 
-import atexit
 import multiprocessing
 import os
 import signal
@@ -29,6 +28,4 @@ def _prepare(lifeline: Connection) -> None:
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent to report
     threading.Thread(target=exit_when_cut, daemon=True).start()
-    # A failed load abandons threads inside Arrow, which abort if the interpreter is taken apart.
-    atexit.register(os._exit, 0)
     keep_freed_memory()

@@ -6,13 +6,14 @@ Every record crosses the network once. Those that a giant's owner would not keep
 they leave, so no giant is ever gathered. Sockets block, so all of this belongs in threads.
 """
 
+import errno
 import hmac
 import logging
 import socket
-import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from typing import Annotated, NamedTuple
 
@@ -58,14 +59,20 @@ class Source(NamedTuple):
     spill: Spill
     seniority: Seniority
 
-    def serve(self, listener: socket.socket) -> None:
-        """Answer in the background, for as long as this process lives."""
-        for _ in range(_ANSWERS_AT_ONCE):
-            threading.Thread(target=self._attend, args=(listener,), daemon=True).start()
+    @contextmanager
+    def serving(self, listener: socket.socket) -> Iterator[None]:
+        """Answer in the background. Answers that have begun are finished before the block ends."""
+        with ThreadPoolExecutor(_ANSWERS_AT_ONCE) as threads:
+            attendants = [threads.submit(self._attend, listener) for _ in range(_ANSWERS_AT_ONCE)]
+            try:
+                yield
+            finally:
+                listener.shutdown(socket.SHUT_RDWR)
+        for attendant in attendants:
+            attendant.result()
 
     def _attend(self, listener: socket.socket) -> None:
-        while True:
-            connection, _ = listener.accept()
+        while connection := _accept(listener):
             try:
                 connection.settimeout(_REQUEST_PATIENCE_S)
                 with as_server(connection, self.token) as secured:
@@ -98,13 +105,27 @@ class Source(NamedTuple):
         return routed._replace(records=records[~(is_edge & outranks)])
 
 
+def _accept(listener: socket.socket) -> socket.socket | None:
+    """The next connection, or None once the listener has been shut down."""
+    try:
+        return listener.accept()[0]
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return None
+
+
 def gather(
-    request: Request, addresses: list[Address], width: int, on_fetched: Callable[[], None]
+    request: Request,
+    addresses: list[Address],
+    width: int,
+    on_fetched: Callable[[], None],
+    stop_if_over: Callable[[], None],
 ) -> list[Routed]:
     """A partition's segments from every loader, in their order. Raises `StorageError`."""
 
     def fetch(address: Address) -> list[Routed]:
-        segments = _patiently(partial(_fetch, request, address, width), address)
+        segments = _patiently(partial(_fetch, request, address, width), address, stop_if_over)
         on_fetched()
         return segments
 
@@ -115,9 +136,12 @@ def gather(
     return [segment for segments in in_order for segment in segments]
 
 
-def _patiently(fetch: Callable[[], list[Routed]], address: Address) -> list[Routed]:
+def _patiently(
+    fetch: Callable[[], list[Routed]], address: Address, stop_if_over: Callable[[], None]
+) -> list[Routed]:
     deadline_s = time.monotonic() + SILENCE_S
     while True:
+        stop_if_over()
         try:
             return fetch()
         except (OSError, ValueError, StorageError) as error:
