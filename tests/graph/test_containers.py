@@ -1,4 +1,4 @@
-"""Lists and the index, against Python's own containers."""
+"""Lists and the index, against Python's own containers, and the memory that they take."""
 
 from collections import Counter
 
@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, MAX_LENGTH, START_SHIFT
+from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, MAX_LENGTH, ORDER_SHIFT, START_SHIFT
 from graphtide.graph.index import Index
 from graphtide.graph.lists import Lists
 
@@ -59,6 +59,38 @@ def test_a_list_is_hashed_while_long_and_gives_its_space_back():
         assert lists.heads[0] == 0
         sizes.append(len(lists.blocks.pool))
     assert sizes[-1] == sizes[1]
+
+
+def cells_in_use(lists):
+    return int((1 << (lists.heads[lists.heads != 0] >> ORDER_SHIFT & 31)).sum())
+
+
+def change_one(lists, keys, copies):
+    lists.change(0 * keys, keys, np.full_like(keys, copies))
+
+
+@pytest.mark.parametrize(("is_read", "length"), [(True, 31), (False, 23)])
+def test_a_short_list_does_not_keep_the_block_of_its_longest_moment(is_read, length):
+    lists = Lists(8)
+    lists.extend_to(1)
+    change_one(lists, np.arange(40), 1)
+    assert cells_in_use(lists) == 64
+    for key in range(length, 40):
+        if is_read:
+            lists.settle(lists.freeze())
+        change_one(lists, np.array([key]), -1)
+    assert cells_in_use(lists) == 32
+    assert count(lists.gather(np.array([0]))[1]) == Counter(range(length))
+
+
+def test_a_list_that_is_not_read_does_not_move_back_and_forth_at_a_boundary():
+    lists, heads = Lists(8), set()
+    lists.extend_to(1)
+    change_one(lists, np.arange(33), 1)
+    for copies in (-1, 1, -1, 1):
+        change_one(lists, np.arange(8), copies)
+        heads.add(int(lists.heads[0]) >> ORDER_SHIFT)
+    assert len(heads) == 1
 
 
 def test_a_list_that_its_head_could_not_count_is_refused(monkeypatch):

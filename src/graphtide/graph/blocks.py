@@ -103,6 +103,13 @@ def _order_for(blocks: Blocks, length: int) -> int:
 
 
 @inline
+def _is_sparse(blocks: Blocks, head: int) -> bool:
+    """Whether the list should halve its block. A hash table waits longer, as it is dear to move."""
+    sixteenths = 3 if is_hashed(blocks, head) else 6
+    return 16 * length_of(head) < sixteenths << order_of(head)
+
+
+@inline
 def _allocate(blocks: Blocks, order: int) -> int:
     """The head of a new, empty list. The caller has made sure that the pool has room."""
     start: int = blocks.free[order]
@@ -220,8 +227,8 @@ def _remove(blocks: Blocks, head: int, key: int, copies: int, shared: bool) -> t
         at = _find(blocks, head, key, 0)
         if at == 0:
             break
-        if shared:
-            moved, shared = _move(blocks, head, order_of(head), True), False
+        if shared:  # it has to be copied anyway, so fitting its block to it costs nothing
+            moved, shared = _move(blocks, head, _order_for(blocks, length_of(head)), True), False
             head, at = moved, at - start_of(head) + start_of(moved)
         taken = min(copies - removed, blocks.pool[at] & MAX_COPIES)
         blocks.pool[at] -= taken
@@ -231,7 +238,7 @@ def _remove(blocks: Blocks, head: int, key: int, copies: int, shared: bool) -> t
     if removed and length_of(head) == 0:
         _release(blocks, head)
         head = 0
-    elif removed and 16 * length_of(head) < 3 << order_of(head):
+    elif removed and _is_sparse(blocks, head):
         head = _move(blocks, head, order_of(head) - 1, False)
     return head, removed
 
