@@ -8,10 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, MAX_LENGTH, ORDER_SHIFT, START_SHIFT
-from graphtide.graph.columns import Loans
 from graphtide.graph.index import Index
 from graphtide.graph.lists import Lists
-from graphtide.graph.partition import Partition
 
 COPIES = st.sampled_from([1, 1, 1, 2, -1, -1, -MAX_COPIES, MAX_COPIES])
 CHANGES = st.lists(st.tuples(st.integers(0, 2), st.integers(0, 24), COPIES), max_size=80)
@@ -93,33 +91,6 @@ def test_a_list_that_is_not_read_does_not_move_back_and_forth_at_a_boundary():
         change_one(lists, np.arange(8), copies)
         heads.add(int(lists.heads[0]) >> ORDER_SHIFT)
     assert len(heads) == 1
-
-
-@pytest.mark.parametrize("length", [10, 1 << 20])
-def test_pages_are_lent_again_only_when_no_view_of_them_is_left(length):
-    loans = Loans()
-    loan = loans.empty(length)
-    loan[:], address = 7, loan.ctypes.data
-    view = loan[1:][:-1].view(np.uint8).data
-    del loan
-    loans.empty(length)[:] = 0
-    assert (np.frombuffer(view, np.int64) == 7).all()
-    del view
-    again = loans.empty(length + 1)
-    assert (again.ctypes.data, len(again)) == (address, length + 1)
-    assert (again[:length] == 7).all()
-
-
-def test_an_image_takes_the_pages_of_the_last_one_unless_that_is_still_held():
-    graph, none = Partition(1), np.zeros((0, 1), np.float32)
-    graph.apply(np.array([[1, 2, 1], [2, 1, 0]]), none)
-    held = graph.image(1)
-    entries, address = held.entries.copy(), held.entries.ctypes.data
-    graph.apply(np.array([[1, 3, 1], [3, 1, 0]]), none)
-    graph.image(2).entries[:] = 0
-    assert np.array_equal(held.entries, entries)
-    del held
-    assert graph.image(2).entries.ctypes.data == address
 
 
 def test_a_list_that_its_head_could_not_count_is_refused(monkeypatch):

@@ -139,7 +139,7 @@ class Worker:
         for layer in self.layers:
             layer.extend()
             layer.mirrored.claim_memory()
-        self.image()  # its pages are kept for the first snapshot
+        self.image()  # the allocator keeps what this frees, for the first snapshot
 
     def window(self, feed: Feed) -> Iterator[Round]:
         """Take in as much of the log as every worker has ready."""

@@ -7,8 +7,6 @@ whoever holds the array as it was may go on reading it.
 
 import contextlib
 import mmap
-import weakref
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -54,27 +52,6 @@ class Column:
         self.array = self._space[:length]
         if self._blank is not None:
             self.array[used:] = self._blank
-
-
-class Loans:
-    """Lends out the same pages again and again, for a large array that is needed now and then.
-
-    In the heap, something small settles where the last one was, and the next takes fresh pages.
-    """
-
-    def __init__(self) -> None:
-        self._pages = Column(np.int64)
-        self._lent: Callable[[], Int64s | None] = lambda: None
-
-    def empty(self, length: int) -> Int64s:
-        """An array to keep for as long as one likes: while a view of it lives, others are new."""
-        if self._lent() is not None:
-            return np.empty(length, np.int64)
-        self._pages.extend_to(length)
-        # NumPy does not look through a memoryview, so every view of `lent` keeps it alive.
-        lent = np.frombuffer(self._pages.array.data, np.int64, length)
-        self._lent = weakref.ref(lent)
-        return lent
 
 
 class Rows:

@@ -8,7 +8,7 @@ import numpy as np
 
 from graphtide.graph import blocks as layout
 from graphtide.graph.blocks import MAX_LENGTH, START_SHIFT, TOP, Blocks, order_of
-from graphtide.graph.columns import Column, Loans
+from graphtide.graph.columns import Column
 from graphtide.model.compiling import uncompiled
 from graphtide.protocol.arrays import Bools, Int64s
 
@@ -88,12 +88,11 @@ class Lists:
         hashed: Bools = uncompiled(order_of)(self.heads[lists]) > self._short_order
         return hashed
 
-    def gather(self, lists: Int64s, loans: Loans | None = None) -> tuple[Int64s, Int64s]:
+    def gather(self, lists: Int64s) -> tuple[Int64s, Int64s]:
         """The lengths of these lists, and all their entries, one list after another."""
         heads = self.heads[lists]
         lengths = heads & MAX_LENGTH
-        cells = int(lengths.sum()) + 1
-        entries = loans.empty(cells) if loans else np.empty(cells, np.int64)
+        entries = np.empty(lengths.sum() + 1, np.int64)
         layout.gather(self.blocks, heads, entries)
         return lengths, entries[:-1]
 

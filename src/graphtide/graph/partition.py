@@ -16,7 +16,7 @@ import numpy as np
 
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS
 from graphtide.graph.changes import Arcs, Changes
-from graphtide.graph.columns import Column, Loans
+from graphtide.graph.columns import Column
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE, Index
 from graphtide.graph.lists import Lists
@@ -55,7 +55,6 @@ class Partition:
         self.is_spread = Column(np.bool_)  # the homes of listed vertices, and their parts
         self.spread_homes: Int64s = np.zeros(0, np.int64)  # those homes, in the order of the list
         self._keepers = Column(np.uint16)  # by mirror: who has its edges' arcs the other way
-        self._image_entries = Loans()
         self._homes_after_sweep = self._swept_to = 0
         self._extend()
 
@@ -129,8 +128,7 @@ class Partition:
         plain, spread = np.flatnonzero(self._is_live() & ~self.is_spread.array), self.spread_homes
         homes = np.concatenate([plain, spread])
         ids, features = self.homes.ids[homes], self.features.array.take(homes, axis=0)
-        lists = np.append(plain, self.parts(ids[len(plain) :]))
-        lengths, entries = self.sources.gather(lists, self._image_entries)
+        lengths, entries = self.sources.gather(np.append(plain, self.parts(ids[len(plain) :])))
         # Of the parts' arcs, which come last, those from outranked vertices can be derived.
         part_of = np.arange(len(spread)).repeat(lengths[len(plain) :])
         first = len(entries) - len(part_of)
