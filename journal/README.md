@@ -23,6 +23,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [spreading-giants.md](spreading-giants.md): a vertex too large or too busy for one worker
 - [fewer-rounds.md](fewer-rounds.md): six rounds a window instead of twelve, and 500 MiB less at 945 workers
 - [memory-for-mirrors.md](memory-for-mirrors.md): an undo area instead of a second copy
+- [memory-over-hours.md](memory-over-hours.md): what a worker gains in an hour, array by array, and blocks that fit
 - [pushing-or-pulling.md](pushing-or-pulling.md): what pulling rows for cold vertices would save
 - [recovery-by-rebuilding.md](recovery-by-rebuilding.md): never replaying a delta
 - [resuming.md](resuming.md): what survivors keep, and recovering in 10 s under load
