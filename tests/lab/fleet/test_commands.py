@@ -1,12 +1,20 @@
 """The real commands, with two load machines on this one. Answers are judged, and not the speed."""
 
+import asyncio
 import json
 import subprocess
 import sys
 
+import msgspec
+
+from graphtide.client.target import resolve
+from graphtide.log.connection import connected
+from graphtide.log.lineup import read_lineup
+from graphtide.log.registry import Registry
+from graphtide.node.worker.status import gather_status
 from tests.log.rig import free_ports
 
-TOO_SLOW = 3
+WRONG, TOO_SLOW = 1, 3
 MARKET = "--shares 3 --seed 7 --scale 0.02"
 
 
@@ -26,8 +34,24 @@ def run(root, name, options):
     succeed(*(f"{load} --part {n} --state {root}/state-{n} --out {out}/{n}" for n in range(2)))
     code = start(f"bench-fleet report {out} {root}/meters --json {out}/figures.json").wait()
     outcome = json.loads((out / "figures.json").read_text())
-    assert code == (0 if outcome["holds"] else TOO_SLOW)
+    assert code == (0 if outcome["holds"] else TOO_SLOW if outcome["is_right"] else WRONG)
     return outcome
+
+
+def counted(outcome, name):
+    [condition] = (each for each in outcome["conditions"] if each["name"] == name)
+    return condition["found"]
+
+
+async def plant_a_failed_audit(folder):
+    """One worker hears two replicas disagree about its partition."""
+    async with asyncio.timeout(120), connected(resolve(folder, None)) as log:
+        [replica] = (await read_lineup(Registry(log))).serving
+        subject = f"workers.digests.{replica.workers}.{replica.model}.2"
+        while not any(each.audit_failures for each in await gather_status(log, 3, 1.0)):
+            for number in (8, 9):
+                digest = {"replica": number, "position": 2**60, "digest": number}
+                log.publish(subject, msgspec.msgpack.encode(digest))
 
 
 def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
@@ -38,6 +62,7 @@ def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
         succeed(f"{graph} --part 0", f"{graph} --part 1")
         succeed(f"up --dir {tmp_path}/cluster --workers 3 --graph {tmp_path}/graph")
         checked = [run(tmp_path, name, name) for name in ("purge", "flash-sale")]
+        asyncio.run(plant_a_failed_audit(tmp_path / "cluster"))
         unchecked = run(tmp_path, "unchecked", "steady --no-check")
     finally:
         meter.kill()
@@ -51,3 +76,6 @@ def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
         assert sum(second["updates"] for second in outcome["timeline"]) > 0
         assert outcome["usage"]["worker"]["busy_cores"] > 0
     assert not unchecked["holds"]
+    assert not unchecked["is_right"]
+    assert counted(unchecked, "audits that failed") > 0
+    assert counted(unchecked, "audits not asked about") == 0

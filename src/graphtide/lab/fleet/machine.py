@@ -20,6 +20,7 @@ from graphtide.lab.bench.requests import one_of_each_partition
 from graphtide.lab.bench.run import CATCH_UP_TIMEOUT_S, Watcher
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import tally
+from graphtide.lab.fleet.audits import audit_failures
 from graphtide.lab.fleet.checking import Checker
 from graphtide.lab.fleet.oracle import SlicedOracle
 from graphtide.lab.fleet.summary import Checks, Summary
@@ -27,6 +28,7 @@ from graphtide.lab.fleet.team import PATIENCE_S, Team, assembled
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.arrays import Int32s
+from graphtide.protocol.tokens import Role, narrow
 
 PROBE_EVERY_S = 0.05
 
@@ -63,7 +65,10 @@ def run(
     watcher: Watcher,
     publish: Callable[[Summary], None],
 ) -> None:
-    """`publish` is called once the load is over, and again if the answers have been checked."""
+    """`publish` is called once the load is over, and again after each kind of check."""
+    narrow(
+        post.cluster.token, Role.ADMIN
+    )  # to say so at once, if it is too weak to ask the workers
     post.folder.mkdir(parents=True, exist_ok=True)
     history_file = post.folder / "history.json"
     history = _History()
@@ -85,16 +90,20 @@ def run(
         tallies, cores = tally(scenario, recording), round(recording.generator_cores, 2)
         summary = Summary(scenario, post.index, team.size, began, tallies, cores)
         publish(summary)
-        if oracle is None:
-            return
-        watcher.doing("checking live answers against the oracle")
-        checker = Checker(team, scenario, oracle)
-        live = checker.check_live(recording)
-        oracle.slice.save(saved)
-        history_file.write_bytes(msgspec.json.encode(_History(after.newcomers)))
-        watcher.doing("checking a sample of the quiet cluster")
-        final = checker.check_quiet(partial(_read, post.cluster, scenario.market))
-        publish(msgspec.structs.replace(summary, checks=Checks(live, final)))
+        if oracle is not None:
+            watcher.doing("checking live answers against the oracle")
+            checker = Checker(team, scenario, oracle)
+            live = checker.check_live(recording)
+            oracle.slice.save(saved)
+            history_file.write_bytes(msgspec.json.encode(_History(after.newcomers)))
+            watcher.doing("checking a sample of the quiet cluster")
+            final = checker.check_quiet(partial(_read, post.cluster, scenario.market))
+            summary.checks = Checks(live, final)
+            publish(summary)
+    if post.index == 0:
+        watcher.doing("asking the workers about their audits")
+        summary.audit_failures = audit_failures(post.cluster)
+        publish(summary)
 
 
 def _send_load(

@@ -10,7 +10,7 @@ from rich.console import Console
 from graphtide import InvalidInput
 from graphtide.lab.bench import figures, report
 from graphtide.lab.bench.figures import Served, Traffic
-from graphtide.lab.bench.outcome import Condition, checks_made, healthy, promises
+from graphtide.lab.bench.outcome import Condition, audits_passed, checks_made, healthy, promises
 from graphtide.lab.bench.replay import Checked
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import total
@@ -45,8 +45,13 @@ def merge(folders: list[Path]) -> FleetOutcome:
     tallies = [total(list(each)) for each in zip(*(s.tallies for s in summaries), strict=True)]
     traffic = figures.traffic(scenario, tallies)
     checks = summaries[0].checks or Checks(Checked(), Checked())
-    kept = promises(traffic, checks.live, checks.final)
-    conditions = [*healthy(traffic, READ_P99_MS), *kept, checks_made(checks.live, checks.final)]
+    failures = summaries[0].audit_failures
+    kept = [*promises(traffic, checks.live, checks.final), audits_passed(failures or 0)]
+    made = [
+        checks_made(checks.live, checks.final),
+        Condition("audits not asked about", int(failures is None), 0),
+    ]
+    conditions = [*healthy(traffic, READ_P99_MS), *kept, *made]
     return FleetOutcome(
         holds=all(condition.is_met for condition in conditions),
         is_right=all(condition.is_met for condition in kept),

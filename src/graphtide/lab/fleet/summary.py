@@ -22,3 +22,4 @@ class Summary(msgspec.Struct):
     tallies: list[Tally]  # by second
     generator_cores: float
     checks: Checks | None = None  # the first machine's are the whole team's
+    audit_failures: int | None = None  # only the first machine asks, at the very end
