@@ -43,7 +43,8 @@ class _Order(NamedTuple):
         """The common rows, and the others. A few are not worth chunks of their own."""
         sizes = np.bitwise_count(self.audiences.view(np.uint32))
         is_common = sizes >= max(2, COMMON_FRACTION * members)  # so no introduction is
-        is_common &= 2 * np.count_nonzero(is_common) > len(is_common)
+        if 2 * np.count_nonzero(is_common) <= len(is_common):
+            return _Order(self.numbers[:0], self.audiences[:0]), self
         return self.select(is_common), self.select(~is_common)
 
     def without(self, place: int) -> "_Order":
