@@ -15,7 +15,7 @@ from graphtide.lab.chaos.rig import CLIENT_HOSTS, Rig
 REFILL_S = 0.02
 
 
-class Blow(NamedTuple):
+class Strike(NamedTuple):
     """Where a fault falls, and for how long."""
 
     rig: Rig
@@ -28,110 +28,116 @@ class Blow(NamedTuple):
         return [host for host in self.rig.nodes + CLIENT_HOSTS if host != self.victim]
 
 
-def kill(blow: Blow) -> None:
-    _restart(blow, blow.seconds, lambda: None)
+def kill(strike: Strike) -> None:
+    _restart(strike, strike.seconds, lambda: None)
 
 
-def kill_everything(blow: Blow) -> None:
+def kill_everything(strike: Strike) -> None:
     """All nodes at once. They come back one by one, in any order."""
-    nodes = blow.rig.nodes
-    blow.rig.kill(nodes)
-    for node in blow.rng.sample(nodes, len(nodes)):
-        time.sleep(blow.seconds / len(nodes))
-        blow.rig.start([node])
+    nodes = strike.rig.nodes
+    strike.rig.kill(nodes)
+    for node in strike.rng.sample(nodes, len(nodes)):
+        time.sleep(strike.seconds / len(nodes))
+        strike.rig.start([node])
 
 
-def kill_one_process(blow: Blow) -> None:
+def kill_one_process(strike: Strike) -> None:
     """The node's supervisor is left to restart it."""
-    send_signal(_one_program(blow), signal.SIGKILL)
-    time.sleep(blow.seconds)
+    send_signal(_one_program(strike), signal.SIGKILL)
+    time.sleep(strike.seconds)
 
 
-def pause(blow: Blow) -> None:
-    _freeze(blow.rig.processes(blow.victim), lambda: time.sleep(blow.seconds))
+def pause(strike: Strike) -> None:
+    _freeze(strike.rig.processes(strike.victim), lambda: time.sleep(strike.seconds))
 
 
-def pause_one_process(blow: Blow) -> None:
-    _freeze(_one_program(blow), lambda: time.sleep(blow.seconds))
+def pause_one_process(strike: Strike) -> None:
+    _freeze(_one_program(strike), lambda: time.sleep(strike.seconds))
 
 
-def cut_off(blow: Blow) -> None:
-    _split(blow, [blow.victim], blow.bystanders)
+def cut_off(strike: Strike) -> None:
+    _split(strike, [strike.victim], strike.bystanders)
 
 
-def deafen(blow: Blow) -> None:
+def deafen(strike: Strike) -> None:
     """The victim's packets arrive, but none reaches it."""
-    _cut(blow, [(blow.bystanders, [blow.victim])])
+    _cut(strike, [(strike.bystanders, [strike.victim])])
 
 
-def mute(blow: Blow) -> None:
+def mute(strike: Strike) -> None:
     """Packets reach the victim, but none of its own arrives."""
-    _cut(blow, [([blow.victim], blow.bystanders)])
+    _cut(strike, [([strike.victim], strike.bystanders)])
 
 
-def cut_some_links(blow: Blow) -> None:
+def cut_some_links(strike: Strike) -> None:
     """The victim loses half of the other hosts, which can all still reach each other."""
-    _split(blow, [blow.victim], blow.rng.sample(blow.bystanders, len(blow.bystanders) // 2))
+    _split(
+        strike, [strike.victim], strike.rng.sample(strike.bystanders, len(strike.bystanders) // 2)
+    )
 
 
-def maroon(blow: Blow) -> None:
+def maroon(strike: Strike) -> None:
     """A client, and a worker or a whole replica, are left alone with a leader that is deposed."""
-    workers = [each.worker for each in blow.rig.status().nodes if each.worker]
+    workers = [each.worker for each in strike.rig.status().nodes if each.worker]
     replica = [worker.node for worker in workers if worker.seat and worker.seat.replica == 0]
-    castaways = blow.rng.choice([replica, blow.rng.sample(replica, min(1, len(replica)))])
-    island = [blow.victim, CLIENT_HOSTS[0], *castaways]
-    _split(blow, island, [host for host in blow.bystanders if host not in island])
+    castaways = strike.rng.choice([replica, strike.rng.sample(replica, min(1, len(replica)))])
+    island = [strike.victim, CLIENT_HOSTS[0], *castaways]
+    _split(strike, island, [host for host in strike.bystanders if host not in island])
 
 
-def nearly_fill_disk(blow: Blow) -> None:
+def nearly_fill_disk(strike: Strike) -> None:
     """Appends still succeed, and only large writes fail, such as those of trimming."""
-    fill_disk(blow, spare_bytes=128 << 10)
+    fill_disk(strike, spare_bytes=128 << 10)
 
 
-def fill_disk(blow: Blow, spare_bytes: int = 0) -> None:
-    filler = blow.rig.folder.data(blow.victim) / "filler"
-    until = time.monotonic() + blow.seconds
+def fill_disk(strike: Strike, spare_bytes: int = 0) -> None:
+    filler = strike.rig.folder.data(strike.victim) / "filler"
+    until = time.monotonic() + strike.seconds
     while time.monotonic() < until:  # trimming keeps making room
         disks.fill(filler, spare_bytes)
         time.sleep(REFILL_S)
     filler.unlink()
 
 
-def empty_disk(blow: Blow) -> None:
-    _restart(blow, blow.seconds, lambda: disks.wipe(blow.rig.folder.data(blow.victim)))
+def empty_disk(strike: Strike) -> None:
+    _restart(strike, strike.seconds, lambda: disks.wipe(strike.rig.folder.data(strike.victim)))
 
 
-def corrupt_disk(blow: Blow) -> None:
-    _restart(blow, blow.seconds, lambda: disks.corrupt(blow.rig.folder.data(blow.victim), blow.rng))
+def corrupt_disk(strike: Strike) -> None:
+    _restart(
+        strike,
+        strike.seconds,
+        lambda: disks.corrupt(strike.rig.folder.data(strike.victim), strike.rng),
+    )
 
 
-def old_disk(blow: Blow) -> None:
+def old_disk(strike: Strike) -> None:
     """The victim returns with a copy of its disk, made in this fault or in an earlier one."""
-    disk = blow.rig.folder.data(blow.victim)
-    backup = blow.rig.folder.path / "backups" / blow.victim
-    if blow.rng.random() < 0.5 and backup.exists():
+    disk = strike.rig.folder.data(strike.victim)
+    backup = strike.rig.folder.path / "backups" / strike.victim
+    if strike.rng.random() < 0.5 and backup.exists():
         disks.wipe(backup)
     if not any(backup.glob("*")):
-        _freeze(blow.rig.processes(blow.victim), lambda: disks.copy(disk, backup))
-    time.sleep(blow.seconds)
+        _freeze(strike.rig.processes(strike.victim), lambda: disks.copy(disk, backup))
+    time.sleep(strike.seconds)
 
     def restore() -> None:
         disks.wipe(disk)
         disks.copy(backup, disk)
 
-    _restart(blow, 0, restore)
+    _restart(strike, 0, restore)
 
 
-def _restart(blow: Blow, down_s: float, meanwhile: Callable[[], None]) -> None:
-    blow.rig.kill([blow.victim])
+def _restart(strike: Strike, down_s: float, meanwhile: Callable[[], None]) -> None:
+    strike.rig.kill([strike.victim])
     meanwhile()
     time.sleep(down_s)
-    blow.rig.start([blow.victim])
+    strike.rig.start([strike.victim])
 
 
-def _one_program(blow: Blow) -> list[psutil.Process]:
-    programs = blow.rig.processes(blow.victim)[1:]
-    return blow.rng.sample(programs, min(1, len(programs)))
+def _one_program(strike: Strike) -> list[psutil.Process]:
+    programs = strike.rig.processes(strike.victim)[1:]
+    return strike.rng.sample(programs, min(1, len(programs)))
 
 
 def _freeze(targets: list[psutil.Process], meanwhile: Callable[[], None]) -> None:
@@ -140,14 +146,14 @@ def _freeze(targets: list[psutil.Process], meanwhile: Callable[[], None]) -> Non
     send_signal(targets, signal.SIGCONT)
 
 
-def _split(blow: Blow, one_side: list[str], other_side: list[str]) -> None:
-    _cut(blow, [(one_side, other_side), (other_side, one_side)])
+def _split(strike: Strike, one_side: list[str], other_side: list[str]) -> None:
+    _cut(strike, [(one_side, other_side), (other_side, one_side)])
 
 
-def _cut(blow: Blow, directions: list[tuple[list[str], list[str]]]) -> None:
-    network = blow.rig.network
+def _cut(strike: Strike, directions: list[tuple[list[str], list[str]]]) -> None:
+    network = strike.rig.network
     assert network is not None
     for senders, receivers in directions:
         network.cut(senders, receivers)
-    time.sleep(blow.seconds)
+    time.sleep(strike.seconds)
     network.heal()

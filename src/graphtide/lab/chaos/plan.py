@@ -53,7 +53,7 @@ ANY_ROLE = (*LOG_ROLES, *[Role.WORKER] * 4)
 
 
 class Kind(NamedTuple):
-    inflict: Callable[[faults.Blow], None]
+    inflict: Callable[[faults.Strike], None]
     roles: tuple[Role, ...]
     needs_sandbox: bool = False
 

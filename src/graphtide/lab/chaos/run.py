@@ -19,7 +19,7 @@ from graphtide.cluster.options import Options
 from graphtide.cluster.status import ClusterStatus
 from graphtide.lab.chaos import replacements, sandbox
 from graphtide.lab.chaos.clients import Load
-from graphtide.lab.chaos.faults import Blow
+from graphtide.lab.chaos.faults import Strike
 from graphtide.lab.chaos.history import Calm, EventFile, FailedAudits, Fault, Upkeep
 from graphtide.lab.chaos.plan import KINDS, Plan, Step
 from graphtide.lab.chaos.promises import RECOVERY_LIMIT_S
@@ -84,7 +84,7 @@ def _inflict(rig: Rig, step: Step, rng: random.Random, overlaps: bool) -> Fault:
         description += ", overlapping the next" if overlaps else ""
         logger.info("%s", description)
         began = time.monotonic()
-        KINDS[step.kind].inflict(Blow(rig, victim, step.seconds, rng))
+        KINDS[step.kind].inflict(Strike(rig, victim, step.seconds, rng))
     undone = time.monotonic()
     if not rig.wait_until(_log_has_its_copies if overlaps else _is_whole, RECOVERY_LIMIT_S):
         return Fault(description, began, undone, recovered=None)
