@@ -19,7 +19,7 @@ from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
 _SIEVE_CELLS_PER_MEMBER = 16
 
 
-class Roster:
+class VertexSet:
     """Some vertices, in rising order, and a quick way to pick them out from many others."""
 
     def __init__(self, numbers: Int32s) -> None:
@@ -32,7 +32,7 @@ class Roster:
         return len(self.numbers)
 
     def find(self, numbers: Int32s) -> tuple[Int64s, Int64s]:
-        """The indexes of those of `numbers` that are on the roster, and their places on it."""
+        """The indexes of those of `numbers` that are in the set, and their places in it."""
         likely = np.flatnonzero(self._sieve[numbers % len(self._sieve)])
         places = np.searchsorted(self.numbers[:-1], numbers[likely])
         is_there = self.numbers[places] == numbers[likely]
@@ -68,7 +68,7 @@ class GraphSlice:
         self._market = market
         self._index, self._slices = index, slices
         self._edges = EdgeTable.empty(self.row_count)
-        self._changed = Roster(np.zeros(0, np.int32))
+        self._changed = VertexSet(np.zeros(0, np.int32))
         self._changed_features = np.zeros((0, market.width), np.float32)
 
     def apply(self, changes: Changes) -> None:
@@ -76,7 +76,7 @@ class GraphSlice:
         self._edges.apply(changes, self._rows_of(changes.src))
         vertices, features = last_features(changes, self._market.width)
         every = np.append(vertices, self._changed.numbers)
-        self._changed, newest = Roster(every), np.unique(every, return_index=True)[1]
+        self._changed, newest = VertexSet(every), np.unique(every, return_index=True)[1]
         self._changed_features = np.vstack([features, self._changed_features])[newest]
 
     def features(self, numbers: Int32s) -> Float32s:
@@ -115,4 +115,4 @@ class GraphSlice:
             table, counts, changed, self._changed_features = saved.values()
         more = (0, self.row_count - len(counts))
         self._edges = EdgeTable(Outgoing(np.pad(table, (more, (0, 0))), np.pad(counts, more)))
-        self._changed = Roster(changed)
+        self._changed = VertexSet(changed)

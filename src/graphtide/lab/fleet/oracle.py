@@ -22,7 +22,7 @@ from graphtide import Op
 from graphtide.lab.bench.changes import Changes, concatenate, edge_changes, select
 from graphtide.lab.bench.compiled import compiled
 from graphtide.lab.bench.marketplace import Marketplace
-from graphtide.lab.fleet.graph_slice import GraphSlice, Roster, concerning, is_listing
+from graphtide.lab.fleet.graph_slice import GraphSlice, VertexSet, concerning, is_listing
 from graphtide.lab.fleet.team import Arrays, Team, join
 from graphtide.lab.oracle import SageLayer, read_model
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s, Int64s
@@ -107,13 +107,13 @@ class SlicedOracle:
 
     def embeddings(self, numbers: Int32s) -> Float64s | None:
         """For the first member, the embeddings of the vertices that all members have passed."""
-        asked = Roster(numbers)
+        asked = VertexSet(numbers)
         own = self.slice.own(asked.numbers)
         senders, listings = self.slice.edges(own)
         buyers, hidden, edge_buyers, edge_listings = self._team.pool(
             own, self._hidden_rows(own, senders, listings), own[senders], listings
         )
-        near = Roster(np.append(edge_listings, numbers[is_listing(numbers)]))
+        near = VertexSet(np.append(edge_listings, numbers[is_listing(numbers)]))
         of_features, of_hidden = self._pass_over_slice(near, asked)
         features_parts = self._team.gather(*of_features.packed())
         hidden_parts = self._team.gather(*of_hidden.packed())
@@ -136,7 +136,7 @@ class SlicedOracle:
         totals.include(senders, self.slice.features(listings))
         return totals.convolve(self._first, self.slice.features(buyers)).clip(0)
 
-    def _pass_over_slice(self, near: Roster, asked: Roster) -> tuple[_Totals, _Totals]:
+    def _pass_over_slice(self, near: VertexSet, asked: VertexSet) -> tuple[_Totals, _Totals]:
         """What the slice's buyers send: features to the `near`, first layers to the `asked`."""
         bounds = [*range(0, self.slice.row_count, _ROWS_AT_ONCE), self.slice.row_count]
         blocks = [range(start, end) for start, end in pairwise(bounds)]
