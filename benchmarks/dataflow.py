@@ -18,11 +18,11 @@ from dataclasses import asdict
 from pathlib import Path
 
 import numpy as np
+from feeds import ListFeed
 from variants import VARIANTS
 
 from graphtide import Op, Updates
 from graphtide.dataflow.grid import Grid
-from graphtide.dataflow.ports import Offer
 from graphtide.dataflow.rounds import tell_all
 from graphtide.dataflow.routing import route
 from graphtide.dataflow.warmup import compile_kernels
@@ -42,35 +42,20 @@ from graphtide.protocol.updates import Batch, check
 PHASES = ("route", "graph, arcs 1", "rows 1", "outputs 1", "rows 2", "outputs 2, publish")
 
 
-class Feed:
+class StreamFeed(ListFeed):
     """One writer's stream as one worker's share of the log, a fixed number of ticks a window."""
 
     def __init__(self, scenario, index, schema):
+        super().__init__()
         self.stream, self.market = open_stream(scenario, index), scenario.market
-        self.index, self.schema = index, schema
-        self.tick, self.batches = 0, []
+        self.index, self.schema, self.tick = index, schema, 0
 
     def fill(self, ticks):
         for tick in range(self.tick, self.tick + ticks):
             batch = check(self.stream.batch(tick).as_updates(self.market), self.schema)
             self.batches.append((tick * self.market.shares + self.index + 1, batch))
         self.tick += ticks
-
-    def seek(self, position):
-        pass
-
-    def offer(self):
-        return Offer(self.tick * self.market.shares, behind=False)
-
-    def marks(self):
-        return []
-
-    def peek(self, position):
-        return self.batches
-
-    def take(self, position):
-        batches, self.batches = self.batches, []
-        return batches
+        self.position = self.tick * self.market.shares
 
 
 def build_image(market, index, schema):
@@ -149,7 +134,7 @@ def work(options, index, connections, results):
     worker = Worker(model, index, options.shares, image, tuning)
     worker.spreading.learn(listed_ids(options, scenario))
     del image
-    feed, mesh = Feed(scenario, index, model.schema), Mesh(index, connections, traffic)
+    feed, mesh = StreamFeed(scenario, index, model.schema), Mesh(index, connections, traffic)
     for exchange in worker.join(feed):
         mesh.run(exchange)
     report = defaultdict(list, restore_s=time.thread_time() - began)

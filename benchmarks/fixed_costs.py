@@ -12,9 +12,10 @@ import pstats
 import time
 
 import numpy as np
+from feeds import ListFeed
 
 from graphtide import Op, Updates
-from graphtide.dataflow.ports import EmptyFeed, Offer
+from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.model.files import load_model, stand_in
@@ -24,32 +25,12 @@ RANDOM, MODEL = np.random.default_rng(0), load_model(stand_in())
 VERTICES, EDGES, CHANGES = 300, 1500, 5  # for each worker
 
 
-class Feed(EmptyFeed):
-    """The whole log, which grows by one batch for each window."""
-
-    def __init__(self):
-        self.position, self.batches = 0, []
-
-    def append(self, updates):
-        self.position += 1
-        self.batches.append((self.position, check(updates, MODEL.schema)))
-
-    def offer(self):
-        return Offer(self.position, behind=False)
-
-    def peek(self, position):
-        return self.batches
-
-    def take(self, position):
-        batches, self.batches = self.batches, []
-        return batches
-
-
 def draw(workers, count, ops):
     """One edge in ten has one of the first `workers` vertices at an end. Those are spread."""
     src, dst = RANDOM.integers(VERTICES * workers, size=(2, count))
     dst[::10] %= workers
-    return Updates(RANDOM.choice(ops, count), src, dst, features=RANDOM.random((count, 16)))
+    updates = Updates(RANDOM.choice(ops, count), src, dst, features=RANDOM.random((count, 16)))
+    return check(updates, MODEL.schema)
 
 
 def run_window(workers, feed):
@@ -73,7 +54,7 @@ def main():
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     compile_kernels()
-    count, feed, tuning = options.workers, Feed(), Tuning(dense_fraction=1e9, memo_bytes=0)
+    count, feed, tuning = options.workers, ListFeed(), Tuning(dense_fraction=1e9, memo_bytes=0)
     workers = [Worker(MODEL, index, count, None, tuning) for index in range(count)]
     workers[0].spreading.learn(np.arange(count))
     run_window(workers, feed)

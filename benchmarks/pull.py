@@ -30,10 +30,11 @@ from types import SimpleNamespace
 
 import numpy as np
 import xxhash
+from feeds import ListFeed
 
 from graphtide import Op, Updates
 from graphtide.dataflow.multicast import send_rows
-from graphtide.dataflow.ports import EmptyFeed, Offer
+from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.rounds import Table, scatter
 from graphtide.dataflow.routing import route
 from graphtide.dataflow.worker import Tuning, Worker
@@ -60,29 +61,6 @@ TICK_S = 0.025
 MEMORY_S = 20  # of the rates at which vertices are read
 SURVEY = object()  # yielded in place of a round, to have the hot mirrors looked up
 REQUEST = np.dtype([("id", np.int64), ("asker", np.uint16)])
-
-
-class Feed:
-    """The whole stream, for the one worker that reads it."""
-
-    def __init__(self):
-        self.position, self.batches = 0, []
-
-    def seek(self, position):
-        pass
-
-    def offer(self):
-        return Offer(self.position, behind=False)
-
-    def marks(self):
-        return []
-
-    def peek(self, position):
-        return self.batches
-
-    def take(self, position):
-        batches, self.batches = self.batches, []
-        return batches
 
 
 class Puller:
@@ -253,16 +231,14 @@ def windows_of(scenario, feed, window_s):
         for tick in range(first, first + ticks):
             changes = stream.batch(tick)
             parties += [changes.src, changes.dst]
-            feed.position += 1
-            batch = check(changes.as_updates(scenario.market), MODEL.schema)
-            feed.batches.append((feed.position, batch))
+            feed.append(check(changes.as_updates(scenario.market), MODEL.schema))
         due = islice(blocks, round(window_s / BLOCK_SECONDS))
         yield np.concatenate([request.numbers for block in due for request in block])
 
 
 def measure(options, policy):
     """Print what the policy sends. Returns a digest of all the rows that were read."""
-    market, count, feed = Marketplace(1, 1), options.workers, Feed()
+    market, count, feed = Marketplace(1, 1), options.workers, ListFeed()
     rates = SHARE_UPDATES_PER_SECOND, SHARE_READS_PER_SECOND
     scenario = Scenario(options.workload, market, count, *rates, options.seconds, options.warm_up)
     workers, feeds = loaded_workers(market, count), [feed, *[EmptyFeed()] * (count - 1)]
