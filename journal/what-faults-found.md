@@ -108,6 +108,9 @@ someone to place the workers, as `up --ray` does. It was [fixed later](keeping-r
 **The judge was wrong once.** It took a pair that was refused as too old for a broken promise. Its first run had been too
 short for any writer to pass 8,192 batches.
 
+**`status` cried wolf.** A leader calls a follower current only if it has the very newest record. With four writers
+and no fault, 32 of 300 looks found a stream short of copies. It now looks again for up to 0.2 s, and 0 of 300 did. What counts as current is unchanged.
+
 ## Seen, and not fixed
 
 - **A slow disk is not a fault that anyone acts on.** With one log node capped at 50 operations a second for

@@ -20,6 +20,7 @@ SYSTEM_ACCOUNT = "SYSTEM"
 
 _MAX_PAYLOAD_BYTES = 8 << 20
 _NO_QUOTA_BYTES = 1 << 50  # the default is a share of what was free at the server's start
+_CATCH_UP_S = 0.2
 
 logger = logging.getLogger(__name__)
 
@@ -107,8 +108,19 @@ async def create_streams(log: Log) -> None:
 
 async def stream_health(log: Log) -> dict[str, StreamHealth | None]:
     """Each stream by name, with None for those whose leader does not answer."""
-    answers = await asyncio.gather(*(if_answered(stream.health(log)) for stream in STREAMS))
+    answers = await asyncio.gather(*(_health(log, stream) for stream in STREAMS))
     return {stream.name: answer for stream, answer in zip(STREAMS, answers, strict=True)}
+
+
+async def _health(log: Log, stream: Stream) -> StreamHealth | None:
+    """A follower that is only just storing the newest record is not current, so look again."""
+    now = asyncio.get_running_loop().time
+    deadline_s = now() + _CATCH_UP_S
+    while True:
+        health = await if_answered(stream.health(log))
+        if health is None or health.current_copies >= COPIES or now() > deadline_s:
+            return health
+        await asyncio.sleep(_CATCH_UP_S / 10)
 
 
 async def _create(log: Log, stream: Stream) -> None:
