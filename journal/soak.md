@@ -63,7 +63,15 @@ the hour, `worker-0` gained about 200 MiB at its first two recoveries. We did no
 
 **The graph itself, under `flash-sale`.** In the fourth rehearsal a worker gained 16 MiB a minute, and
 the disks grew too. At that rate the generator drains past sales more slowly than it adds new ones,
-which the rule does not allow for.
+which the rule does not allow for. We then counted one writer's adds less its removals, over five minutes:
+
+| updates/s, 8 shares | 12k | 100k | 200k | 500k | `steady`, 200k |
+|---|---|---|---|---|---|
+| edges gained by a share in a minute | 15,900 | 97,500 | 73,900 | 1,100 | 900 |
+
+So it grows at the base rate too, and fastest in between: by 1.6% of a share a minute at 100k. A sale gains edges at a fifth of
+the rate, up to 30,000, and old ones drain at a thirtieth, which catches up only at 480k. A ten-minute run at 200k
+therefore ends on a graph 12% larger than it began. That works against the engine, and we left the workload as it is.
 
 ## The hour
 
