@@ -11,6 +11,7 @@ import psutil
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.processes import node_processes
 from graphtide.lab.bench.roles import WORKER, role_of
+from graphtide.lab.bench.yardstick import Yardstick
 
 
 class Program(NamedTuple):
@@ -28,6 +29,7 @@ class Reading(NamedTuple):
     threads: dict[Program, int]
     disk_bytes: dict[str, int]  # by node
     busy_seconds: float  # of the servers' cores, whoever kept them busy
+    yardstick_s: float
 
 
 class Meter:
@@ -36,7 +38,7 @@ class Meter:
     def __init__(self, folder: Path, nodes: list[str], cpus: tuple[int, ...]) -> None:
         self.readings: list[Reading] = []
         self.peak_worker_bytes = 0  # the kernel's high-water mark, so nothing between is missed
-        self._cpus = cpus
+        self._cpus, self._yardstick = cpus, Yardstick(cpus)
         self._runs = [ClusterFolder.at(folder).run(name) for name in nodes]
         self._disks = {name: ClusterFolder.at(folder).data(name) for name in nodes}
         self._programs: dict[psutil.Process, Program] = {}
@@ -54,14 +56,14 @@ class Meter:
         busy = sum(cores[cpu].user + cores[cpu].nice + cores[cpu].system for cpu in self._cpus)
         disk_bytes = {node: _bytes_in(disk) for node, disk in self._disks.items()}
         reading = Reading(
-            seconds, defaultdict(float), Counter(), Counter(), Counter(), disk_bytes, busy
+            seconds, defaultdict(float), Counter(), Counter(), Counter(), disk_bytes, busy, 0.0
         )
         for process, program in self._programs.items():
             with suppress(psutil.Error, FileNotFoundError, ProcessLookupError):  # it has just ended
                 if process.is_running():  # and not another that has been given its id
                     self._read_process(process, program, reading)
             reading.cpu_seconds[program] += self._cpu_seconds.get(process, 0.0)
-        self.readings.append(reading)
+        self.readings.append(reading._replace(yardstick_s=self._yardstick.time_s()))
 
     def _read_process(self, process: psutil.Process, program: Program, reading: Reading) -> None:
         self._cpu_seconds[process] = sum(process.cpu_times()[:2])
