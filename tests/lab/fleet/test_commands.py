@@ -79,3 +79,7 @@ def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
     assert not unchecked["is_right"]
     assert counted(unchecked, "audits that failed") > 0
     assert counted(unchecked, "audits not asked about") == 0
+    # The planted audit decides the verdict, so it must not hide what else would have.
+    assert counted(unchecked, "checks not made") == 2
+    assert counted(unchecked, "reads with an unmarked stale row") == 0
+    assert counted(unchecked, "rows whose position went backwards") == 0

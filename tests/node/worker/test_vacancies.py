@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from graphtide.log.connection import Log
 from graphtide.log.registry import Member, Registry, set_member
-from graphtide.node.worker import planning, seating
+from graphtide.node.worker import planning, seating, vacancies
 from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.vacancies import answering_roll_calls, find_seat
 from tests.log.helpers import SCHEMA, found_cluster
@@ -120,5 +121,20 @@ def test_a_machine_does_not_join_a_second_replica_that_would_still_lack_workers(
             await times_offered.acquire()
         assert not seeking.done()
         seeking.cancel()
+
+    with_two_replicas(tmp_path, 2, test)
+
+
+def test_too_few_spares_for_two_replicas_make_one_of_them_whole(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(vacancies, "_call_roll", AsyncMock(return_value={"a0", "b0"}))
+
+    async def test(log: Log) -> None:
+        for partition in range(2):
+            await sit(log, f"x{partition}", Seat(0, partition))
+            await sit(log, f"y{partition}", Seat(1, partition))
+        first, second = await seek(log, "a0"), await seek(log, "b0")
+        assert {first, second} == {Seat(first.replica, 0), Seat(first.replica, 1)}
 
     with_two_replicas(tmp_path, 2, test)
