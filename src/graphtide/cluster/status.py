@@ -164,7 +164,7 @@ def _amiss_among_workers(lineup: Lineup, answers: Answers, roster: Roster) -> st
 
 
 def _shared_machines(answers: Answers) -> list[str]:
-    """None if all workers and spares are on one machine, where it cannot be helped."""
+    """Empty if all workers and spares are on one machine, where it cannot be helped."""
     serving = {replica.number for replica in answers.lineup.serving} if answers.lineup else set()
     held = {(member.host, key[0]) for key, member in answers.members.items() if key[0] in serving}
     replicas = Counter(host for host, _ in held)

@@ -66,9 +66,7 @@ def run(
     publish: Callable[[Summary], None],
 ) -> None:
     """`publish` is called once the load is over, and again after each kind of check."""
-    narrow(
-        post.cluster.token, Role.ADMIN
-    )  # to say so at once, if it is too weak to ask the workers
+    narrow(post.cluster.token, Role.ADMIN)  # refuses at once a token too weak to ask the workers
     post.folder.mkdir(parents=True, exist_ok=True)
     history_file = post.folder / "history.json"
     history = _History()
