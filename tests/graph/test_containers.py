@@ -119,10 +119,11 @@ def test_the_index_numbers_badly_spread_ids_densely_and_reuses_numbers(release):
 
 @pytest.mark.parametrize("count", [0, 3, 17, 40, 5000])
 @pytest.mark.parametrize("disorder", [0, 0.05, 0.5, 1])
-def test_both_searches_agree_however_the_ids_are_ordered(count, disorder):
+@pytest.mark.parametrize("density", [0.02, 0.1, 0.6])
+def test_both_searches_agree_however_the_ids_are_ordered(count, disorder, density):
     random, index = np.random.default_rng(count), Index()
     index.add(random.integers(2**63, size=count))
-    ids = index.ids[1:][random.random(count) < 0.6]
+    ids = index.ids[1:][random.random(count) < density]
     strays = np.flatnonzero(random.random(len(ids)) < disorder)
     ids[strays] = random.permutation(ids[strays])
     ids[strays[::2]] = random.integers(2**63, size=len(strays[::2]))

@@ -16,6 +16,7 @@ from graphtide.protocol.partition import scramble
 FREE = -1
 
 _AHEAD = 48
+_STEPS = 6  # of `LANES` numbers, from the last id that was found, in which the next is looked for
 _STRIDE = 16  # ids between two chances to find the trail again
 # How full a table is when it is built, and when it is built again. A large one saves memory.
 _LOOSE_LOADS, _TIGHT_LOADS = (0.4, 0.6), (0.6, 0.8)
@@ -135,11 +136,17 @@ def look_up(table: Int64s, ids: Int64s, numbers: Int64s) -> None:
 
 @inline
 def _step(known: Int64s, ids: Int64s, numbers: Int64s, i: int, number: int) -> int:
-    """Look for `ids[i]` just after `number`. Returns where to look for the next id."""
-    prefetch(known, number + 8 * LANES)
-    step = first_lane(load(known, 0, number) == splat(ids[np.uint64(i)]))
-    numbers[np.uint64(i)] = 0 if step == LANES else number + step
-    return number if step == LANES else min(number + step, known.shape[1] - LANES)
+    """Look for `ids[i]` soon after `number`. Returns where to look for the next id."""
+    last, wanted = known.shape[1] - LANES, splat(ids[np.uint64(i)])
+    prefetch(known, number + 16 * LANES)
+    prefetch(known, number + 16 * LANES + LANES // 2)
+    for ahead in range(_STEPS):
+        first = min(number + ahead * LANES, last)
+        step = first_lane(load(known, 0, first) == wanted)
+        if step < LANES:
+            numbers[np.uint64(i)] = first + step
+            return min(first + step, last)
+    return number
 
 
 @inline
