@@ -145,7 +145,7 @@ def _step(known: Int64s, ids: Int64s, numbers: Int64s, i: int, number: int) -> i
         step = first_lane(load(known, 0, first) == wanted)
         if step < LANES:
             numbers[np.uint64(i)] = first + step
-            return min(first + step, last)
+            return min(first + step, last)  # type: ignore[no-any-return]
     return number
 
 
