@@ -74,5 +74,5 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [on-real-machines.md](on-real-machines.md): from 8 to 1,000 machines, and why the slowest sets the pace
 - [judging-histories.md](judging-histories.md): recording clients under faults
 - [what-faults-found.md](what-faults-found.md): the bugs that fault runs found
-- [soak.md](soak.md): an hour with a fault every minute, and what grows
+- [soak.md](soak.md): an hour with a fault every minute, and whether the machine or the engine slowed
 - [testing-the-tests.md](testing-the-tests.md): planted bugs, and tests that were too weak

@@ -109,3 +109,5 @@ Layer 1 is still a quarter dearer than it was, and layer 2 cheaper by as much.
    paper two thirds of them would go.
 2. Take in the log once more between the layers. The last layer is over half of a dense window, so the
    worst lag should fall by about a tenth.
+
+We built neither, and [found the time elsewhere](soak.md#looking-for-slack).

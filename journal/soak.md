@@ -41,25 +41,9 @@ was over twice as long, and showed no trend in any log server's memory.
 
 ## What grows
 
-**The lists' pools, for some hours.** A worker gained about 100 MiB in its first ten minutes with no
-more edges than before. We put one partition of eight through the base stream, with no cluster, at a
-twentieth of the size and rate. These are its three pools, scaled up again, in MiB:
-
-| minute | 0 | 12 | 30 | 60 | 120 | 240 |
-|---|---|---|---|---|---|---|
-| entries | 185 | 186 | 185 | 185 | 186 | 186 |
-| blocks in use | 266 | 321 | 346 | 362 | 379 | 390 |
-| pools, with free blocks | 266 | 347 | 387 | 417 | 448 | 469 |
-| pools, with vertices arriving | 266 | 347 | 379 | 398 | | |
-
-A loaded list has the smallest block that fits. It doubles when full, and halves only below 3/16, so a
-list whose length wanders ends up in the block that its longest moment needed. The block that it left
-can be reused only by a list of that size. So this is no leak, but it is 200 MiB that a short run does
-not show. We left it: shrinking sooner costs a copy whenever a list crosses the line, and we did not
-measure that.
-
-**A step of up to 100 MiB at some recoveries.** In the third rehearsal most workers took one. In
-the hour, `worker-0` gained about 200 MiB at its first two recoveries. We did not find which arrays it is.
+**A worker, by 460 MiB in the first hour that we ran.** Lists ended up in the blocks that their longest
+moment had needed, and the first recoveries took room that later ones reuse. Neither is a leak, and
+[the first is mended](memory-over-hours.md).
 
 **The graph itself, under `flash-sale`.** In the fourth rehearsal a worker gained 16 MiB a minute, and
 the disks grew too. At that rate the generator drains past sales more slowly than it adds new ones,
@@ -73,27 +57,86 @@ So it grows at the base rate too, and fastest in between: by 1.6% of a share a m
 the rate, up to 30,000, and old ones drain at a thirtieth, which catches up only at 480k. A ten-minute run at 200k
 therefore ends on a graph 12% larger than it began. That works against the engine, and we left the workload as it is.
 
-## The hour
+## The first hour
 
-[It did not hold](../docs/soak.md#the-result), and we did not run it again. It turned out to be at the
-whole rated load, and not at half.
+[It did not hold](../docs/soak.md#every-hour-that-we-have-run). We had chosen 200,000 updates a second as
+half of the rated load, and the rating then came out at 200,000.
 
 The median lag was 0.81 s in minutes 6 to 19, 0.77 s in minutes 33 to 46, and 1.26 s in the last
 fourteen. So it was a step and not a slope, and nothing that we read from outside stepped with it.
 
-| suspect | for | against |
-|---|---|---|
-| the host slowed the machine down | The window that rebuilds took 1.4 to 2.6 s until minute 44, and then 2.8, 3.3 and 3.8 s, for much the same work. The oracle afterwards took 273 s, where we had projected under 200. | We have no reading of the machine's speed. No other program took the servers' cores. |
-| an old worker gets slower: larger pools, more hubs, more mirrors | `worker-0` was never restarted, and the slowest sets the pace. The same rebuilds fit this too. | Those grow smoothly, and were growing while the lag was level. |
+## The machine or the engine
 
-The next soak should time a fixed piece of work each minute, and keep each worker's CPU time and
-counters by the minute. That would tell the two apart. This one kept only the whole run's.
+Either the host had slowed the machine down, or an old worker gets slower. The second was easy to believe.
+Mirrors lose the order that speeds up finding them, hubs are promoted sooner than they are demoted, and
+lists scatter over their pools. Any of those might cross a threshold, which would make a step.
+
+**Age, without the machine.** `benchmarks/ageing.py` keeps three replicas in the same processes, and has them
+take turns, window by window. One has been through 50 minutes of the stream. At `4f72af6`, on the Xeon, in
+40 windows of 0.5 s at 200,000 updates a second:
+
+| ms of CPU for each worker and window | young | old | old, restored from a snapshot |
+|---|---|---|---|
+| after 50 minutes | 222 | 211 | 203 |
+| after none, as a control | 224 | 223 | 222 |
+
+So age costs 4%, and the graph that the stream leaves is cheaper by more than that.
+
+**The same hour again, watched.** We repeated the command and the seed at `4f72af6`, to look and not to pass.
+The same updates and the same plan of faults should bring the same step, if it is ours. It did not come: the
+medians of the three stretches were 0.86, 0.88 and 0.86 s. Meanwhile a probe timed two fixed pieces of work
+on the workers' cores. Here are the 261 spans of ten seconds with no recovery in them, in fifths:
+
+| fixed arithmetic, ms | 1.83 | 1.99 | 2.10 | 2.22 | 2.39 |
+|---|---|---|---|---|---|
+| a window, s | 0.32 | 0.40 | 0.44 | 0.48 | 0.50 |
+| share of its core that a worker spent outside the dataflow | 0.27 | 0.30 | 0.31 | 0.32 | 0.32 |
+
+A machine that is 30% slower makes windows 55% longer. Reads take more of the core, the dataflow does less
+with the rest, and a longer window changes more rows. The probe ranged from 1.7 to 2.6 ms even while the
+machine's other cores were idle, and the kernel reported next to no stolen time. Presumably the host
+runs other tenants on the other halves of our cores.
+
+That hour still missed one limit: after one fault, a read was stale 33.5 s later. It was in the minute
+in which we started the test suite on the other cores.
+
+**So the evidence is for the machine,** though it cannot prove what happened in an hour that had no probe.
+What is ours is the lack of slack. Every run now times [a yardstick](../docs/benchmark.md), so that the next
+slow spell has a witness.
+
+## Looking for slack
+
+Each row ran at once with the unchanged engine, on the same cores: `benchmarks/dataflow.py --rate 200000
+--window 0.5`, which is about how the soak runs. These are single pairs on the Xeon.
+
+| ms of CPU for each worker and window | before | after | kept |
+|---|---|---|---|
+| **Look further for the next mirror** (`07f4095`), see below | 246 | 218 | yes |
+| The same on `celebrity`, at 300,000 in windows of 0.7 s | 374 | 372 | |
+| Hubs from 1,024 arcs, not 256 | 215 | 191, but an id read costs 1.6 us, not 1.1 | no |
+| Deltas in the last layer, in place of scanning the hubs (with the profiler on) | 215 | 324 | no |
+| Prefetch the cells beyond each of a hub's segments | 198 | 201 | no |
+
+Rows arrive in the order of their mirrors, and each id was sought among the 16 numbers after the last one.
+We had tuned that at a million updates a second, where most rows change. At the rated load a fifth change,
+so gaps of over 16 are common, the search gave up, and every id was hashed. It now looks up to 96 ahead.
+
+| ns for an id, by the share of the rows that changed | 1% | 5% | 10% | 17% | 30% | 60% |
+|---|---|---|---|---|---|---|
+| hashing | 28 | 22 | 20 | 22 | 21 | 20 |
+| 16 ahead | 29 | 24 | 25 | 23 | 11 | 7 |
+| 96 ahead | 37 | 33 | 17 | 11 | 9 | 9 |
+
+So it loses where few rows change, which is where there is time to spare. We had also meant to keep each
+maximum's runner-up. But the rescans that it would shorten are only 13 ms of this window, so we did not build it.
 
 ## Wrong guesses
 
 - We watched memory and disk all along, and took the lag for safe.
+- Our first yardstick fetched rows from all over memory, as the dataflow does. It followed the dataflow's cost
+  less well than plain arithmetic: a correlation of 0.53 against 0.71. The one that we ship is shorter, so as
+  to hold up no read, and had 0.56 against that arithmetic's 0.68 in the part of the hour in which both ran.
 - We expected the log to go untrimmed while faults interrupted snapshots, and half-written snapshots to
   pile up. In the rehearsals a worker saved about every 45 s, by volume. In the hour the disks' medians
   moved by 2%, and the fullest that one ever got was 2,530 MiB.
-- We took the workers' growth for the new vertices. In the table above they add nothing, presumably
-  because they draw edges away from the old buyers, whose lists then double less often.
+- We took the workers' growth for the new vertices, which are a seventh of it.

@@ -31,7 +31,8 @@ differences mean anything.
 Mirrors are numbered in the order that their owner sends them, so a dense stream is written almost
 in sequence, and each id is first sought just after the last. We expected that to save a fifth of a
 window. Against hashing every id (`--variant hashed_lookups`, 1M updates/s, AMD EPYC) it gave 423,
-395, 371 ms against 414, 459, 391: perhaps 6%, and inside the noise.
+395, 371 ms against 414, 459, 391: perhaps 6%, and inside the noise. At the rated load
+it did nothing at all, until it [looked further ahead](soak.md#looking-for-slack).
 
 ## Removing a vertex inside a batch
 
