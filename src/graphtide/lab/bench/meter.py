@@ -56,14 +56,21 @@ class Meter:
         busy = sum(cores[cpu].user + cores[cpu].nice + cores[cpu].system for cpu in self._cpus)
         disk_bytes = {node: _bytes_in(disk) for node, disk in self._disks.items()}
         reading = Reading(
-            seconds, defaultdict(float), Counter(), Counter(), Counter(), disk_bytes, busy, 0.0
+            seconds=seconds,
+            cpu_seconds=defaultdict(float),
+            resident_bytes=Counter(),
+            descriptors=Counter(),
+            threads=Counter(),
+            disk_bytes=disk_bytes,
+            busy_seconds=busy,
+            yardstick_s=self._yardstick.time_s(),
         )
         for process, program in self._programs.items():
             with suppress(psutil.Error, FileNotFoundError, ProcessLookupError):  # it has just ended
                 if process.is_running():  # and not another that has been given its id
                     self._read_process(process, program, reading)
             reading.cpu_seconds[program] += self._cpu_seconds.get(process, 0.0)
-        self.readings.append(reading._replace(yardstick_s=self._yardstick.time_s()))
+        self.readings.append(reading)
 
     def _read_process(self, process: psutil.Process, program: Program, reading: Reading) -> None:
         self._cpu_seconds[process] = sum(process.cpu_times()[:2])
