@@ -40,7 +40,6 @@ def _row(period: dict[str, Any]) -> dict[str, object]:
         "refused_writes": period["refused_writes"],
         "visible_p50_ms": round(period["send_to_visible"]["p50"]),
         "visible_max_ms": round(period["send_to_visible"]["max"]),
-        "yardstick_ms": period["yardstick_ms"],
         "descriptors": round(sum(held["descriptors"].values())),
         "threads": round(sum(held["threads"].values())),
         **{f"{name}_mib": round(mib) for name, mib in memory.items()},
@@ -53,13 +52,12 @@ def plot() -> None:
     with TABLE.open() as file:
         rows = list(csv.DictReader(file))
     minutes = [int(row["minute"]) for row in rows]
-    figure, panels = plt.subplots(6, sharex=True, figsize=(9, 10.5))
+    figure, panels = plt.subplots(5, sharex=True, figsize=(9, 9))
     lines = {
         "/worker_mib": "workers' memory, MiB",
         "/log_mib": "log's memory, MiB",
         "/disk_mib": "log's disks, MiB",
         "visible_p50_ms": "median lag, ms",
-        "yardstick_ms": "yardstick, ms",
     }
     for panel, (ending, label) in zip(panels, lines.items(), strict=False):
         for column in (name for name in rows[0] if name.endswith(ending)):

@@ -23,8 +23,7 @@ def minute(start, vertices):
     held = Held(memory, counts.copy(), counts.copy(), {"log-0": 2_000, "log-1": 2_000}, 2_500)
     outage = Outage(Victim.WORKER, Blow.KILL, "worker-1", [], start + 5, start + 10, start + 20)
     recovery = Recovery(0.1, 8.0, Spread(1, 2, 3))
-    lag = Spread(300, 900, 9_000)
-    return Period(start, start + 60, vertices, held, lag, 0, outage, recovery, yardstick_ms=0.6)
+    return Period(start, start + 60, vertices, held, Spread(300, 900, 9_000), 0, outage, recovery)
 
 
 def unmet(periods):

@@ -37,4 +37,3 @@ def test_a_small_soak_is_right_and_has_a_record_of_each_period(tmp_path):
     for gauge in ("memory_mib", "descriptors", "threads"):
         assert first["held"][gauge]["worker-0/worker"] > 1
     assert first["held"]["disk_mib"]["log-0"] > 1
-    assert first["yardstick_ms"] > 0

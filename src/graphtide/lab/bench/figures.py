@@ -7,7 +7,6 @@ counted over the whole run, warm-up and recovery included.
 import math
 from collections import defaultdict
 from itertools import pairwise
-from statistics import mean
 
 import msgspec
 import numpy as np
@@ -23,7 +22,6 @@ from graphtide.lab.bench.tally import Tally, total
 
 MIB = 2**20
 AFTERMATH_SECONDS = 10.0  # a fault's reads include those so long after the node is back
-SPELL_SECONDS = 10  # in which the yardstick visits every core of the standard rig
 SKEW_SECONDS = 3  # CPU time comes in steps of 10 ms, too coarse for single seconds at low rates
 
 
@@ -51,8 +49,6 @@ class Cost(msgspec.Struct):
     busiest_worker_over_mean_at_worst: float  # in any three seconds
     peak_worker_mib: float
     memory_growth: float  # all servers' peak in the last third, over their peak until then
-    yardstick_ms: float
-    yardstick_ms_at_worst: float  # in any ten seconds
 
 
 class Served(msgspec.Struct):
@@ -74,7 +70,6 @@ class Second(Served):
     worker_cores: list[float]
     other_cores: float
     resident_mib: float  # of all servers
-    yardstick_ms: float
 
 
 class Recovery(msgspec.Struct):
@@ -121,8 +116,6 @@ def cost(scenario: Scenario, readings: list[Reading], peak_worker_bytes: int) ->
     skews = [_skew(_worker_cores(*stretch)) for stretch in stretches]
     memory = [sum(reading.resident_bytes.values()) for reading in measured]
     last_third = len(memory) * 2 // 3
-    starts = range(max(1, len(measured) - SPELL_SECONDS + 1))
-    spells = [measured[start : start + SPELL_SECONDS] for start in starts]
     return Cost(
         cores_by_role={role: round(by_role[role] / elapsed, 3) for role in sorted(by_role)},
         cores_lost=round(max(0.0, busy - sum(by_role.values())) / elapsed, 2),
@@ -130,8 +123,6 @@ def cost(scenario: Scenario, readings: list[Reading], peak_worker_bytes: int) ->
         busiest_worker_over_mean_at_worst=max(skews),
         peak_worker_mib=round(peak_worker_bytes / MIB),
         memory_growth=round(max(memory[last_third:]) / max(memory[:last_third]), 3),
-        yardstick_ms=yardstick_ms(measured),
-        yardstick_ms_at_worst=max(map(yardstick_ms, spells)),
     )
 
 
@@ -159,15 +150,9 @@ def timeline(tallies: list[Tally], readings: list[Reading]) -> list[Second]:
                 worker_cores=np.round(workers, 2).tolist(),
                 other_cores=round(used / (after.seconds - before.seconds) - sum(workers), 2),
                 resident_mib=round(sum(after.resident_bytes.values()) / MIB),
-                yardstick_ms=yardstick_ms([after]),
             )
         )
     return seconds
-
-
-def yardstick_ms(readings: list[Reading]) -> float:
-    """How slow the machine itself was meanwhile."""
-    return round(1000 * mean(reading.yardstick_s for reading in readings), 3)
 
 
 def recovery(scenario: Scenario, recording: Recording, outage: Outage | None) -> Recovery:

@@ -11,7 +11,6 @@ import psutil
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.processes import node_processes
 from graphtide.lab.bench.roles import WORKER, role_of
-from graphtide.lab.bench.yardstick import Yardstick
 
 
 class Program(NamedTuple):
@@ -29,7 +28,6 @@ class Reading(NamedTuple):
     threads: dict[Program, int]
     disk_bytes: dict[str, int]  # by node
     busy_seconds: float  # of the servers' cores, whoever kept them busy
-    yardstick_s: float
 
 
 class Meter:
@@ -38,7 +36,7 @@ class Meter:
     def __init__(self, folder: Path, nodes: list[str], cpus: tuple[int, ...]) -> None:
         self.readings: list[Reading] = []
         self.peak_worker_bytes = 0  # the kernel's high-water mark, so nothing between is missed
-        self._cpus, self._yardstick = cpus, Yardstick(cpus)
+        self._cpus = cpus
         self._runs = [ClusterFolder.at(folder).run(name) for name in nodes]
         self._disks = {name: ClusterFolder.at(folder).data(name) for name in nodes}
         self._programs: dict[psutil.Process, Program] = {}
@@ -56,14 +54,7 @@ class Meter:
         busy = sum(cores[cpu].user + cores[cpu].nice + cores[cpu].system for cpu in self._cpus)
         disk_bytes = {node: _bytes_in(disk) for node, disk in self._disks.items()}
         reading = Reading(
-            seconds=seconds,
-            cpu_seconds=defaultdict(float),
-            resident_bytes=Counter(),
-            descriptors=Counter(),
-            threads=Counter(),
-            disk_bytes=disk_bytes,
-            busy_seconds=busy,
-            yardstick_s=self._yardstick.time_s(),
+            seconds, defaultdict(float), Counter(), Counter(), Counter(), disk_bytes, busy
         )
         for process, program in self._programs.items():
             with suppress(psutil.Error, FileNotFoundError, ProcessLookupError):  # it has just ended

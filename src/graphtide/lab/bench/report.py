@@ -165,8 +165,6 @@ def _details(found: Measurements) -> Iterator[tuple[str, str]]:
         yield "exchanged per update", f"{found.exchange.rows} rows, {found.exchange.bytes} bytes"
     yield "cores used", ", ".join(f"{role} {used:.2f}" for role, used in cost.cores_by_role.items())
     yield "cores lost to others", f"{cost.cores_lost:.2f}"
-    usual_ms, worst_ms = cost.yardstick_ms, cost.yardstick_ms_at_worst
-    yield "the machine's yardstick", f"{usual_ms:.2f} ms, and {worst_ms:.2f} in the slowest 10 s"
     mean, worst = cost.busiest_worker_over_mean, cost.busiest_worker_over_mean_at_worst
     yield "busiest worker over mean", f"{mean:.2f}, and {worst:.2f} in the worst 3 s"
     yield "peak memory per worker", f"{cost.peak_worker_mib:,.0f} MiB"

@@ -35,7 +35,6 @@ class Period(msgspec.Struct):
     refused_writes: int
     outage: Outage | None  # none if the cluster never became healthy after an earlier one
     recovery: Recovery | None
-    yardstick_ms: float
 
     @property
     def fresh_again_s(self) -> float:
@@ -68,10 +67,7 @@ def periods(
         served, held = total(tallies[start:end]), _held(readings[start:end])
         vertices = scenario.population((start + end) * TICKS_PER_SECOND // 2)
         lag, refused = served.send_to_visible.spread(), served.refused_writes
-        yardstick_ms = figures.yardstick_ms(readings[start:end])
-        found.append(
-            Period(start, end, vertices, held, lag, refused, outage, recovery, yardstick_ms)
-        )
+        found.append(Period(start, end, vertices, held, lag, refused, outage, recovery))
     return found
 
 

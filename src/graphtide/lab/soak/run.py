@@ -62,7 +62,7 @@ def run(
 
 def print_outcome(outcome: Outcome, console: Console) -> None:
     headings = "second", "fault", "no ack, s", "fresh, s", "lag, ms", "memory, MiB", "disk, MiB"
-    table = Table(*headings, "yardstick, ms", box=None, pad_edge=False)
+    table = Table(*headings, box=None, pad_edge=False)
     for period in outcome.periods:
         table.add_row(*_row(period))
     console.print("", table)
@@ -83,5 +83,4 @@ def _row(period: Period) -> list[str]:
         f"{period.send_to_visible.p50:,.0f}",
         f"{sum(held.memory_mib.values()):,.0f}",
         f"{sum(held.disk_mib.values()):,.0f}",
-        f"{period.yardstick_ms:.2f}",
     ]
