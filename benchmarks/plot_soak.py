@@ -1,4 +1,6 @@
-"""Draws the plot of docs/soak.md from `benchmarks/results/soak.csv`. Needs the `plots` extra.
+"""Draws the plot of docs/soak.md from a table in `results/soak`. Needs the `plots` extra.
+
+    python benchmarks/plot_soak.py 100k [soak.json]
 
 Given the file that `graphtide soak --json` wrote, it first makes that table from it.
 """
@@ -11,15 +13,15 @@ from typing import Any
 
 import matplotlib.pyplot as plt
 
-TABLE = Path(__file__).parent / "results" / "soak.csv"
+TABLES = Path(__file__).parent / "results" / "soak"
 PLOT = Path(__file__).parent.parent / "docs" / "soak.png"
 VETERANS = ("worker-0", "log-0")
 
 
-def write_table(outcome: Path) -> None:
+def write_table(table: Path, outcome: Path) -> None:
     periods = json.loads(outcome.read_text())["periods"]
     rows = [{"minute": minute, **_row(period)} for minute, period in enumerate(periods, 1)]
-    with TABLE.open("w") as file:
+    with table.open("w") as file:
         writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
         writer.writeheader()
         writer.writerows(rows)
@@ -48,8 +50,8 @@ def _row(period: dict[str, Any]) -> dict[str, object]:
     }
 
 
-def plot() -> None:
-    with TABLE.open() as file:
+def plot(table: Path) -> None:
+    with table.open() as file:
         rows = list(csv.DictReader(file))
     minutes = [int(row["minute"]) for row in rows]
     figure, panels = plt.subplots(5, sharex=True, figsize=(9, 9))
@@ -77,6 +79,7 @@ def plot() -> None:
 
 
 if __name__ == "__main__":
-    if sys.argv[1:]:
-        write_table(Path(sys.argv[1]))
-    plot()
+    chosen = TABLES / f"{sys.argv[1]}.csv"
+    if sys.argv[2:]:
+        write_table(chosen, Path(sys.argv[2]))
+    plot(chosen)

@@ -55,7 +55,8 @@ It costs no time that we can see. With both versions running at once on the same
 before, and 36 to 42 now: less in four pairs of six, of `steady` and `flash-sale`. In a replay at a quarter
 of the size, aged for ten minutes, a second of the stream took 5.9 and 5.4 ms before, and 5.6 and 5.4 now.
 
-**We project** 1,760 MiB for that worker after the hour. Some 250 of it is room that the first long
+We projected 1,760 MiB for that worker after the hour, and then measured **1,804** (`a2331df`). The old
+code had given 1,897 and, in a repeat, 1,857. Some 250 of it is room that the first long
 recoveries take and later ones reuse, so a run with no fault does not show what a worker needs.
 
 ## What we did not keep

@@ -100,9 +100,8 @@ runs other tenants on the other halves of our cores.
 That hour still missed one limit: after one fault, a read was stale 33.5 s later. It was in the minute
 in which we started the test suite on the other cores.
 
-**So the evidence is for the machine,** though it cannot prove what happened in an hour that had no probe.
-What is ours is the lack of slack. Every run now times [a yardstick](../docs/benchmark.md), so that the next
-slow spell has a witness.
+**So it is not age.** The machine is the likeliest cause, but nothing can prove what happened in an hour that had
+no probe. What is ours is the lack of slack.
 
 ## Looking for slack
 
@@ -130,12 +129,27 @@ so gaps of over 16 are common, the search gave up, and every id was hashed. It n
 So it loses where few rows change, which is where there is time to spare. We had also meant to keep each
 maximum's runner-up. But the rescans that it would shorten are only 13 ms of this window, so we did not build it.
 
+**On the whole rig we could not show that gain.** [Three alternating pairs](../docs/performance.md#the-rated-load-on-the-xeon) differed
+more among themselves than between the versions. We kept the change on the strength of the sharper test.
+## The last two hours
+
+With that change and [tighter lists](memory-over-hours.md), we ran the failed test again, and beside it the hour at half the rated load.
+That one held. The failed test failed again, after two faults, so the slack that we found is not enough.
+Its lag was highest in the first quarter this time, which is one more reason to acquit age.
+
+**A gauge that failed.** For those runs we gave the benchmark a *yardstick* (`014019e`): the probe's arithmetic, cut to under a
+millisecond so as to hold up no read, and timed once a second. It was to be the witness of the next slow spell. But by the minute
+its correlation with the lag was -0.02 in one run and 0.24 in the other, and we removed it. Perhaps, with both rigs busy, the
+cores were shared all the time, and the spells came from something that it does not feel, such as memory or the disk. The two rigs' lags
+did move together (0.69, and 0.46 in the minutes without a worker's fault), but they also had the same plan of faults.
+
+Next we would record, for every window, how long each worker ran, waited for its core, and waited for its peers.
+
 ## Wrong guesses
 
 - We watched memory and disk all along, and took the lag for safe.
-- Our first yardstick fetched rows from all over memory, as the dataflow does. It followed the dataflow's cost
-  less well than plain arithmetic: a correlation of 0.53 against 0.71. The one that we ship is shorter, so as
-  to hold up no read, and had 0.56 against that arithmetic's 0.68 in the part of the hour in which both ran.
+- We expected the probe that fetched rows from all over memory, as the dataflow does, to follow the dataflow's
+  cost best. Its correlation was 0.53, against 0.71 for plain arithmetic.
 - We expected the log to go untrimmed while faults interrupted snapshots, and half-written snapshots to
   pile up. In the rehearsals a worker saved about every 45 s, by volume. In the hour the disks' medians
   moved by 2%, and the fullest that one ever got was 2,530 MiB.
