@@ -154,6 +154,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     floors: list[int]  # for each shard: neither this cut nor a later one names a lower offset
     stored_bytes: int  # in the shards since the log began, committed or not
     backlog_bytes: int  # up to `end`, that no replica is known to have applied
+    term_id: bytes = b""  # random, and new at each takeover, so no two terms make equal cuts
 
     @property
     def first_batch(self) -> int:

@@ -3,7 +3,7 @@ import random
 import msgspec
 import pytest
 
-from graphtide.log.messages import Cut, Identity, Run, decode_cut, encode_cut
+from graphtide.log.messages import Cut, Identity, Run, checksum, decode_cut, encode_cut
 from graphtide.log.sequencing.ledger import (
     COMMIT_LIFE_MS,
     IDLE_WRITES,
@@ -112,6 +112,12 @@ def test_a_gap_in_the_positions_is_fatal():
     ledger = Ledger([0])
     with pytest.raises(RuntimeError):
         ledger.apply(msgspec.structs.replace(next_cut(ledger), start=1))
+
+
+def test_a_cut_from_before_terms_had_ids_is_read():
+    body = msgspec.msgpack.encode([1, "s", 1, 0, 0, None, [], [], [], [0], 0, 0])
+    record = checksum(body).to_bytes(8, "little") + body
+    assert decode_cut(record, 1) == next_cut(Ledger([0]))
 
 
 def test_a_cut_is_recognised_only_whole_and_in_its_place():

@@ -8,6 +8,7 @@ A cut names only parcels that a shard's leader has announced as stored, with the
 writer gave, and each at most once.
 """
 
+import secrets
 from collections import deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -122,6 +123,7 @@ class Term:
         self, name: str, ledger: Ledger, admission: Admission, audit_interval_s: float, now_s: float
     ) -> None:
         self._name = name
+        self._id = secrets.token_bytes(16)
         self._ledger = ledger
         self._admission = admission
         self._audit_interval_s = audit_interval_s
@@ -189,6 +191,7 @@ class Term:
             floors=floors,
             stored_bytes=self._stored_bytes,
             backlog_bytes=self._admission.backlog_bytes + new_bytes,
+            term_id=self._id,
         )
         self._proposed_s = now_s
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))

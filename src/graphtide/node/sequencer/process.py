@@ -140,7 +140,7 @@ class Sequencer:
             except Conflict:  # perhaps with an earlier attempt of our own
                 try:
                     if found := await read_cuts(self._log, cut.index, 1, _APPEND_PATIENCE_S):
-                        return found[0] == cut
+                        return found[0] == cut  # no other term has its `term_id`
                     await asyncio.sleep(RETRY_PAUSE_S / 3)
                 except NoAnswer as error:
                     logger.debug("cannot tell yet who has cut %d: %s", cut.index, error)
