@@ -9,14 +9,17 @@ from contextlib import asynccontextmanager
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import graphtide
 from graphtide import InvalidInput, OutcomeUnknown, Unauthorized, Unavailable, Updates
 from graphtide.client.columns import edge_updates, vertex_updates
 from graphtide.log import registry
+from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.updates import Op, Schema, check
+from tests.client import forks
 from tests.client.fakes import WIDTH, FakeWorker, on_loop, rows_at
 from tests.log.helpers import found_cluster
 from tests.log.rig import NODES, LogCluster, free_ports
@@ -159,6 +162,71 @@ async def test_what_was_seen_binds_a_replacement_worker_and_another_client(clust
             worker.publish(10)
             for client in (first, second):
                 assert (await client.read([1])).positions == [10]
+
+
+@on_loop
+async def test_a_caller_may_reuse_its_ids_at_once(cluster):
+    async with joined_worker(cluster), graphtide.connect_async(cluster.folder) as client:
+        for turns in range(3):  # before the read has begun, while it gathers, and between pieces
+            ids = np.full(20_000 if turns == 2 else 1, 5)
+            reads = asyncio.gather(client.read(ids), client.read([7]))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            ids[:] = -1
+            own, bystanders = await reads
+            np.testing.assert_array_equal(own.embeddings, rows_at(np.full(len(ids), 5), 0))
+            np.testing.assert_array_equal(bystanders.embeddings, rows_at(np.array([7]), 0))
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda client, ids, rows: client.add_edges(ids, ids, ids),
+        lambda client, ids, rows: client.remove_edges(ids, ids),
+        lambda client, ids, rows: client.set_features(ids, rows),
+        lambda client, ids, rows: client.remove_vertices(ids),
+        lambda client, ids, rows: client.write(Updates(ids, ids, ids, ids, rows)),
+        lambda client, ids, rows: client.write(pa.table({"src": ids, "dst": ids})),
+    ],
+)
+@on_loop
+async def test_a_caller_may_reuse_what_it_writes_at_once(cluster, write, monkeypatch):
+    async def send_back(self, record, *_):
+        return record
+
+    monkeypatch.setattr(LogWriter, "write", send_back)
+    ids, rows = np.array([2]), np.ones((1, 2), np.float32)
+    async with graphtide.connect_async(cluster.folder) as client:
+        expected = await write(client, ids, rows)
+        writing = asyncio.create_task(write(client, ids, rows))
+        ids[:], rows[:] = 1, 0
+        assert await writing == expected
+
+
+@on_loop
+async def test_bad_input_fails_only_its_own_call_when_it_is_awaited(cluster):
+    async with graphtide.connect_async(cluster.folder) as client:
+        calls = client.read([-1]), client.add_edges(1, 2), client.add_edges([1], [2])
+        outcomes = await asyncio.gather(*calls, return_exceptions=True)
+        assert [isinstance(each, InvalidInput) for each in outcomes] == [True, True, False]
+
+
+@pytest.mark.parametrize("scenario", forks.SCENARIOS)
+@on_loop
+async def test_forking(cluster, scenario):
+    """In a process of its own, so that children can exit as real ones do, finalisers and all."""
+    async with joined_worker(cluster) as worker:
+        worker.publish(9)
+        command = [sys.executable, forks.__file__, scenario, cluster.folder]
+        run = await asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=60)
+    assert (run.stderr.decode(), run.returncode) == ("", 0)
+
+
+@on_loop
+async def test_a_client_refuses_another_loop_at_once(cluster):
+    async with graphtide.connect_async(cluster.folder) as client:
+        with pytest.raises(InvalidInput, match="another event loop"):
+            await asyncio.to_thread(asyncio.run, client.remove_vertices([1], timeout=1))
 
 
 @on_loop

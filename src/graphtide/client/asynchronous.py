@@ -5,10 +5,11 @@ carry on while the log is unreachable.
 """
 
 import asyncio
+import functools
 import numbers
-from collections.abc import Generator
+from collections.abc import Callable, Coroutine, Generator
 from contextlib import AsyncExitStack
-from typing import Any, Self, TypedDict, Unpack
+from typing import Any, NoReturn, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
 
@@ -25,13 +26,19 @@ from graphtide.log.connection import Log
 from graphtide.log.registry import Description, Registry, read_description
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import Access
-from graphtide.protocol.errors import InvalidInput, Unauthorized, Unavailable
-from graphtide.protocol.tokens import Role
+from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.errors import Error, InvalidInput, Unauthorized, Unavailable
+from graphtide.protocol.forking import abandon, this_process
+from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Op, Updates, check, check_ids, encode
 
 DEFAULT_TIMEOUT_S = 30.0
 
 _LONGEST_TIMEOUT_S = 1e9  # thirty years; larger numbers overflow floats and timers
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+Call = Coroutine[Any, Any, Result]
 
 
 class WriteOptions(TypedDict, total=False):
@@ -42,49 +49,44 @@ class WriteOptions(TypedDict, total=False):
     timeout: float | None
 
 
-class AsyncClient:
-    """Made by `connect_async`. Many calls may be in flight, all on the loop that connected it."""
+def _raising_when_awaited(
+    method: Callable[Arguments, Call[Result]],
+) -> Callable[Arguments, Call[Result]]:
+    """For a method that takes its input as it is called, and returns a coroutine for the rest.
 
-    def __init__(self, log: Log, description: Description, follower: Follower) -> None:
-        self.feature_width = description.schema.width
-        self._schema = description.schema
+    The body of an `async def` would run only once its task had started, and by then the caller may
+    have reused its arrays. Errors still come from awaiting, as they would from an `async def`.
+    """
+
+    async def fail(error: Error) -> NoReturn:
+        raise error
+
+    @functools.wraps(method)
+    def call(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Call[Result]:
+        try:
+            return method(*args, **kwargs)
+        except Error as error:
+            return fail(error)
+
+    return call
+
+
+class _Session:
+    """A client's connections and automatic writer identity, which belong to one process."""
+
+    def __init__(self, log: Log, follower: Follower) -> None:
+        self.process = this_process()
+        self.loop = asyncio.get_running_loop()
+        self.follower = follower
         self._log = log
         self._writer = LogWriter(log)
-        self._follower = follower
         self._writes = 0  # in flight
         self._not_writing = asyncio.Event()
         self._not_writing.set()
-        self._closed = False
-
-    @property
-    def embedding_width(self) -> int:
-        """That of the model that is serving now."""
-        return self._follower.reader.cohort.width
-
-    @property
-    def read_counters(self) -> Counters:
-        """What reading has cost since connecting."""
-        return self._follower.counters
 
     async def write(
-        self,
-        updates: Updates | Table,
-        *,
-        writer: str | None = None,
-        sequence: int | None = None,
-        timeout: float | None = None,
+        self, record: bytes, writer: str | None, sequence: int | None, timeout_s: float
     ) -> int:
-        """Save one batch, and return its position. It may be an Arrow table or a data frame.
-
-        Repeating a `writer` and `sequence` returns the first position, and applies nothing.
-        Raises `InvalidInput` or `Overloaded` if nothing was applied, or else `OutcomeUnknown`.
-        """
-        if self._closed:
-            raise Unavailable(CLOSED)
-        if self._log.role < Role.WRITE:
-            raise Unauthorized("a read token cannot write")
-        record = encode(check(as_updates(updates, self.feature_width), self._schema))
-        timeout_s = _seconds(timeout)
         self._writes += 1
         self._not_writing.clear()
         try:
@@ -94,59 +96,146 @@ class AsyncClient:
             if not self._writes:
                 self._not_writing.set()
 
-    async def add_edges(
-        self, src: ArrayLike, dst: ArrayLike, kind: ArrayLike = 0, **options: Unpack[WriteOptions]
-    ) -> int:
-        """Add one copy of each edge. `kind` may be one number for all. See `write`."""
-        return await self.write(edge_updates(Op.ADD_EDGE, src, dst, kind), **options)
-
-    async def remove_edges(
-        self, src: ArrayLike, dst: ArrayLike, kind: ArrayLike = 0, **options: Unpack[WriteOptions]
-    ) -> int:
-        """Remove one copy of each edge, where there is one. See `write`."""
-        return await self.write(edge_updates(Op.REMOVE_EDGE, src, dst, kind), **options)
-
-    async def set_features(
-        self, ids: ArrayLike, features: ArrayLike, **options: Unpack[WriteOptions]
-    ) -> int:
-        """Set the features, [n, width], of each vertex. See `write`."""
-        return await self.write(vertex_updates(Op.SET_FEATURES, ids, features), **options)
-
-    async def remove_vertices(self, ids: ArrayLike, **options: Unpack[WriteOptions]) -> int:
-        """Remove all the edges of each vertex, and zero its features. See `write`."""
-        return await self.write(vertex_updates(Op.REMOVE_VERTEX, ids), **options)
-
-    async def read(
-        self, ids: ArrayLike, *, at_least: int | None = None, timeout: float | None = None
-    ) -> ReadResult:
-        """The embeddings of `ids`, none older than `at_least` or than this client has seen.
-
-        Raises `Unavailable` if there are no such rows to be had within the timeout.
-        """
-        return await self._follower.read(check_ids(ids), _position(at_least), _seconds(timeout))
-
-    def seen(self) -> str:
-        """What this client has read so far, as a token for another client to `adopt`."""
-        return self._follower.reader.floors.encode()
-
-    def adopt(self, seen: str) -> None:
-        """From now on, never read anything older than the client that gave `seen` had read."""
-        self._follower.reader.floors.adopt(seen)
-
     async def close(self) -> None:
-        """Fail the reads in flight, let the writes in flight end, and disconnect."""
-        self._closed = True
-        self._follower.close()
+        self.follower.close()
         try:
             await self._not_writing.wait()
         finally:
             await self._log.close()
+
+
+class AsyncClient:
+    """Made by `connect_async`. Many calls may be in flight, all on the loop that connected it.
+
+    Every method copies its arrays before it returns, so they may be reused at once.
+    In a forked child, the first call connects afresh, on the loop that the child has made.
+    """
+
+    def __init__(self, access: Access, description: Description, session: _Session) -> None:
+        self.feature_width = description.schema.width
+        self._schema = description.schema
+        self._access = access
+        self._role = role_claimed(access.token)
+        self._session = session
+        self._closed = False
+
+    @property
+    def embedding_width(self) -> int:
+        """That of the model that is serving now."""
+        return self._session.follower.reader.cohort.width
+
+    @property
+    def read_counters(self) -> Counters:
+        """What reading has cost since connecting."""
+        return self._session.follower.counters
+
+    @_raising_when_awaited
+    def write(
+        self,
+        updates: Updates | Table,
+        *,
+        writer: str | None = None,
+        sequence: int | None = None,
+        timeout: float | None = None,
+    ) -> Call[int]:
+        """Save one batch, and return its position. It may be an Arrow table or a data frame.
+
+        Repeating a `writer` and `sequence` returns the first position, and applies nothing.
+        Raises `InvalidInput` or `Overloaded` if nothing was applied, or else `OutcomeUnknown`.
+        """
+        if self._role < Role.WRITE:
+            raise Unauthorized("a read token cannot write")
+        record = encode(check(as_updates(updates, self.feature_width), self._schema))
+        return self._write(record, writer, sequence, _seconds(timeout))
+
+    @_raising_when_awaited
+    def add_edges(
+        self, src: ArrayLike, dst: ArrayLike, kind: ArrayLike = 0, **options: Unpack[WriteOptions]
+    ) -> Call[int]:
+        """Add one copy of each edge. `kind` may be one number for all. See `write`."""
+        return self.write(edge_updates(Op.ADD_EDGE, src, dst, kind), **options)
+
+    @_raising_when_awaited
+    def remove_edges(
+        self, src: ArrayLike, dst: ArrayLike, kind: ArrayLike = 0, **options: Unpack[WriteOptions]
+    ) -> Call[int]:
+        """Remove one copy of each edge, where there is one. See `write`."""
+        return self.write(edge_updates(Op.REMOVE_EDGE, src, dst, kind), **options)
+
+    @_raising_when_awaited
+    def set_features(
+        self, ids: ArrayLike, features: ArrayLike, **options: Unpack[WriteOptions]
+    ) -> Call[int]:
+        """Set the features, [n, width], of each vertex. See `write`."""
+        return self.write(vertex_updates(Op.SET_FEATURES, ids, features), **options)
+
+    @_raising_when_awaited
+    def remove_vertices(self, ids: ArrayLike, **options: Unpack[WriteOptions]) -> Call[int]:
+        """Remove all the edges of each vertex, and zero its features. See `write`."""
+        return self.write(vertex_updates(Op.REMOVE_VERTEX, ids), **options)
+
+    @_raising_when_awaited
+    def read(
+        self, ids: ArrayLike, *, at_least: int | None = None, timeout: float | None = None
+    ) -> Call[ReadResult]:
+        """The embeddings of `ids`, none older than `at_least` or than this client has seen.
+
+        Raises `Unavailable` if there are no such rows to be had within the timeout.
+        """
+        return self._read(check_ids(ids), _position(at_least), _seconds(timeout))
+
+    def seen(self) -> str:
+        """What this client has read so far, as a token for another client to `adopt`."""
+        return self._session.follower.reader.floors.encode()
+
+    def adopt(self, seen: str) -> None:
+        """From now on, never read anything older than the client that gave `seen` had read."""
+        self._session.follower.reader.floors.adopt(seen)
+
+    async def close(self) -> None:
+        """Fail the reads in flight, let the writes in flight end, and disconnect.
+
+        In a forked child, this leaves the parent's client as it is.
+        """
+        self._closed = True
+        if self._session.process == this_process():
+            await self._session.close()
+        else:
+            abandon(self._session)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _write(
+        self, record: bytes, writer: str | None, sequence: int | None, timeout_s: float
+    ) -> int:
+        return await self._own_session().write(record, writer, sequence, timeout_s)
+
+    async def _read(self, ids: Int64s, at_least: int, timeout_s: float) -> ReadResult:
+        return await self._own_session().follower.read(ids, at_least, timeout_s)
+
+    def _own_session(self) -> _Session:
+        """The session of this process. Making one waits for nothing, so calls cannot race to."""
+        if self._closed:
+            raise Unavailable(CLOSED)
+        session = self._session
+        is_same_loop = session.loop is asyncio.get_running_loop()
+        if session.process == this_process():
+            if not is_same_loop:
+                raise InvalidInput("this client belongs to another event loop")
+        elif is_same_loop:
+            raise InvalidInput(
+                "this event loop was inherited through a fork, and is shared with the parent: "
+                "use the client on a new one, such as asyncio.run makes"
+            )
+        else:
+            abandon(session)
+            log = Log(self._access.urls, self._access.token)
+            self._session = _Session(log, session.follower.forked(Directory(Registry(log))))
+        return self._session
 
 
 class Connecting:
@@ -178,7 +267,7 @@ class Connecting:
             on_failure.push_async_callback(log.close)
             description = await read_description(Registry(log))
             follower = await Follower.start(Directory(Registry(log)), self._access.token)
-            client = AsyncClient(log, description, follower)
+            client = AsyncClient(self._access, description, _Session(log, follower))
             on_failure.push_async_callback(client.close)
             if self._seen is not None:
                 client.adopt(self._seen)

@@ -1,22 +1,25 @@
 """The blocking client: the asyncio client, on a loop in a thread of its own.
 
 Any number of threads may share one. Their reads are bundled together, as those of tasks are.
+A call checks and copies its input on the caller's thread, so an interrupted one keeps nothing of
+the caller's. Threads do not survive a fork, so each process that uses the client starts its own.
 """
 
 import asyncio
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import Self, TypeVar, Unpack
 
 import uvloop
 from numpy.typing import ArrayLike
 
-from graphtide.client.asynchronous import AsyncClient, Connecting, WriteOptions, connect_async
+from graphtide.client.asynchronous import AsyncClient, Call, Connecting, WriteOptions, connect_async
 from graphtide.client.bundle import ReadResult
 from graphtide.client.reader import CLOSED
 from graphtide.client.tables import Table
 from graphtide.client.target import Target
 from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.forking import Process, this_process
 from graphtide.protocol.updates import Updates
 
 Result = TypeVar("Result")
@@ -26,9 +29,9 @@ class Client:
     """Made by `connect`. Each method is that of `AsyncClient`, waited for."""
 
     def __init__(self, connecting: Connecting) -> None:
-        self._thread = _LoopThread()
+        self._threads: dict[Process, _LoopThread] = {}
         try:
-            self._client: AsyncClient = self._thread.run(lambda: connecting)
+            self._client: AsyncClient = self._thread.run(connecting.__aenter__())
         except BaseException:
             self._thread.stop()
             raise
@@ -45,29 +48,29 @@ class Client:
         Repeating a `writer` and `sequence` returns the first position, and applies nothing.
         Raises `InvalidInput` or `Overloaded` if nothing was applied, or else `OutcomeUnknown`.
         """
-        return self._thread.run(lambda: self._client.write(updates, **options))
+        return self._thread.run(self._client.write(updates, **options))
 
     def add_edges(
         self, src: ArrayLike, dst: ArrayLike, kind: ArrayLike = 0, **options: Unpack[WriteOptions]
     ) -> int:
         """Add one copy of each edge. `kind` may be one number for all. See `write`."""
-        return self._thread.run(lambda: self._client.add_edges(src, dst, kind, **options))
+        return self._thread.run(self._client.add_edges(src, dst, kind, **options))
 
     def remove_edges(
         self, src: ArrayLike, dst: ArrayLike, kind: ArrayLike = 0, **options: Unpack[WriteOptions]
     ) -> int:
         """Remove one copy of each edge, where there is one. See `write`."""
-        return self._thread.run(lambda: self._client.remove_edges(src, dst, kind, **options))
+        return self._thread.run(self._client.remove_edges(src, dst, kind, **options))
 
     def set_features(
         self, ids: ArrayLike, features: ArrayLike, **options: Unpack[WriteOptions]
     ) -> int:
         """Set the features, [n, width], of each vertex. See `write`."""
-        return self._thread.run(lambda: self._client.set_features(ids, features, **options))
+        return self._thread.run(self._client.set_features(ids, features, **options))
 
     def remove_vertices(self, ids: ArrayLike, **options: Unpack[WriteOptions]) -> int:
         """Remove all the edges of each vertex, and zero its features. See `write`."""
-        return self._thread.run(lambda: self._client.remove_vertices(ids, **options))
+        return self._thread.run(self._client.remove_vertices(ids, **options))
 
     def read(
         self, ids: ArrayLike, *, at_least: int | None = None, timeout: float | None = None
@@ -76,7 +79,7 @@ class Client:
 
         Raises `Unavailable` if there are no such rows to be had within the timeout.
         """
-        return self._thread.run(lambda: self._client.read(ids, at_least=at_least, timeout=timeout))
+        return self._thread.run(self._client.read(ids, at_least=at_least, timeout=timeout))
 
     def seen(self) -> str:
         """What this client has read so far, as a token for another client to `adopt`."""
@@ -88,7 +91,7 @@ class Client:
         async def adopt_on_loop() -> None:
             self._client.adopt(seen)
 
-        self._thread.run(adopt_on_loop)
+        self._thread.run(adopt_on_loop())
 
     def close(self) -> None:
         """Fail the reads in flight, let the writes in flight end, and disconnect."""
@@ -99,6 +102,15 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    @property
+    def _thread(self) -> "_LoopThread":
+        process = this_process()
+        if process not in self._threads:
+            thread = _LoopThread()
+            if self._threads.setdefault(process, thread) is not thread:  # another caller was first
+                thread.stop()
+        return self._threads[process]
 
 
 def connect(
@@ -127,21 +139,22 @@ class _LoopThread:
         self._thread = threading.Thread(target=self._run_loop, name="graphtide", daemon=True)
         self._thread.start()
 
-    def run(self, call: Callable[[], Awaitable[Result]]) -> Result:
+    def run(self, call: Call[Result]) -> Result:
         with self._lock:
             if not self._accepting:
+                call.close()
                 raise Unavailable(CLOSED)
-            outcome = asyncio.run_coroutine_threadsafe(_awaited(call), self._loop)
+            outcome = asyncio.run_coroutine_threadsafe(call, self._loop)
         return outcome.result()
 
-    def stop(self, last_call: Callable[[], Awaitable[None]] | None = None) -> None:
+    def stop(self, last_call: Callable[[], Call[None]] | None = None) -> None:
         with self._lock:
             was_accepting, self._accepting = self._accepting, False
         if not was_accepting:
             return
         try:
             if last_call is not None:
-                asyncio.run_coroutine_threadsafe(_awaited(last_call), self._loop).result()
+                asyncio.run_coroutine_threadsafe(last_call(), self._loop).result()
         finally:
             self._loop.call_soon_threadsafe(self._stopping.set)
             self._thread.join()
@@ -149,7 +162,3 @@ class _LoopThread:
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._stopping.wait())
-
-
-async def _awaited(call: Callable[[], Awaitable[Result]]) -> Result:
-    return await call()

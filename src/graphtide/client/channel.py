@@ -10,6 +10,7 @@ from typing import NamedTuple, Self, cast
 
 from graphtide.client.pacing import Pacer
 from graphtide.protocol.access import Address
+from graphtide.protocol.forking import hide_from_children
 from graphtide.protocol.reads import ANSWER, MAX_SILENCE_S, Answer, encode_greeting
 from graphtide.protocol.tls import client_context
 
@@ -57,6 +58,7 @@ class Channel(asyncio.Protocol, ABC):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        hide_from_children(transport)
         self._ended.clear()
         self._send(self._greeting.message)
 

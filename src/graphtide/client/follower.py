@@ -46,6 +46,18 @@ class Follower:
             directory.close()
             raise
 
+    def forked(self, directory: Directory) -> "Follower":
+        """A follower for a forked child, on its own loop. It starts from all that this one knows.
+
+        So it reads at once, even if the log is unreachable, and never behind what was read here.
+        """
+        directory.workers, directory.relays = self._directory.workers, self._directory.relays
+        counters = Counters()
+        reader = Reader(self._token, self.reader.cohort, counters)
+        reader.floors.adopt(self.reader.floors.encode())
+        reader.set_servers(directory.workers, directory.relays)
+        return Follower(directory, self._token, reader, counters)
+
     async def read(self, ids: Int64s, at_least: int, timeout_s: float) -> ReadResult:
         """Read checked ids, int64 [n]."""
         deadline = time.monotonic() + timeout_s

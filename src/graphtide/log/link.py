@@ -14,6 +14,8 @@ from typing import NamedTuple, cast
 
 import msgspec
 
+from graphtide.protocol.forking import hide_from_children
+
 MAX_UNSENT_BYTES = 64 << 20
 
 _END = b"\r\n"
@@ -99,6 +101,7 @@ class Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        hide_from_children(transport)
         options = {**self._login, "verbose": False, "headers": True, "no_responders": True}
         self._send(b"CONNECT ", msgspec.json.encode(options), _END)
         self.ping(lambda: self._settle(accepted=True))

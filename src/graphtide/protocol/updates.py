@@ -94,8 +94,8 @@ def check(updates: Updates, schema: Schema) -> Batch:
 
 
 def check_ids(ids: ArrayLike) -> Int64s:
-    """Turn a caller's vertex ids into int64 [n], or raise `InvalidInput`."""
-    column = _integers("id", ids)
+    """Copy a caller's vertex ids into int64 [n], or raise `InvalidInput`."""
+    column = _integers("id", ids).copy()
     _require_range("id", column, MAX_ID)
     return np.ascontiguousarray(column, np.int64)
 
