@@ -37,6 +37,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [read-path.md](read-path.md): fewer messages for each read
 - [scattered-reads.md](scattered-reads.md): pauses and relays, and why there is no cache
 - [choosing-a-replica.md](choosing-a-replica.md): failing over without going backwards
+- [forking-a-client.md](forking-a-client.md): working in a forked child, and copying a caller's arrays in time
 
 **The log and snapshots**
 

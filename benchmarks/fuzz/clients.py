@@ -106,6 +106,9 @@ class Transport(asyncio.Transport):
     def close(self) -> None:
         self.is_open = False
 
+    def fileno(self) -> int:
+        return -1
+
     def is_closing(self) -> bool:
         return not self.is_open
 
