@@ -70,6 +70,7 @@ def sequencer_request() -> Target:
         msgspec.msgpack.encode(answers)
         assert messages.decode_cut(messages.encode_cut(cut), cut.index) == cut
         assert cut.end == cut.start or request.location == stored
+        assert all(len(set(each.slots)) == len(each.slots) for each in cut.placements)
         term.confirm(cut, 1.0)
         return True
 

@@ -12,6 +12,7 @@ from graphtide.log import feed as feed_module
 from graphtide.log.asking import ask
 from graphtide.log.connection import NoAnswer
 from graphtide.log.messages import (
+    MAX_PARCEL_BATCHES,
     NODES_SUBJECT,
     WRITERS_SUBJECT,
     Claim,
@@ -24,7 +25,7 @@ from graphtide.log.messages import (
     checksum,
     decode_request,
 )
-from graphtide.log.parcels import Uploader
+from graphtide.log.parcels import Uploader, unpack
 from graphtide.log.streams import ORDER, SHARDS
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.updates import MAX_BATCH_BYTES
@@ -244,3 +245,9 @@ def test_what_only_nodes_may_ask_is_ignored_on_the_subject_of_writers():
     mark = msgspec.msgpack.encode(Mark(0, 1))
     assert decode_request(NODES_SUBJECT, mark) == Mark(0, 1)
     assert decode_request(WRITERS_SUBJECT, mark) is None
+
+
+def test_a_parcel_with_more_batches_than_can_be_committed_is_not_unpacked():
+    """8 MB could hold four million empty ones."""
+    assert len(unpack(msgspec.msgpack.encode([b""] * MAX_PARCEL_BATCHES))) == MAX_PARCEL_BATCHES
+    assert unpack(msgspec.msgpack.encode([b""] * (MAX_PARCEL_BATCHES + 1))) == []

@@ -103,7 +103,7 @@ class Verdict(IntEnum):
     DONE = 0
     WAIT = 1  # the workers lag, or the log is full
     AGAIN = 2  # the commit is too old to be sure that its writer still wants it
-    MISSING = 3  # the sequencer does not know that the parcel is stored, and intact
+    MISSING = 3  # the sequencer does not know that the batch is stored, intact and unused
     FORGOTTEN = 4  # the identity is too old to tell whether it was applied
     WITHDRAWN = 5
 

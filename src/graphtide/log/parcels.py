@@ -9,6 +9,7 @@ a sound copy.
 import asyncio
 import logging
 import random
+from typing import Annotated
 
 import msgspec
 
@@ -28,7 +29,9 @@ _SLOW_BYTES_PER_S = 20e6
 _SHUN_S = 2.0
 _QUICK_TRIES = 8
 
-_parcel_decoder = msgspec.msgpack.Decoder(list[bytes])
+_parcel_decoder: msgspec.msgpack.Decoder[list[bytes]] = msgspec.msgpack.Decoder(
+    Annotated[list[bytes], msgspec.Meta(max_length=MAX_PARCEL_BATCHES)]
+)
 
 logger = logging.getLogger(__name__)
 

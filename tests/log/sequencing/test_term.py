@@ -236,3 +236,17 @@ def test_the_backlog_of_an_outage_outlives_its_sequencer_until_it_is_applied():
         cuts.append(proposal.cut)
         outcomes.append(verdicts(proposal)[0])
     assert outcomes == [Verdict.DONE, Verdict.DONE, Verdict.WAIT, Verdict.DONE]
+
+
+def test_a_stored_batch_gets_one_position_however_many_identities_claim_it():
+    term, location = new_term([]), Location(0, 1, 1, 100)
+    term.note_stored(location, 0)
+    claims = [Claim(sequence % 2, Identity("w", sequence)) for sequence in range(4)]
+    term.receive("r", Commit(location, claims, 0), 0)
+    first = step(term, 0)
+    assert verdicts(first) == [Verdict.DONE] * 2 + [Verdict.MISSING] * 2
+
+    successor = new_term([first.cut])
+    successor.note_stored(location, 0)  # an announcement that was slow to arrive
+    successor.receive("r", Commit(location, [Claim(0, Identity("w", 9))], 0), 0)
+    assert verdicts(step(successor, 0)) == [Verdict.MISSING]

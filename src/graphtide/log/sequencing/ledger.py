@@ -100,6 +100,14 @@ class Ledger(msgspec.Struct):
     active_writers: dict[str, Writer] = {}
     idle_writers: dict[str, Writer] = {}  # named ones, kept apart so that sweeps skip them
     withdrawn_ms: dict[str, dict[int, int]] = {}  # by writer and sequence
+    last_offsets: dict[int, int] = {}  # by shard, the highest that was committed
+
+    def unused_offsets(self) -> list[int]:
+        """For each shard, an offset from which on no parcel has been committed or given up."""
+        return [
+            max(floor, self.last_offsets.get(shard, -1) + 1)
+            for shard, floor in enumerate(self.floors)
+        ]
 
     def position_of(self, identity: Identity) -> int | None:
         """Where the write was applied, if that is remembered."""
@@ -129,6 +137,9 @@ class Ledger(msgspec.Struct):
         for run in cut.runs:
             self._remember(run, position, cut.clock_ms)
             position += run.count
+        for placement in cut.placements:
+            shard, offset = placement.location.shard, placement.location.offset
+            self.last_offsets[shard] = max(offset, self.last_offsets.get(shard, 0))
         for identity in cut.withdrawn:
             self.withdrawn_ms.setdefault(identity.writer, {})[identity.sequence] = cut.clock_ms
         sweep_is_due = cut.clock_ms // _SWEEP_MS > self.clock_ms // _SWEEP_MS

@@ -5,7 +5,8 @@ appended right after the ledger's last. If anything else is appended there, the 
 is thrown away. So two sequencers may believe that they are active, and only one is ever heard.
 
 A cut names only parcels that a shard's leader has announced as stored, with the checksum that their
-writer gave, and each at most once.
+writer gave, and each at most once, across all terms. It names each batch of a parcel at most once.
+So what workers have to replay is never more than what admission has counted.
 """
 
 import secrets
@@ -128,7 +129,7 @@ class Term:
         self._admission = admission
         self._audit_interval_s = audit_interval_s
         self._clock_origin_s = now_s - ledger.clock_ms / 1000
-        self._shards = [_Uncommitted(floor) for floor in ledger.floors]
+        self._shards = [_Uncommitted(offset) for offset in ledger.unused_offsets()]
         self._stored_bytes = ledger.stored_bytes
         self._requests: deque[_Queued] = deque()
         self._marks: deque[tuple[str, Mark]] = deque()
@@ -267,7 +268,7 @@ class Term:
                 outcomes.append(Outcome(Verdict.AGAIN))
             elif not draft.is_open:
                 outcomes.append(Outcome(Verdict.WAIT))
-            elif slots or self._take(commit.location):
+            elif claim.slot not in slots and (slots or self._take(commit.location)):
                 slots.append(claim.slot)
                 outcomes.append(Outcome(Verdict.DONE, draft.place(identity)))
             else:
