@@ -35,3 +35,14 @@ not, and the tests hold both to PyG.
   weights are made. We do what it does. If a later version differs, the check will refuse the model.
 - `GCNConv(cached=True)` remembers the graph that it was trained on, so export clears that in its copy.
 - `functional.dropout(x)` stays random in eval mode. The refusal says how to mend it.
+
+## Arguments that the trace never passed
+
+A GCN whose `forward` had `edge_weight=None` exported, and was served without its weights, off by 0.149. The
+check against the model's own output could not see it, because it left the weights out too.
+
+Refusing by signature alone would refuse PyG's `GraphSAGE`, which accepts `edge_weight` and ignores it, and would miss
+a model that reads `data.edge_weight`. So the trace now passes both `edge_weight` and `edge_attr`, and refuses any use of
+either. Any other argument of a user's own `forward` is refused by name. We considered letting PyG's `GCN` through with a
+warning, since it is often trained unweighted. But a warning is easily missed, and the cost is wrong answers, so the
+user says so with `omit=`.

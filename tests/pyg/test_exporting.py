@@ -83,7 +83,9 @@ REFUSED = [
     (lambda: nn.GCN(4, 4, 2, flow="target_to_source"), "swap src and dst"),
     (lambda: nn.GCN(4, 4, 2, aggr="max"), "not with max"),
     (
-        lambda: nn.GCN(4, 4, 2, norm="batch_norm", norm_kwargs={"track_running_stats": False}),
+        lambda: nn.GraphSAGE(
+            4, 4, 2, norm="batch_norm", norm_kwargs={"track_running_stats": False}
+        ),
         r"norms.0.module \(BatchNorm1d\).*running statistics",
     ),
     (
@@ -109,6 +111,37 @@ def test_anything_else_is_refused_with_the_module_and_the_reason(build, reason, 
     with pytest.raises(graphtide.InvalidInput, match=reason):
         graphtide.export(build(), tmp_path / "model.safetensors")
     assert not list(tmp_path.iterdir())
+
+
+def with_forward(forward):
+    return type("Custom", (Around,), {"forward": forward})(None)
+
+
+def scaled_by_weights(m, x, edge_index, edge_weight=None):
+    return m.conv(x if edge_weight is None else x * edge_weight.mean(), edge_index)
+
+
+TAKING_MORE = [
+    (lambda: nn.GCN(4, 4, 2), "edge_weight"),
+    (lambda: nn.GCNConv(4, 4), "edge_weight"),
+    (lambda: with_forward(lambda m, x, e, edge_weight: m.conv(x, e, edge_weight)), "edge_weight"),
+    (lambda: with_forward(lambda m, x, e, edge_attr=None: m.conv(x, e, edge_attr)), "edge_attr"),
+    (lambda: with_forward(scaled_by_weights), "edge_weight"),
+    (lambda: with_forward(lambda m, d: m.conv(d.x, d.edge_index, d.edge_weight)), "edge_weight"),
+    (lambda: with_forward(lambda m, d: m.conv(d.x, d.edge_index, d.edge_attr)), "edge_attr"),
+    (lambda: with_forward(lambda m, x, e, w=None: m.conv(x, e, w)), "w"),
+    (lambda: with_forward(lambda m, x, e, **more: m.conv(x, e, **more)), "more"),
+    (lambda: nn.Sequential("x, e, w", [(nn.GCNConv(4, 4), "x, e, w -> x")]), "w"),
+]
+
+
+@pytest.mark.parametrize(("build", "name"), TAKING_MORE)
+def test_an_argument_that_serving_lacks_is_refused_unless_it_is_omitted(build, name, tmp_path):
+    with pytest.raises(graphtide.InvalidInput, match=f"it takes {name}, "):
+        graphtide.export(build(), path := tmp_path / "model")
+    assert not path.exists()
+    graphtide.export(build(), path, omit=[name])
+    assert load_model(path.read_bytes()).output_width == 4
 
 
 def test_another_method_and_a_width_can_be_named(tmp_path):

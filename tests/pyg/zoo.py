@@ -117,7 +117,8 @@ class Trained:
             optimiser.zero_grad()
             functional.mse_loss(run(model, self._direction, features, edges), targets).backward()
             optimiser.step()
-        graphtide.export(model, path, direction=self._direction)
+        omit = ["edge_weight"] if isinstance(model, nn.GCN) else []
+        graphtide.export(model, path, direction=self._direction, omit=omit)
         assert model.training  # export has left it alone
         self._model = copy.deepcopy(model).double().eval()
         for module in self._model.modules():

@@ -3,7 +3,8 @@
 import copy
 import inspect
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 from typing import get_args
 
@@ -21,9 +22,10 @@ from graphtide.model.steps import KINDS, Chain, Direction
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import DEFAULT_FEATURE_LIMIT, Op, Updates, check
-from graphtide.pyg.tracing import trace
+from graphtide.pyg.tracing import Inputs, not_served, trace
 
 _PROBE_VERTICES = 100  # in each part
+_EDGE_ATTRIBUTES = ("edge_weight", "edge_attr")
 
 
 def export(
@@ -34,6 +36,7 @@ def export(
     method: str = "__call__",
     width: int | None = None,
     feature_limit: float = DEFAULT_FEATURE_LIMIT,
+    omit: Collection[str] = (),
 ) -> None:
     """Write the file that a cluster needs to serve `model`, as it is in eval mode.
 
@@ -44,6 +47,8 @@ def export(
     `method` names what computes embeddings, if calling the model does not. It takes a `Data`, or
     x, edge_index and, for R-GCN, edge_type. `width` is the number of features, if that is not what
     the model's first module takes.
+    `omit` names the other arguments, such as "edge_weight", that the model was trained without.
+    A model that would use one that is not named is refused, since serving cannot supply it.
     """
     if not isinstance(model, torch.nn.Module):
         raise InvalidInput(f"export takes the model itself and a path, not {type(model).__name__}")
@@ -53,7 +58,10 @@ def export(
     kinds = _kinds(model, direction)
     features, edges = _probe(width or _first_width(model), kinds or 3, feature_limit)
     x, graph = torch.tensor(features), _as_tensors(edges, direction, kinds)
-    steps, expected = trace(model, _call(model, method, x, graph), x, graph)
+    omit = {omit} if isinstance(omit, str) else set(omit)
+    ones = torch.ones(graph["edge_index"].shape[1], dtype=x.dtype)
+    inputs = Inputs(x, graph, {name: ones.clone() for name in _EDGE_ATTRIBUTES if name not in omit})
+    steps, expected = trace(model, _call(model, method, inputs, omit), inputs)
     content = save_chain(Chain(features.shape[1], direction, steps))
     _check(content, feature_limit, features, edges, expected.numpy())
     Path(path).write_bytes(content)
@@ -125,11 +133,30 @@ def _as_tensors(edges: Int64s, direction: Direction, kinds: int | None) -> dict[
 
 
 def _call(
-    model: torch.nn.Module, method: str, x: Tensor, graph: dict[str, Tensor]
+    model: torch.nn.Module, method: str, inputs: Inputs, omit: Collection[str]
 ) -> Callable[[], object]:
-    parameters = inspect.signature(getattr(model, method.replace("__call__", "forward"))).parameters
-    arguments = [Data(x=x, **graph)] if len(parameters) == 1 else [x, *graph.values()]
-    return lambda: getattr(model, method)(*arguments)
+    """Raises `InvalidInput` if the method takes an argument that serving would leave out."""
+    function = getattr(model, method.replace("__call__", "forward"))
+    parameters = list(inspect.signature(function).parameters.values())
+    if isinstance(model, nn.Sequential) and method in ("__call__", "forward"):  # which takes *args
+        kind = inspect.Parameter.POSITIONAL_OR_KEYWORD
+        parameters = [inspect.Parameter(name, kind) for name in model.signature.param_dict]
+    if len(parameters) == 1:
+        return partial(getattr(model, method), Data(inputs.x, **inputs.graph, **inputs.attributes))
+    arguments = [inputs.x, *inputs.graph.values()]
+    keywords: dict[str, Tensor | None] = {}
+    is_pygs = function.__module__.startswith("torch_geometric.")  # its others are for sampling
+    for parameter in parameters[len(arguments) :]:
+        name = parameter.name
+        is_variadic = parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD)
+        is_required = parameter.default is parameter.empty and not is_variadic
+        if name in inputs.attributes:
+            keywords[name] = inputs.attributes[name]
+        elif name not in omit and (is_required or not is_pygs):
+            raise InvalidInput(f"cannot export the model: {not_served(name)}")
+        elif is_required:
+            keywords[name] = None
+    return partial(getattr(model, method), *arguments, **keywords)
 
 
 def _check(

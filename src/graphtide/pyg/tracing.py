@@ -6,7 +6,7 @@ and its result becomes current. Any other use of it, or of earlier rows, is refu
 
 import inspect
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
@@ -21,14 +21,27 @@ _DESCRIBING = {"size", "dim", "__len__", "__get__", "is_floating_point"}
 _COPYING = {"float", "double", "to", "contiguous", "clone", "detach"}
 
 
-def trace(
-    model: torch.nn.Module, run: Callable[[], object], x: Tensor, graph: dict[str, Tensor]
-) -> tuple[list[Step], Tensor]:
-    """The steps that `run` applies to `x`, and its result. This leaves hooks on `model`.
+class Inputs(NamedTuple):
+    """What a model is given while it is traced."""
 
-    `graph` has the arguments, besides rows, that a convolution may be given.
-    """
-    tracer = _Tracer(model, x, graph)
+    x: Tensor
+    graph: dict[str, Tensor]  # the arguments, besides rows, that a convolution may be given
+    attributes: dict[str, Tensor]  # of edges: serving has none, so any use of one is refused
+
+
+def not_served(name: str) -> str:
+    """Why a model that takes this argument is refused."""
+    return (
+        f"it takes {name}, and would be served without that. "
+        f"If it was also trained without, export it with omit=[{name!r}]"
+    )
+
+
+def trace(
+    model: torch.nn.Module, run: Callable[[], object], inputs: Inputs
+) -> tuple[list[Step], Tensor]:
+    """The steps that `run` applies to `inputs.x`, and its result. This leaves hooks on `model`."""
+    tracer = _Tracer(model, inputs)
     try:
         with torch.no_grad(), tracer:
             tracer.require_current(run())
@@ -38,11 +51,12 @@ def trace(
 
 
 class _Tracer(TorchFunctionMode):
-    def __init__(self, model: torch.nn.Module, x: Tensor, graph: dict[str, Tensor]) -> None:
+    def __init__(self, model: torch.nn.Module, inputs: Inputs) -> None:
         super().__init__()
         self.steps: list[Step] = []
-        self.history = [x]  # the last is current
-        self._graph = graph
+        self.history = [inputs.x]  # the last is current
+        self._graph = inputs.graph
+        self._attributes = inputs.attributes
         self._convolution: nn.MessagePassing | None = None  # whose insides are not traced
         self._names = {
             module: f"{name or 'the model'} ({type(module).__name__})"
@@ -65,7 +79,9 @@ class _Tracer(TorchFunctionMode):
         self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         kwargs = kwargs or {}
-        used = [] if self._convolution else self._traced_among([*args, *kwargs.values()])
+        values = [] if self._convolution else _flattened([*args, *kwargs.values()])
+        self._refuse_attributes(values)
+        used = [value for value in values if self._is_traced(value)]
         if not used:
             return func(*args, **kwargs)
         result = func(*args, **kwargs)
@@ -87,9 +103,10 @@ class _Tracer(TorchFunctionMode):
     def _is_traced(self, value: object) -> bool:
         return any(value is rows for rows in self.history)
 
-    def _traced_among(self, values: list[Any]) -> list[Tensor]:
-        flat = [each for v in values for each in (v if isinstance(v, list | tuple) else [v])]
-        return [value for value in flat if self._is_traced(value)]
+    def _refuse_attributes(self, values: list[Any]) -> None:
+        for name, attribute in self._attributes.items():
+            if any(value is attribute for value in values):
+                raise Unsupported(not_served(name))
 
     def _enter(self, module: torch.nn.Module, args: Any, kwargs: dict[str, Any]) -> None:
         if self._convolution:
@@ -99,6 +116,7 @@ class _Tracer(TorchFunctionMode):
             self.steps += translate_convolution(module, self.history[-1].shape[1])
             arguments = inspect.signature(module.forward).bind(*args, **kwargs).arguments
             self.require_current(arguments.pop("x"))
+            self._refuse_attributes(list(arguments.values()))
             for name, value in arguments.items():
                 is_known = name in self._graph and isinstance(value, Tensor)
                 if value is not None and not (is_known and value.equal(self._graph[name])):
@@ -113,3 +131,7 @@ class _Tracer(TorchFunctionMode):
             self.history.append(result)
         if not self._convolution:
             self.places.pop()
+
+
+def _flattened(values: list[Any]) -> list[Any]:
+    return [each for v in values for each in (v if isinstance(v, list | tuple) else [v])]
