@@ -6,6 +6,7 @@ from graphtide.client.lookup import Counters
 from graphtide.gateway.monitor import Sample
 from graphtide.log.asking import SequencerStatus
 from graphtide.log.lineup import Design, Lineup
+from graphtide.log.messages import Usage
 from graphtide.log.streams import STREAMS, StreamHealth
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.worker.config import Seat
@@ -20,7 +21,7 @@ def healthy_sample(workers: int, replicas: int, taken_s: float) -> Sample:
     streams = {s.name: StreamHealth(s.name, "log-0", 3, 1, 9, 1 << 28, is_current) for s in STREAMS}
     statuses = [_worker(Seat(*seat), taken_s) for seat in lineup.seats()]
     relay = RelayStatus(name="app/0", host="app", pause_ms=12, counters=Counters())
-    sequencer = SequencerStatus("log-1", 2**60, 0, True)
+    sequencer = SequencerStatus("log-1", 2**60, 0, True, Usage(names=12))
     return Sample(taken_s, lineup, sequencer, streams, statuses, [relay])
 
 

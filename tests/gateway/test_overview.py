@@ -64,6 +64,10 @@ def test_counters_never_fall() -> None:
     assert overview(restarted, samples[0]).replicas[0].workers[0].rates is None
 
 
+def test_what_the_sequencer_holds_is_reported() -> None:
+    assert scrape(healthy_sample(2, 1, 1.0), Totals())["writer_names",] == 12
+
+
 def test_the_clusters_series_do_not_grow_with_its_workers() -> None:
     small, large = healthy_sample(2, 1, 1.0), healthy_sample(1000, 1, 1.0)
     assert scrape(small, Totals()).keys() == scrape(large, Totals()).keys()

@@ -22,6 +22,7 @@ from graphtide.cli import (
     simulate,
     soak,
     verify,
+    writers,
 )
 from graphtide.protocol.errors import Error
 
@@ -61,6 +62,7 @@ app.command()(replicas.resize)
 app.command()(replicas.rollout)
 app.command()(verify.verify)
 app.command()(cluster.rotate_tokens)
+app.add_typer(writers.app, name="writers")
 app.command(rich_help_panel=DATA)(bulk.ingest)
 app.command(rich_help_panel=DATA)(bulk.dump)
 app.command(rich_help_panel=DATA)(bulk.backup)

@@ -21,7 +21,7 @@ UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, 
 
 class _Measure(NamedTuple):
     name: str
-    path: str  # of an attribute of `WorkerStatus`
+    path: str  # of an attribute of `WorkerStatus`, or of the sequencer's `Usage`
     about: str
 
 
@@ -43,6 +43,15 @@ _GAUGES = (
     _Measure("mirrors", "counters.mirrors", "Mirrors held."),
     _Measure("hubs", "counters.hubs", "Hubs held."),
     _Measure("resident_bytes", "resident_bytes", "Memory in use."),
+)
+
+_OF_SEQUENCER = (
+    _Measure("writer_names", "names", "Named writers that are remembered."),
+    _Measure("writer_sessions", "sessions", "Automatic writers that are remembered."),
+    _Measure("writer_runs", "runs", "Runs of consecutive writes that are remembered."),
+    _Measure("writer_tombstones", "tombstones", "Names that an admin has forgotten."),
+    _Measure("sequencer_withdrawals", "withdrawals", "Refused writes that are remembered."),
+    _Measure("sequencer_queued_requests", "queued_requests", "Requests that wait for a cut."),
 )
 
 
@@ -94,6 +103,9 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
         yield _gauge("accepting_writes", "0 while writes are held back.", sequencer.accepts_writes)
         yield _gauge("position", "The newest position.", sequencer.position)
         yield _gauge("trimmed_position", "Up to which the log is gone.", sequencer.trimmed_position)
+    if sequencer and sequencer.usage:
+        for name, path, about in _OF_SEQUENCER:
+            yield _gauge(name, about, getattr(sequencer.usage, path))
     streams = sample.streams.items()
     copies = [((name,), each.current_copies if each else 0) for name, each in streams]
     sizes = [((name,), each.size_bytes) for name, each in streams if each]

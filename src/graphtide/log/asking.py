@@ -10,7 +10,16 @@ import msgspec
 
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.cuts import read_horizon
-from graphtide.log.messages import Answer, Enquiry, Probe, Progress, Request, Verdict, subject_for
+from graphtide.log.messages import (
+    Answer,
+    Enquiry,
+    Probe,
+    Progress,
+    Request,
+    Usage,
+    Verdict,
+    subject_for,
+)
 from graphtide.log.streams import PATIENCE_S
 
 _answer_decoder = msgspec.msgpack.Decoder(Answer)
@@ -22,6 +31,15 @@ async def ask(log: Log, request: Request, timeout_s: float = PATIENCE_S) -> Answ
     """Send one request to the active sequencer. Raises `NoAnswer`."""
     reply = await log.request(subject_for(request), msgspec.msgpack.encode(request), timeout_s)
     return _answer_decoder.decode(reply.body)
+
+
+async def ask_until_answered(log: Log, request: Request) -> Answer:
+    """For a request that is in no hurry, and safe to repeat."""
+    while True:
+        try:
+            return await ask(log, request, timeout_s=1.0)
+        except NoAnswer as error:
+            logger.debug("asking the sequencer again: %s", error)
 
 
 async def probe(log: Log, progress: Progress | None = None) -> int:
@@ -48,6 +66,7 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     position: int
     trimmed_position: int
     accepts_writes: bool
+    usage: Usage | None = None
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -56,5 +75,5 @@ async def sequencer_status(log: Log) -> SequencerStatus:
     [outcome] = answer.outcomes
     trimmed = (await read_horizon(log)).position
     return SequencerStatus(
-        answer.sequencer, outcome.position, trimmed, outcome.verdict is Verdict.DONE
+        answer.sequencer, outcome.position, trimmed, outcome.verdict is Verdict.DONE, answer.usage
     )

@@ -94,7 +94,14 @@ class Mark(msgspec.Struct, frozen=True, array_like=True, tag=4):
             raise ValueError(f"there is no stripe {self.stripe} of {self.stripes}")
 
 
-Request = Commit | Withdraw | Enquiry | Probe | Mark
+class Forget(msgspec.Struct, frozen=True, array_like=True, tag=5):
+    """Drop what is remembered of a named writer."""
+
+    writer: WriterName
+    erase: bool  # leave no tombstone
+
+
+Request = Commit | Withdraw | Enquiry | Probe | Mark | Forget
 
 
 class Verdict(IntEnum):
@@ -106,6 +113,7 @@ class Verdict(IntEnum):
     MISSING = 3  # the sequencer does not know that the batch is stored, intact and unused
     FORGOTTEN = 4  # the identity is too old to tell whether it was applied
     WITHDRAWN = 5
+    NO_ROOM = 6  # for another writer's name, or for the tombstone of one
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -115,6 +123,17 @@ class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
     position: int = 0  # of the write or the mark; for an enquiry or a probe, the newest
 
 
+class Usage(msgspec.Struct, frozen=True):
+    """How much a sequencer holds of each thing that has a limit."""
+
+    names: int = 0
+    sessions: int = 0
+    runs: int = 0
+    tombstones: int = 0
+    withdrawals: int = 0
+    queued_requests: int = 0  # when the cut was begun
+
+
 class Answer(msgspec.Struct, frozen=True, array_like=True):
     """Sent only after a cut that was made after the request arrived is on two disks."""
 
@@ -122,6 +141,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     clock_ms: int
     sequencer: str
     hold_s: float  # for how long a stream of writes should fill a parcel; 0 if the log is quiet
+    usage: Usage | None = None  # for an enquiry
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
@@ -155,6 +175,8 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     stored_bytes: int  # in the shards since the log began, committed or not
     backlog_bytes: int  # up to `end`, that no replica is known to have applied
     term_id: bytes = b""  # random, and new at each takeover, so no two terms make equal cuts
+    forgotten: list[Forget] = []  # after the runs
+    sessions_from_ms: int = 0  # after the runs, sessions last used before this expire early
 
     @property
     def first_batch(self) -> int:
@@ -184,7 +206,7 @@ def decode_cut(record: bytes, index: int) -> Cut | None:
 
 def subject_for(request: Request) -> str:
     """Where to send the request."""
-    return NODES_SUBJECT if isinstance(request, Probe | Mark) else WRITERS_SUBJECT
+    return NODES_SUBJECT if isinstance(request, Probe | Mark | Forget) else WRITERS_SUBJECT
 
 
 def decode_request(subject: str, body: bytes) -> Request | None:

@@ -11,6 +11,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import math
 import operator
 import secrets
 from dataclasses import dataclass
@@ -35,13 +36,19 @@ from graphtide.log.messages import (
     Withdraw,
 )
 from graphtide.log.parcels import Uploader
-from graphtide.log.sequencing.ledger import SESSION_MS, session_name
+from graphtide.log.sequencing.ledger import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.streams import PATIENCE_S
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
 MAX_PENDING_BYTES = 256 << 20
 
+TOO_MANY_NAMES = (
+    f"the cluster remembers {MAX_NAMES:,} writers, and takes no new name. Use one name for many "
+    "writes, or make room with `graphtide writers forget`"
+)
+
+_BEHIND = "the cluster is behind, and the write was not applied: try later"
 _ENQUIRY_INTERVAL_S = 0.05
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
@@ -53,6 +60,7 @@ class _Gate:
 
     def __init__(self, log: Log) -> None:
         self.clock_ms = 0  # the log's, as last heard
+        self.heard_s = -math.inf  # when that was, by the event loop's
         self.hold_s = 0.0
         self._log = log
         self._commits: dict[Location, Group[Claim, Answer | None]] = {}  # not yet sent
@@ -75,7 +83,7 @@ class _Gate:
             return None
         self._patience.note_answer(loop.time() - asked_s)
         self.hold_s = answer.hold_s
-        self.clock_ms = max(self.clock_ms, answer.clock_ms)
+        self.clock_ms, self.heard_s = max(self.clock_ms, answer.clock_ms), loop.time()
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait = True
             self._open.clear()
@@ -120,6 +128,29 @@ class _Gate:
             self._is_enquiring = False
 
 
+class _Session:
+    """Gives out automatic identities, under a new name whenever the old one might expire."""
+
+    def __init__(self) -> None:
+        self._name = ""
+        self._used_ms = 0
+        self._sequences = itertools.count()
+
+    def next_identity(self, clock_ms: int) -> Identity:
+        if not self._name or clock_ms - self._used_ms > SESSION_MS // 2:
+            self._name, self._used_ms = session_name(clock_ms), clock_ms
+        return Identity(self._name, next(self._sequences))
+
+    def note_applied(self, identity: Identity, clock_ms: int) -> None:
+        if identity.writer == self._name:
+            self._used_ms = clock_ms
+
+    def note_forgotten(self, identity: Identity) -> None:
+        """A session can expire early, when there are very many."""
+        if identity.writer == self._name:
+            self._name = ""
+
+
 @dataclass
 class _Write:
     record: bytes
@@ -138,9 +169,10 @@ class LogWriter:
         self._uploader = Uploader(log)
         self._cadence = Cadence()
         self._pending_bytes = 0
-        self._session = ""
-        self._session_used_ms = 0
-        self._sequences = itertools.count()
+        self._session = _Session()
+        self._retry_session = _Session()  # apart, so that later writes do not outdate its sequences
+        name = f"retry-{secrets.token_hex(8)}"
+        self._named_retries = (Identity(name, sequence) for sequence in itertools.count())
 
     async def write(
         self, record: bytes, writer: str | None, sequence: int | None, timeout_s: float
@@ -159,8 +191,7 @@ class LogWriter:
             async with asyncio.timeout_at(deadline_s):
                 return await self._save(write)
         except TimeoutError:
-            # With no identity nothing was committed, so any unused one will do to repeat it.
-            identity = write.identity or Identity(f"retry-{secrets.token_hex(8)}", 0)
+            identity = write.identity or self._unused_identity(now())
             raise OutcomeUnknown(identity.writer, identity.sequence) from None
         finally:
             self._pending_bytes -= len(record)
@@ -183,20 +214,23 @@ class LogWriter:
             if stored is None:
                 break
             location, slot = stored
-            identity = write.identity = write.identity or self._automatic_identity()
+            identity = write.identity or self._session.next_identity(self._gate.clock_ms)
+            write.identity = identity
             outcome = await self._gate.commit(location, Claim(slot, identity), write.is_streamed)
             if outcome is None:
                 write.may_be_applied = True
             elif outcome.verdict is Verdict.MISSING:
                 stored = None
             elif outcome.verdict is Verdict.DONE:
-                self._note_applied(identity)
+                self._session.note_applied(identity, self._gate.clock_ms)
                 return outcome.position
             elif outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, identity)
+            elif outcome.verdict is Verdict.NO_ROOM:
+                return await self._withdraw(write, TOO_MANY_NAMES)
         return await self._withdraw(write)
 
-    async def _withdraw(self, write: _Write) -> int:
+    async def _withdraw(self, write: _Write, reason: str = _BEHIND) -> int:
         """Refuse the write, unless it turns out to have been applied."""
         if write.identity:
             outcome = await self._insist(Withdraw(write.identity))
@@ -204,25 +238,22 @@ class LogWriter:
                 return outcome.position
             if outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, write.identity)
-        raise Overloaded("the cluster is behind, and the write was not applied: try later")
+        raise Overloaded(reason)
 
     async def _insist(self, request: Withdraw | Mark) -> Outcome:
         while True:
             if answer := await self._gate.ask(request):
                 return answer.outcomes[0]
 
-    def _automatic_identity(self) -> Identity:
-        if not self._session or self._gate.clock_ms - self._session_used_ms > SESSION_MS // 2:
-            self._session = session_name(self._gate.clock_ms)
-            self._session_used_ms = self._gate.clock_ms
-        return Identity(self._session, next(self._sequences))
-
-    def _note_applied(self, identity: Identity) -> None:
-        if identity.writer == self._session:
-            self._session_used_ms = self._gate.clock_ms
+    def _unused_identity(self, now_s: float) -> Identity:
+        """To repeat a write with that was never committed. A session needs the log's time."""
+        if now_s - self._gate.heard_s < SESSION_MS / 1000 / 4:
+            return self._retry_session.next_identity(self._gate.clock_ms)
+        return next(self._named_retries)
 
     def _recover_from_forgetting(self, write: _Write, identity: Identity) -> None:
         """Go on under a new identity if that is certainly safe, and otherwise raise."""
+        self._session.note_forgotten(identity)
         if write.may_be_applied:
             raise OutcomeUnknown(identity.writer, identity.sequence)
         if not write.is_automatic:

@@ -3,7 +3,8 @@ import random
 import msgspec
 import pytest
 
-from graphtide.log.messages import Cut, Identity, Run, checksum, decode_cut, encode_cut
+from graphtide.log.messages import Cut, Forget, Identity, Run, checksum, decode_cut, encode_cut
+from graphtide.log.sequencing import ledger as limits
 from graphtide.log.sequencing.ledger import (
     COMMIT_LIFE_MS,
     IDLE_WRITES,
@@ -16,7 +17,7 @@ from graphtide.log.sequencing.ledger import (
 )
 
 
-def next_cut(ledger, identities=(), withdrawn=(), after_ms=1, count=1):
+def next_cut(ledger, identities=(), withdrawn=(), after_ms=1, count=1, forgotten=()):
     return Cut(
         index=ledger.index + 1,
         sequencer="s",
@@ -30,6 +31,8 @@ def next_cut(ledger, identities=(), withdrawn=(), after_ms=1, count=1):
         floors=[0],
         stored_bytes=0,
         backlog_bytes=0,
+        forgotten=list(forgotten),
+        sessions_from_ms=ledger.early_expiry_ms(),
     )
 
 
@@ -108,6 +111,17 @@ def test_a_commit_from_before_a_withdrawal_stays_outdated_for_ever():
     assert not ledger.withdrawn_ms
 
 
+def test_withdrawals_beyond_their_limit_are_dropped_and_still_hold(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_WITHDRAWALS", 2)
+    ledger, identities = Ledger([0]), [Identity(name, 0) for name in "abcd"]
+    for identity in identities:
+        extend(ledger, withdrawn=[identity])
+    assert len(ledger.withdrawn_ms) == 1
+    for seen_ms, identity in enumerate(identities):
+        assert ledger.is_outdated(identity, seen_ms)
+        assert not ledger.is_outdated(identity, ledger.clock_ms)
+
+
 def test_a_gap_in_the_positions_is_fatal():
     ledger = Ledger([0])
     with pytest.raises(RuntimeError):
@@ -128,3 +142,64 @@ def test_a_cut_is_recognised_only_whole_and_in_its_place():
     for at in range(len(record)):
         assert decode_cut(record[:at], 1) is None
         assert decode_cut(record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :], 1) is None
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_at_every_bound_no_applied_write_is_taken_for_new(seed, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_SESSIONS", 10)
+    monkeypatch.setattr(limits, "MAX_RUNS", 20)
+    monkeypatch.setattr(limits, "IDLE_WRITES", 2)
+    rng, ledger, applied, sessions = random.Random(seed), Ledger([0]), {}, []
+    for step in range(600):
+        sessions.append(session_name(ledger.clock_ms))
+        name = rng.choice([*"abc", *sessions[-3:], rng.choice(sessions)])
+        identity = Identity(name, step // 2 + rng.randrange(5))
+        is_new = not (ledger.position_of(identity) or ledger.has_forgotten(identity))
+        if is_new:
+            assert identity not in applied
+            applied[identity] = ledger.position + 1
+        forgotten = [Forget(name, erase=False)] * (rng.random() < 0.05)
+        after_ms = rng.choices([1, SESSION_MS // 2], [50, 1])[0]
+        extend(ledger, [identity] * is_new, after_ms=after_ms, forgotten=forgotten)
+        assert ledger.sessions <= 10 + 1
+        assert ledger.runs <= 20 + 2 * (ledger.names + 11)
+        if step % 20 == 0:
+            assert decode_ledger(encode_ledger(ledger)) == ledger  # which counts afresh
+            for old, position in applied.items():
+                assert ledger.position_of(old) == position or ledger.has_forgotten(old)
+    assert len(applied) > 300
+
+
+def test_a_forgotten_writer_may_go_on_but_not_back_unless_it_was_erased():
+    ledger = Ledger([0])
+    extend(ledger, [Identity("forgotten", 5), Identity("erased", 5)])
+    extend(ledger, forgotten=[Forget("forgotten", erase=False), Forget("erased", erase=True)])
+    assert (ledger.names, ledger.runs) == (0, 0)
+    assert not ledger.has_forgotten(Identity("erased", 5))
+    assert not ledger.has_forgotten(Identity("forgotten", 6))
+    extend(ledger, [Identity("forgotten", 6)])
+    assert ledger.has_forgotten(Identity("forgotten", 5))
+
+
+def test_a_session_that_could_never_expire_is_not_begun():
+    assert Ledger([0]).has_forgotten(Identity(session_name(10**15), 0))
+
+
+def test_a_sweep_visits_only_the_writers_that_are_due(monkeypatch):
+    ledger, visited = Ledger([0]), []
+    extend(ledger, [Identity("due", 0), Identity("busy", 0)])
+    extend(ledger, [Identity(name, 1) for name in ("busy", *"abc")], after_ms=SESSION_MS // 2)
+    monkeypatch.setattr(limits, "session_start_ms", visited.append)
+    extend(ledger, after_ms=SESSION_MS * 3 // 4)
+    assert visited == list(ledger.idle_writers) == ["due"]
+
+
+def test_a_checkpoint_from_before_the_limits_is_read():
+    def writer(active_ms):
+        return [active_ms, -1, 1, *(n.to_bytes(8, "little") for n in (7, 1, 1))]
+
+    writers = {"late": writer(SESSION_MS), session_name(0): writer(1)}
+    ledger = decode_ledger(msgspec.msgpack.encode({"floors": [0], "active_writers": writers}))
+    assert (ledger.names, ledger.sessions, ledger.runs) == (1, 1, 2)
+    extend(ledger, after_ms=SESSION_MS + 2)
+    assert (ledger.position_of(Identity("late", 7)), ledger.sessions) == (1, 0)

@@ -9,6 +9,7 @@ from graphtide.log.messages import (
     Claim,
     Commit,
     Enquiry,
+    Forget,
     Identity,
     Location,
     Mark,
@@ -17,6 +18,8 @@ from graphtide.log.messages import (
     Verdict,
     Withdraw,
 )
+from graphtide.log.sequencing import ledger as ledger_limits
+from graphtide.log.sequencing import term as term_limits
 from graphtide.log.sequencing.admission import OUTAGE_BYTES_PER_WORKER, Admission
 from graphtide.log.sequencing.ledger import Ledger
 from graphtide.log.sequencing.term import ANNOUNCEMENT_WAIT_S, AUDIT_STRIPES, STORED_LIFE_S, Term
@@ -250,3 +253,38 @@ def test_a_stored_batch_gets_one_position_however_many_identities_claim_it():
     successor.note_stored(location, 0)  # an announcement that was slow to arrive
     successor.receive("r", Commit(location, [Claim(0, Identity("w", 9))], 0), 0)
     assert verdicts(step(successor, 0)) == [Verdict.MISSING]
+
+
+def commit_as(term, offset, writers):
+    location = Location(0, offset, 1, 100)
+    term.note_stored(location, 0)
+    claims = [Claim(slot, Identity(name, 10 * offset + slot)) for slot, name in enumerate(writers)]
+    term.receive("r", Commit(location, claims, 0), 0)
+
+
+def test_names_and_tombstones_are_refused_at_their_limits(monkeypatch):
+    monkeypatch.setattr(ledger_limits, "MAX_NAMES", 2)
+    monkeypatch.setattr(term_limits, "MAX_TOMBSTONES", 1)
+    term, done, no_room = new_term([]), Verdict.DONE, Verdict.NO_ROOM
+    for offset in 1, 2:
+        commit_as(term, offset, ["a", "b", "c", "a", "~0-session"])
+        assert verdicts(step(term, 0)) == [done, done, no_room, done, done]
+    for request in Forget("a", erase=False), Forget("b", erase=False), Forget("b", erase=True):
+        term.receive("r", request, 0)
+    assert verdicts(step(term, 0)) == [done, no_room, done]
+    commit_as(term, 3, "cde")
+    assert verdicts(step(term, 0)) == [done, done, no_room]
+
+
+def test_requests_beyond_the_queue_are_dropped(monkeypatch):
+    monkeypatch.setattr(term_limits, "MAX_QUEUED", 3)
+    monkeypatch.setattr(term_limits, "MAX_QUEUED_CLAIMS", 5)
+    term = new_term([])
+    for first in 1, 4:
+        for offset in range(first, first + 3):
+            commit_as(term, offset, "ab")
+        for _ in range(2):
+            term.receive("r", Enquiry(), 0)
+        answers = [answer for _, answer in step(term, 0).answers]
+        assert [len(answer.outcomes) for answer in answers] == [2, 2, 1]
+        assert answers[-1].usage.queued_requests == 3

@@ -4,11 +4,13 @@ A checkpoint is written in parts, and exists once the registry points at it. The
 dropped only then. A deposed sequencer may save one too: its ledger is old, but true.
 """
 
+import contextlib
 import logging
 
 import msgspec
 
 from graphtide.log.connection import Log, NoAnswer
+from graphtide.log.cuts import CutReader, Trimmed
 from graphtide.log.messages import checksum
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.sequencing.ledger import Ledger, decode_ledger, encode_ledger
@@ -45,6 +47,17 @@ async def load_ledger(log: Log) -> Ledger:
         if checksum(data) == checkpoint.checksum:
             return decode_ledger(data)
         logger.warning("a copy of checkpoint %d is damaged", checkpoint.index)
+
+
+async def read_ledger(log: Log, clock_ms: int) -> Ledger:
+    """The ledger as of a time that the log's clock has reached, or later."""
+    while True:
+        ledger = await load_ledger(log)
+        with contextlib.suppress(Trimmed), CutReader(log, ledger.index + 1).listening() as reader:
+            while ledger.clock_ms < clock_ms:
+                for cut in await reader.read():
+                    ledger.apply(cut)
+            return ledger
 
 
 async def save_ledger(log: Log, ledger: Ledger) -> Checkpoint:

@@ -21,6 +21,7 @@ from graphtide.log.messages import (
     Commit,
     Cut,
     Enquiry,
+    Forget,
     Identity,
     Location,
     Mark,
@@ -29,16 +30,19 @@ from graphtide.log.messages import (
     Probe,
     Request,
     Run,
+    Usage,
     Verdict,
     Withdraw,
 )
 from graphtide.log.sequencing.admission import Admission
 from graphtide.log.sequencing.ledger import Ledger
+from graphtide.log.sequencing.tombstones import MAX_TOMBSTONES
 
 AUDIT_STRIPES = 256
 STORED_LIFE_S = 15.0  # after which an uncommitted parcel may be trimmed
 ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large parcel
-MAX_QUEUED = 20_000
+MAX_QUEUED = 20_000  # requests
+MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 8_000  # outcomes; even with the longest names, so many fit in a record
 
 _PAUSE_PER_WRITE_S = 0.005
@@ -85,10 +89,19 @@ class _Uncommitted:
         return self._next_offset
 
 
+_Decidable = Commit | Withdraw | Enquiry | Probe | Forget
+
+
 class _Queued(NamedTuple):
     reply: str
-    request: Commit | Withdraw | Enquiry | Probe
+    request: _Decidable
     arrived_s: float
+
+
+class _Decision(NamedTuple):
+    reply: str
+    outcomes: list[Outcome]
+    is_enquiry: bool = False
 
 
 @dataclass
@@ -101,6 +114,8 @@ class _Draft:
     runs: list[Run] = field(default_factory=list)
     placements: list[Placement] = field(default_factory=list)
     withdrawn: dict[Identity, None] = field(default_factory=dict)  # a set that keeps its order
+    new_names: set[str] = field(default_factory=set)
+    forgotten: list[Forget] = field(default_factory=list)
 
     def place(self, identity: Identity) -> int:
         """Give the write the next position."""
@@ -133,6 +148,7 @@ class Term:
         self._stored_bytes = ledger.stored_bytes
         self._requests: deque[_Queued] = deque()
         self._marks: deque[tuple[str, Mark]] = deque()
+        self._claims = 0  # of the queued commits
         self._urgent = 0  # of the queued requests: all but probes and streamed commits
         self._has_commits = False
         self._crowd = Crowd()
@@ -151,6 +167,9 @@ class Term:
         """Queue a request. If too many wait it is dropped, and its sender will repeat it."""
         if len(self._requests) + len(self._marks) >= MAX_QUEUED:
             return
+        if self._claims + _claims_of(request) > MAX_QUEUED_CLAIMS:
+            return
+        self._claims += _claims_of(request)
         if isinstance(request, Mark):
             self._marks.append((reply, request))
         else:
@@ -170,14 +189,14 @@ class Term:
 
     def propose(self, now_s: float) -> Proposal:
         """Decide the queued requests."""
-        ledger = self._ledger
+        ledger, usage = self._ledger, self._usage()
         floors = [shard.floor(now_s) for shard in self._shards]
         mark_reply, mark = self._next_mark(now_s)
         is_open = self._admission.is_open(self._stored_bytes, now_s)
         draft = _Draft(is_open, ledger.position + (mark is not None))
         decided = self._decide_queued(draft, now_s)
         if mark_reply:
-            decided.append((mark_reply, [Outcome(Verdict.DONE, ledger.position + 1)]))
+            decided.append(_Decision(mark_reply, [Outcome(Verdict.DONE, ledger.position + 1)]))
         new_bytes = sum(each.location.size_bytes for each in draft.placements)
         cut = Cut(
             index=ledger.index + 1,
@@ -193,13 +212,15 @@ class Term:
             stored_bytes=self._stored_bytes,
             backlog_bytes=self._admission.backlog_bytes + new_bytes,
             term_id=self._id,
+            forgotten=draft.forgotten,
+            sessions_from_ms=ledger.early_expiry_ms(),
         )
         self._proposed_s = now_s
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
         hold_s = self._crowd.hold_s({run.writer for run in cut.runs}, len(draft.positions), now_s)
         answers = [
-            (reply, Answer(outcomes, cut.clock_ms, self._name, hold_s))
-            for reply, outcomes in decided
+            (reply, Answer(outcomes, cut.clock_ms, self._name, hold_s, usage if enquires else None))
+            for reply, outcomes, enquires in decided
         ]
         return Proposal(cut, answers)
 
@@ -211,6 +232,16 @@ class Term:
             size_bytes = sum(each.location.size_bytes for each in cut.placements)
             self._admission.note_cut(cut.end, size_bytes, now_s)
 
+    def _usage(self) -> Usage:
+        return Usage(
+            names=self._ledger.names,
+            sessions=self._ledger.sessions,
+            runs=self._ledger.runs,
+            tombstones=len(self._ledger.tombstones),
+            withdrawals=self._ledger.withdrawals,
+            queued_requests=len(self._requests) + len(self._marks),
+        )
+
     def _next_mark(self, now_s: float) -> tuple[str | None, Mark | None]:
         if self._marks:
             return self._marks.popleft()
@@ -219,7 +250,7 @@ class Term:
             return None, Mark(self._ledger.marks % AUDIT_STRIPES, AUDIT_STRIPES)
         return None, None
 
-    def _decide_queued(self, draft: _Draft, now_s: float) -> list[tuple[str, list[Outcome]]]:
+    def _decide_queued(self, draft: _Draft, now_s: float) -> list[_Decision]:
         decided, early, room = [], [], MAX_PER_CUT
         while self._requests and room > 0:
             queued = self._requests.popleft()
@@ -227,7 +258,8 @@ class Term:
                 early.append(queued)
                 continue
             outcomes = self._decide(queued.request, draft)
-            decided.append((queued.reply, outcomes))
+            decided.append(_Decision(queued.reply, outcomes, isinstance(queued.request, Enquiry)))
+            self._claims -= _claims_of(queued.request)
             room -= len(outcomes)
         self._urgent = len(self._requests) + len(self._marks)
         self._requests.extend(early)
@@ -241,9 +273,11 @@ class Term:
         shard = request.location.shard
         return shard < len(self._shards) and self._shards[shard].may_yet_come(request.location)
 
-    def _decide(self, request: Commit | Withdraw | Enquiry | Probe, draft: _Draft) -> list[Outcome]:
+    def _decide(self, request: _Decidable, draft: _Draft) -> list[Outcome]:
         if isinstance(request, Commit):
             return self._commit(request, draft)
+        if isinstance(request, Forget):
+            return [self._forget(request, draft)]
         if isinstance(request, Withdraw):
             if not (outcome := self._recall(request.identity, draft)):
                 draft.withdrawn[request.identity] = None
@@ -266,10 +300,13 @@ class Term:
                 outcomes.append(outcome)
             elif identity in draft.withdrawn or self._ledger.is_outdated(identity, commit.seen_ms):
                 outcomes.append(Outcome(Verdict.AGAIN))
+            elif not self._has_room_for(identity.writer, draft):
+                outcomes.append(Outcome(Verdict.NO_ROOM))
             elif not draft.is_open:
                 outcomes.append(Outcome(Verdict.WAIT))
             elif claim.slot not in slots and (slots or self._take(commit.location)):
                 slots.append(claim.slot)
+                self._note_name(identity.writer, draft)
                 outcomes.append(Outcome(Verdict.DONE, draft.place(identity)))
             else:
                 outcomes.append(Outcome(Verdict.MISSING))
@@ -277,5 +314,23 @@ class Term:
             draft.placements.append(Placement(commit.location, slots))
         return outcomes
 
+    def _has_room_for(self, writer: str, draft: _Draft) -> bool:
+        return writer in draft.new_names or self._ledger.has_room_for(writer, len(draft.new_names))
+
+    def _note_name(self, writer: str, draft: _Draft) -> None:
+        if self._ledger.is_new_name(writer):
+            draft.new_names.add(writer)
+
+    def _forget(self, request: Forget, draft: _Draft) -> Outcome:
+        tombstones = len(self._ledger.tombstones) + len(draft.forgotten)
+        if tombstones >= MAX_TOMBSTONES and not request.erase:
+            return Outcome(Verdict.NO_ROOM)
+        draft.forgotten.append(request)
+        return Outcome(Verdict.DONE)
+
     def _take(self, location: Location) -> bool:
         return location.shard < len(self._shards) and self._shards[location.shard].take(location)
+
+
+def _claims_of(request: Request) -> int:
+    return len(request.claims) if isinstance(request, Commit) else 0

@@ -1,0 +1,85 @@
+"""The commands that list and forget the names of writers."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Annotated, TypeVar
+
+import typer
+
+from graphtide.cli import options as shared
+from graphtide.log.connection import Log
+from graphtide.log.writer_names import forget_writers, list_writers
+from graphtide.protocol.access import Access
+from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.tokens import Role
+
+T = TypeVar("T")
+
+app = typer.Typer(help="List and forget the names of writers.", no_args_is_help=True)
+
+Names = Annotated[list[str] | None, typer.Argument(help="The writers to forget.")]
+IdleHours = Annotated[
+    float | None, typer.Option(min=0, help="Only those that have not written for so many hours.")
+]
+Erase = Annotated[
+    bool, typer.Option("--erase", help="Leave no trace: an old write, if repeated, applies again.")
+]
+Timeout = Annotated[float, typer.Option(help="Seconds to wait for the log.")]
+
+
+@app.command("list")
+def list_names(
+    folder: shared.AnyFolder = None,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+    timeout: Timeout = 120,
+    config: shared.ConfigFile = None,
+) -> None:
+    """Print each named writer, its highest sequence, and for how long it has been idle."""
+    writers = _run(shared.access(folder, log, token), list_writers, timeout)
+    lines = [
+        f"{name if name.isprintable() else repr(name)}\t{sequence}\t{idle_s / 3600:.1f}"
+        for name, sequence, idle_s in writers
+    ]
+    typer.echo("\n".join(["name\thighest sequence\tidle hours", *lines]))
+
+
+@app.command()
+def forget(
+    names: Names = None,
+    folder: shared.AnyFolder = None,
+    idle_hours: IdleHours = None,
+    erase: Erase = False,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+    timeout: Timeout = 600,
+    config: shared.ConfigFile = None,
+) -> None:
+    """Forget some writers, to make room for new names.
+
+    Repeating an old write of theirs is then an error. They may go on with higher sequences.
+    """
+    if not names and idle_hours is None:
+        raise typer.BadParameter("give some names, or --idle-hours")
+
+    async def forget_chosen(connection: Log) -> int:
+        idle_s = {each.name: each.idle_s for each in await list_writers(connection)}
+        if unknown := set(names or ()) - idle_s.keys():
+            raise InvalidInput(f"there is no writer named {min(unknown)!r}")
+        chosen = [name for name in set(names or idle_s) if idle_s[name] >= 3600 * (idle_hours or 0)]
+        await forget_writers(connection, chosen, erase=erase)
+        return len(chosen)
+
+    count = _run(shared.access(folder, log, token), forget_chosen, timeout)
+    typer.echo(f"Forgot {count:,} {'name' if count == 1 else 'names'}.")
+
+
+def _run(cluster: Access, action: Callable[[Log], Awaitable[T]], timeout_s: float) -> T:
+    async def connect_and_act() -> T:
+        async with shared.connected(cluster, Role.ADMIN) as connection:
+            return await asyncio.wait_for(action(connection), timeout_s)
+
+    try:
+        return asyncio.run(connect_and_act())
+    except TimeoutError:
+        raise Unavailable("the sequencer did not answer in time") from None
