@@ -146,7 +146,7 @@ class _Attempt(NamedTuple):
         """Replace the copy of a snapshot by Parquet files."""
         image = encoding.decode(np.fromfile(self._copy_of(partition), np.uint8).data)
         self._copy_of(partition).unlink()
-        later = [merge(*routed, after=image.position) for routed in self.spill.read(partition)]
+        later = [merge(*routed, after=image.position) for routed in self.spill.read([partition])]
         if any(len(routed.records) for routed in later):
             graph = Partition(self.description.schema.width)
             graph.restore(image)

@@ -28,7 +28,7 @@ from graphtide.log.lineup import Design, Lineup, current_lineup
 from graphtide.log.registry import Description, Registry
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.protocol.access import Access
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import owners, scramble
 from graphtide.protocol.updates import Batch, Schema
 from tests.log.rig import LogCluster
 from tests.log.storage.servers import StoreCluster, eventually, export_keys, objects_of, s3_server
@@ -147,6 +147,23 @@ Load(*{load[:-1]!r}, id).from_folder({tmp_path / "killed"!r}, {scratch!r})
     eventually(lambda: len(stores.files(0, partition=0)) == 1)
     stores.kill(1)
     assert contents(snapshots(log, load)) == expected
+
+
+def test_threads_build_a_partition_from_slices_in_scrambled_order(cluster, tmp_path, monkeypatch):
+    log, _, load = cluster
+    expected = write_graph(tmp_path / "graph", seed=7)
+    monkeypatch.setattr(shuffle, "_SLICE_ROWS", 10_000)
+    part = loader.Part(0, tmp_path / "graph", True, "127.0.0.1", tmp_path, threads=3)
+    with ThreadPoolExecutor(1) as thread, patch.object(shuffle, "gather", wraps=shuffle.gather):
+        loading = thread.submit(loader.load_part, load.access, part, timeout_s=300)
+        load.from_loaders(1, timeout_s=300)
+        loading.result()
+        assert shuffle.gather.call_count == 5 * WORKERS
+    images = snapshots(log, load)
+    assert contents(images) == expected
+    for image in images:
+        for ids in (image.vertex_ids, image.neighbour_ids[1:]):
+            assert scramble(ids).tolist() == sorted(set(scramble(ids).tolist()))
 
 
 @contextmanager
@@ -268,7 +285,7 @@ def test_more_copies_of_an_edge_than_an_entry_can_count():
     copies = MAX_COPIES + 5
     ends, zeros = np.full(copies, 3), np.zeros(copies, np.uint8)
     batch = Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), np.float32))
-    image = assemble(route(batch, 1), 16, np.zeros(0, np.int64))
+    image = assemble([lambda: route(batch, 1)], 16, np.zeros(0, np.int64))
     assert contents([image]) == ({}, {(3, 4, 1): copies, (4, 3, 0): copies})
     graph = Partition(16)
     graph.restore(image)

@@ -1,78 +1,138 @@
 """A partition's image, made from its records by sorting, without the lists that a worker needs.
 
-Vertices and neighbours are numbered in the order of their scrambled ids, as a worker numbers them.
+The records come in *slices*, which are consecutive ranges of the scrambled ids, and threads take
+one slice at a time. So only a few slices are in memory as records, at 24 bytes an arc, and the rest
+take 10. Vertices and neighbours are put in the order of their scrambled ids, which makes the image
+the same however the threads are scheduled.
 """
 
-from collections.abc import Iterable
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphtide.dataflow.routing import Routed
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, TAG_BITS
 from graphtide.graph.image import Image
-from graphtide.graph.index import Index
-from graphtide.graph.records import NEIGHBOUR, TAG_MASK, VERTEX, ops_of
-from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.graph.index import FREE, Index
+from graphtide.graph.records import TAG_MASK, ops_of
+from graphtide.protocol.arrays import Float32s, Int32s, Int64s
+from graphtide.protocol.partition import scramble
 from graphtide.protocol.updates import Op
 
-_NONE = np.zeros(0, np.int64)
+FetchSlice = Callable[[], list[Routed]]
+"""Returns records that only add edges or set features, of which the last wins."""
 
 
-def assemble(segments: list[Routed], width: int, spread_ids: Int64s) -> Image:
-    """The graph at position 0. The records only add edges or set features, of which the last wins.
+class _Arcs(NamedTuple):
+    """Equal-length columns, with vertices and neighbours numbered in the order of their arrival."""
 
-    Empties `segments`, so that their memory can be used again.
-    """
-    homes = _index(each.records[:, VERTEX] for each in segments)
-    mirrors = _index(each.records[_is_edge(each.records), NEIGHBOUR] for each in segments)
-    key_bits = len(mirrors.ids).bit_length() + TAG_BITS
-    if len(homes.ids).bit_length() + key_bits > 63:
-        raise MemoryError("a partition is too large to load: use more workers")
+    vertices: Int32s
+    neighbours: Int32s
+    tags: NDArray[np.int16]
 
-    features, arcs = np.zeros((len(homes.ids), width), np.float32), [_NONE]
+
+class _Slice(NamedTuple):
+    vertex_ids: Int64s  # in scrambled order
+    features: Float32s  # likewise
+    vertex_ranks: Int64s  # for each vertex's number, its place in that order
+    arcs: list[_Arcs]
+
+
+def assemble(
+    slices: Sequence[FetchSlice], width: int, spread_ids: Int64s, threads: int = 1
+) -> Image:
+    """The graph at position 0. There must be at least one slice, though it may have no records."""
+    neighbours, lock = Index(), threading.Lock()
+
+    def number_neighbours(ids: Int64s) -> Int64s:
+        numbers = neighbours.find(ids)  # which may go on while another thread adds
+        new = np.flatnonzero(numbers == 0)
+        with lock:
+            numbers[new] = neighbours.add(ids[new])
+        return numbers
+
+    with ThreadPoolExecutor(threads) as pool:
+        numbered = list(pool.map(lambda fetch: _number(fetch(), width, number_neighbours), slices))
+        neighbour_ids, ranks = _in_scrambled_order(neighbours)
+        ranks += 1  # as in a worker's own images, neighbour 0 is nobody
+        lists = pool.map(lambda each: _sort(each, ranks), numbered)
+        lengths, entries = map(list, zip(*lists, strict=True))
+    vertex_ids = [each.vertex_ids for each in numbered]
+    features = [each.features for each in numbered]
+    numbered.clear()
+    return Image(
+        0,
+        _join(vertex_ids),
+        _join(features),
+        _join(lengths),
+        np.append(FREE, neighbour_ids),
+        _join(entries),
+        spread_ids,
+    )
+
+
+def _number(
+    segments: list[Routed], width: int, number_neighbours: Callable[[Int64s], Int64s]
+) -> _Slice:
+    """Replace the ids of a slice's records by numbers. Empties `segments`."""
+    index, arcs, feature_changes = Index(), [], []
     segments.reverse()
     while segments:
         records, rows = segments.pop()
         vertices, neighbours, details = np.ascontiguousarray(records.T)
-        numbers, is_edge = homes.find(vertices), _is_edge(records)
-        featured, from_end = np.unique(numbers[~is_edge][::-1], return_index=True)
-        features[featured] = rows[::-1][from_end] + np.float32(0)  # no negative zeros
-        keys = mirrors.find(neighbours) << TAG_BITS | details & TAG_MASK
-        arcs.append((numbers << key_bits | keys)[is_edge])
-
-    distinct, copies = _counted(arcs)
-    lengths = np.bincount(distinct >> key_bits, minlength=len(homes.ids))
-    entries = (distinct & (1 << key_bits) - 1) << COPY_BITS | copies
-    # Number 0 is nobody's.
-    return Image(0, homes.ids[1:], features[1:], lengths[1:], mirrors.ids, entries, spread_ids)
-
-
-def _is_edge(records: Int64s) -> Bools:
-    is_edge: Bools = ops_of(records) == Op.ADD_EDGE
-    return is_edge
+        numbers, is_edge = index.add(vertices).astype(np.int32), ops_of(records) == Op.ADD_EDGE
+        if len(rows):
+            feature_changes.append((numbers[~is_edge], rows))
+            numbers, neighbours, details = numbers[is_edge], neighbours[is_edge], details[is_edge]
+        tags = (details & TAG_MASK).astype(np.int16)
+        arcs.append(_Arcs(numbers, number_neighbours(neighbours).astype(np.int32), tags))
+    ids, ranks = _in_scrambled_order(index)
+    features = np.zeros((len(ids), width), np.float32)
+    for numbers, rows in feature_changes:
+        featured, from_end = np.unique(numbers[::-1], return_index=True)
+        features[ranks[featured]] = rows[::-1][from_end] + np.float32(0)  # no negative zeros
+    return _Slice(ids, features, ranks, arcs)
 
 
-def _index(columns: Iterable[Int64s]) -> Index:
-    """Sorting values is ten times as fast as finding their order, so repeats go first."""
-    ids = np.concatenate([_NONE, *columns])
-    ids.sort()
-    index = Index()
-    index.add(ids[_differs_from_last(ids)])
-    return index
+def _in_scrambled_order(index: Index) -> tuple[Int64s, Int64s]:
+    """The index's ids in that order, and for each of its numbers the place of the id."""
+    numbers = np.flatnonzero(index.ids != FREE)
+    numbers = numbers[np.argsort(scramble(index.ids[numbers]))]
+    ranks = np.zeros(len(index.ids), np.int64)
+    ranks[numbers] = np.arange(len(numbers))
+    return index.ids[numbers], ranks
 
 
-def _counted(pieces: list[Int64s]) -> tuple[Int64s, Int64s]:
-    """The values in order, and how often each comes. Empties `pieces`."""
-    values = np.concatenate(pieces)
-    pieces.clear()
-    values.sort()
-    begins_entry = _differs_from_last(values)
+def _sort(numbered: _Slice, neighbour_ranks: Int64s) -> tuple[Int64s, Int64s]:
+    """The slice's lengths and entries. Empties its `arcs`.
+
+    Sorting values is ten times as fast as finding their order, so each arc becomes one integer.
+    """
+    key_bits = len(neighbour_ranks).bit_length() + TAG_BITS
+    if len(numbered.vertex_ranks).bit_length() + key_bits > 63:
+        raise MemoryError("a partition is too large to load: use more workers")
+    arcs, end = np.empty(sum(len(each.tags) for each in numbered.arcs), np.int64), 0
+    while numbered.arcs:
+        vertices, neighbours, tags = numbered.arcs.pop()
+        keys = neighbour_ranks.take(neighbours) << TAG_BITS | tags
+        arcs[end : end + len(tags)] = numbered.vertex_ranks.take(vertices) << key_bits | keys
+        end += len(tags)
+    arcs.sort()
+    begins_entry = np.ones(len(arcs), np.bool_)
+    np.not_equal(arcs[1:], arcs[:-1], out=begins_entry[1:])
     begins_entry[::MAX_COPIES] = True  # so that no entry has more copies than it can count
     starts = np.flatnonzero(begins_entry)
-    return values[starts], np.diff(starts, append=len(values))
+    distinct, copies = arcs[starts], np.diff(starts, append=len(arcs))
+    lengths = np.bincount(distinct >> key_bits, minlength=len(numbered.vertex_ids))
+    return lengths, (distinct & (1 << key_bits) - 1) << COPY_BITS | copies
 
 
-def _differs_from_last(values: Int64s) -> Bools:
-    differs = np.ones(len(values), np.bool_)
-    np.not_equal(values[1:], values[:-1], out=differs[1:])
-    return differs
+def _join(parts: list[NDArray[Any]]) -> NDArray[Any]:
+    """Concatenate, and empty `parts`, so that their memory can be used again."""
+    joined = np.concatenate(parts)
+    parts.clear()
+    return joined

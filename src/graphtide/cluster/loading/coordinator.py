@@ -83,7 +83,8 @@ class Standing:
 
     def begin_building(self, spread_ids: Int64s) -> None:
         addresses = [self._bulletins[part].address for part in range(self._orders.loaders)]
-        self.sources = Sources(addresses, spread_ids.tobytes())
+        rows = sum(each.rows for each in self._bulletins.values())
+        self.sources = Sources(addresses, spread_ids.tobytes(), rows)
 
     def _objection(self, bulletin: Bulletin) -> Failure | None:
         part, loaders = bulletin.part, self._orders.loaders

@@ -1,6 +1,7 @@
 """A whole load, from a log with no graph to a lineup with replicas."""
 
 import asyncio
+import math
 import os
 import time
 from collections.abc import Awaitable, Callable
@@ -45,9 +46,13 @@ class Load(NamedTuple):
         pieces = find_pieces(folder, self.description.schema)
         if not pieces:
             return self.from_nothing()
-        loaders = min(_MOST_LOCAL_LOADERS, len(os.sched_getaffinity(0)), len(pieces))
+        cores = len(os.sched_getaffinity(0))
+        loaders = min(_MOST_LOCAL_LOADERS, cores, len(pieces))
+        threads = math.ceil(cores / min(loaders, self.design.workers))
         with processes(loaders) as pool:
-            parts = (Part(each, folder, True, LOOPBACK, scratch) for each in range(loaders))
+            parts = (
+                Part(each, folder, True, LOOPBACK, scratch, threads) for each in range(loaders)
+            )
             jobs = [pool.submit(load_part, self.access, part, SILENCE_S) for part in parts]
 
             def check(_: Standing) -> None:
@@ -68,7 +73,7 @@ class Load(NamedTuple):
 
     def from_nothing(self) -> None:
         """An empty graph has snapshots too, so that having none can only mean a fault."""
-        image = assemble([], self.description.schema.width, np.zeros(0, np.int64))
+        image = assemble([list], self.description.schema.width, np.zeros(0, np.int64))
 
         async def save(registry: Registry, layout: Layout) -> None:
             storage = open_storage(registry, self.description.storage, self.access.token)

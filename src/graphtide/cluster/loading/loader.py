@@ -6,12 +6,14 @@ and are waited for: one that is still inside Arrow when the interpreter ends abo
 """
 
 import asyncio
+import os
 import socket
 import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -41,6 +43,7 @@ from graphtide.cluster.loading.messages import (
     bulletin_interval_s,
 )
 from graphtide.cluster.loading.spill import Spill
+from graphtide.dataflow.routing import Routed
 from graphtide.graph.image import Image
 from graphtide.graph.spread import Seniority, giant_length
 from graphtide.log.connection import Log, NoAnswer, connect
@@ -49,6 +52,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.storage.blobs import StorageError
 from graphtide.log.storage.config import Bucket
+from graphtide.node.tuning import return_freed_memory
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import InvalidInput
@@ -56,10 +60,9 @@ from graphtide.protocol.updates import Batch
 
 _ANSWER_PATIENCE_S = 2.0
 _RETRY_PAUSE_S = 0.2
-_ROUTING_FRACTION, _FETCHING_FRACTION = (
-    0.3,
-    0.2,
-)  # of the progress bar; building and saving get the rest
+_MOST_THREADS = 16  # each holds a slice's records
+_ROUTING_FRACTION = 0.3  # of the progress bar
+_FETCHING_FRACTION = 0.35  # sorting and saving get the rest
 
 
 class Part(NamedTuple):
@@ -70,6 +73,7 @@ class Part(NamedTuple):
     is_shared: bool  # whether a folder holds the whole graph, or only this loader's files
     host: str  # bound, and advertised to the other loaders
     scratch: Path | None  # where to keep 48 bytes for each edge; by default, the system's choice
+    threads: int | None = None  # that build a partition; by default, one for each core allowed
 
 
 def load_part(access: Access, part: Part, timeout_s: float) -> None:
@@ -170,7 +174,7 @@ class _Loader:
         """What goes wrong is for the coordinator to hear, who tells every loader."""
         bulletin, width = self._bulletin, orders.description.schema.width
         try:
-            spill = Spill(self._scratch, orders.layout.workers, width)
+            spill = Spill(self._scratch, shuffle.count_buckets(orders.layout.workers), width)
             bulletin.sample = (await asyncio.to_thread(self._route, orders, spill)).tobytes()
             bulletin.awaits_sources = True
             sources = await self._sources
@@ -204,6 +208,7 @@ class _Loader:
 
     def _spill(self, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
         rows, sample = sum(piece.rows for piece in pieces), [np.zeros(0, np.int64)]
+        self._bulletin.rows = rows
         random = np.random.default_rng(self._part.number)
         rate = SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
 
@@ -218,6 +223,7 @@ class _Loader:
                     yield batch
 
         spill.write(batches())
+        return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
 
     async def _build(self, orders: Orders, sources: Sources, spread_ids: Int64s) -> None:
@@ -226,17 +232,24 @@ class _Loader:
         storage = open_storage(registry, orders.description.storage, self._token)
         snapshots = Snapshots(registry, layout, storage)
         partitions = range(self._part.number, layout.workers, orders.loaders)
+        threads = min(self._part.threads or len(os.sched_getaffinity(0)), _MOST_THREADS)
+        # Loaders with no partition add nothing to the progress, so these make up for them.
+        weight = max(1, orders.loaders / layout.workers) / max(1, len(partitions))
 
-        def count_fetch() -> None:
-            self._bulletin.done += _FETCHING_FRACTION / len(partitions) / orders.loaders
+        def fetch(first_bucket: int, end_bucket: int, slices: int) -> list[Routed]:
+            def count_fetch() -> None:
+                self._bulletin.done += _FETCHING_FRACTION * weight / slices / orders.loaders
 
-        def build(partition: int) -> Image:
-            request = shuffle.Request(self._token, layout.number, partition)
-            segments = shuffle.gather(
+            request = shuffle.Request(self._token, layout.number, first_bucket, end_bucket)
+            return shuffle.gather(
                 request, sources.addresses, width, count_fetch, self._stop_if_over
             )
-            return assemble(segments, width, spread_ids)
+
+        def build(partition: int) -> Image:
+            slices = shuffle.slices_of(partition, layout.workers, sources.rows)
+            fetches = [partial(fetch, *each, len(slices)) for each in slices]
+            return assemble(fetches, width, spread_ids, threads)
 
         for partition in partitions:
             await snapshots.save_first(partition, await asyncio.to_thread(build, partition))
-            self._bulletin.done += (1 - _ROUTING_FRACTION - _FETCHING_FRACTION) / len(partitions)
+            self._bulletin.done += (1 - _ROUTING_FRACTION - _FETCHING_FRACTION) * weight

@@ -37,6 +37,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     fingerprint: int | None = None  # of the files that it claims as its own, if any
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
     done: float = 0.0  # from 0 to 1
+    rows: int = 0  # of its files, once it has seen them
     sample: bytes | None = None  # int64 ids; from when its rows are routed until it is answered
     awaits_sources: bool = False
     has_saved: bool = False
@@ -48,6 +49,7 @@ class Sources(msgspec.Struct, frozen=True):
 
     addresses: list[Address]  # by part
     spread_ids: bytes  # int64
+    rows: int  # of the whole graph
 
 
 class Orders(msgspec.Struct, frozen=True):

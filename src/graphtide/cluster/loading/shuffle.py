@@ -1,4 +1,7 @@
-"""Moving records between loaders: one TCP connection from each partition to each loader.
+"""Moving records between loaders: one TCP connection from each slice to each loader.
+
+Every loader routes into the same *buckets*, which are equal ranges of the scrambled ids. A slice is
+a run of one partition's buckets, small enough for one thread to build.
 
     request ->   <- reply,   then for each segment:   <- its size, its bytes;   <- a size of 0
 
@@ -9,12 +12,15 @@ they leave, so no giant is ever gathered. Sockets block, so all of this belongs 
 import errno
 import hmac
 import logging
+import math
+import random
 import socket
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from itertools import pairwise
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -38,17 +44,33 @@ _REQUEST_PATIENCE_S = 5.0
 _TRANSFER_PATIENCE_S = 30.0
 _RETRY_PAUSE_S = 0.1
 _MAX_SEGMENT_BYTES = 1 << 30
+_MOST_BUCKETS = 1024  # in all, unless there are more partitions
+_MOST_BUCKETS_PER_PARTITION = 32
+_SLICE_ROWS = 1 << 20  # of the graph's files; an edge makes two records
 
 logger = logging.getLogger(__name__)
 
 
 class Request(wire.Opening, frozen=True):
     layout: int
-    partition: int
+    first_bucket: int
+    end_bucket: int
 
 
 class _Segment(msgspec.Struct, frozen=True):
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=_MAX_SEGMENT_BYTES)]
+
+
+def count_buckets(workers: int) -> int:
+    """How many buckets there are in all. Each partition has the same number."""
+    return workers * max(1, min(_MOST_BUCKETS_PER_PARTITION, _MOST_BUCKETS // workers))
+
+
+def slices_of(partition: int, workers: int, rows: int) -> list[tuple[int, int]]:
+    """The first bucket and the end of each slice, if the whole graph has so many rows."""
+    buckets = count_buckets(workers) // workers
+    count = max(1, min(buckets, math.ceil(rows / workers / _SLICE_ROWS)))
+    return list(pairwise(partition * buckets + i * buckets // count for i in range(count + 1)))
 
 
 class Source(NamedTuple):
@@ -82,15 +104,15 @@ class Source(NamedTuple):
 
     def _answer(self, connection: socket.socket) -> None:
         request = wire.receive(connection, Request)
-        is_ours = (
-            request.layout == self.layout.number and 0 <= request.partition < self.layout.workers
-        )
+        first, end = request.first_bucket, request.end_bucket
+        exists = 0 <= first < end <= count_buckets(self.layout.workers)
+        is_ours = exists and request.layout == self.layout.number
         if not (hmac.compare_digest(request.token.encode(), self.token.encode()) and is_ours):
             wire.send(connection, wire.Reply("the token or the load is another"))
             return
         connection.settimeout(_TRANSFER_PATIENCE_S)
         wire.send(connection, wire.Reply())
-        for routed in self.spill.read(request.partition):
+        for routed in self.spill.read(range(first, end)):
             content = np.concatenate(pack(self._needed(routed)))
             wire.send(connection, _Segment(len(content)))
             connection.sendall(content.data)
@@ -122,14 +144,14 @@ def gather(
     on_fetched: Callable[[], None],
     stop_if_over: Callable[[], None],
 ) -> list[Routed]:
-    """A partition's segments from every loader, in their order. Raises `StorageError`."""
+    """A slice's segments from every loader, in their order. Raises `StorageError`."""
 
     def fetch(address: Address) -> list[Routed]:
         segments = _patiently(partial(_fetch, request, address, width), address, stop_if_over)
         on_fetched()
         return segments
 
-    first = request.partition % len(addresses)  # or all would ask the same loader at once
+    first = random.randrange(len(addresses))  # or all would ask the same loader at once
     with ThreadPoolExecutor(_FETCHES_AT_ONCE) as threads:
         fetched = list(threads.map(fetch, addresses[first:] + addresses[:first]))
     in_order = fetched[len(addresses) - first :] + fetched[: len(addresses) - first]

@@ -1,7 +1,8 @@
 """A scratch file, in which routed records wait until their partition's builder asks.
 
-A partition's segments are in the order of the graph's files. The file has no name, so it is gone
-as soon as its process is, however that ends.
+Records are kept by bucket: a range of the scrambled ids, which is a partition or a part of one.
+A bucket's segments are in the order of the graph's files. The file has no name, so it is gone as
+soon as its process is, however that ends.
 """
 
 import os
@@ -14,16 +15,16 @@ from graphtide.dataflow.routing import Routed, route
 from graphtide.protocol.arrays import Bytes
 from graphtide.protocol.updates import Batch
 
-_JOINED_BYTES = 16 << 20  # routed at once, so that even 1,000 partitions get segments of some size
+_JOINED_BYTES = 16 << 20  # routed at once, so that even 1,000 buckets get segments of some size
 
 
 class Spill:
     """One thread writes it, and then any may read."""
 
-    def __init__(self, file: IO[bytes], workers: int, width: int) -> None:
+    def __init__(self, file: IO[bytes], buckets: int, width: int) -> None:
         self._file = file
         self._width = width
-        self._segments: list[list[tuple[int, int]]] = [[] for _ in range(workers)]  # offset, size
+        self._segments: list[list[tuple[int, int]]] = [[] for _ in range(buckets)]  # offset, size
 
     def write(self, batches: Iterable[Batch]) -> None:
         """Route the batches of a graph that is being loaded, and keep the records."""
@@ -36,15 +37,15 @@ class Spill:
             positions = np.repeat([at for at, _ in batches], [len(each.op) for _, each in batches])
             self._keep(route(_join([each for _, each in batches]), len(self._segments), positions))
 
-    def read(self, partition: int) -> Iterator[Routed]:
-        for offset, size in self._segments[partition]:
+    def read(self, buckets: Iterable[int]) -> Iterator[Routed]:
+        for offset, size in (each for bucket in buckets for each in self._segments[bucket]):
             content = np.empty(size, np.uint8)
             if os.preadv(self._file.fileno(), [content.data], offset) != size:
                 raise OSError("the scratch file has been cut short")
             yield unpack(content, self._width)
 
-    def _keep(self, by_partition: list[Routed]) -> None:
-        for segments, routed in zip(self._segments, by_partition, strict=True):
+    def _keep(self, by_bucket: list[Routed]) -> None:
+        for segments, routed in zip(self._segments, by_bucket, strict=True):
             if len(routed.records):
                 offset = self._file.tell()
                 self._file.writelines(part.data for part in pack(routed))
