@@ -36,7 +36,7 @@ from graphtide.log.snapshots.encoding import decode, encode
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.tuning import keep_freed_memory
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import Batch, check
 
 PHASES = ("route", "graph, arcs 1", "rows 1", "outputs 1", "rows 2", "outputs 2, publish")
@@ -104,7 +104,7 @@ def read_cost(worker, market):
     """Seconds for each id, on listings drawn as ranking draws them when popularity is degree."""
     ranks = (np.random.default_rng(0).random(400_000) ** (1 / 0.23) * market.listings).astype(int)
     ids = market.ids(ranks * 6)
-    ids = ids[owners(ids, market.shares) == worker.index]
+    ids = ids[UNKEYED.owners(ids, market.shares) == worker.index]
     began = time.thread_time()
     for some in np.array_split(ids, len(ids) // 64):
         worker.read(some)

@@ -29,7 +29,7 @@ from graphtide.graph.spread import giant_length
 from graphtide.lab.bench.marketplace import LISTING_STRIDE, SHARE_EDGES, SHARE_VERTICES, Marketplace
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 
 RANDOM = np.random.default_rng(0)
 BUYERS = SHARE_VERTICES * 5 // 6
@@ -41,7 +41,7 @@ def owned_ids(count, workers):
     found = []
     while sum(map(len, found)) < count:
         ids = RANDOM.integers(2**63, size=1 << 20)
-        found.append(ids[owners(ids, workers) == 0])
+        found.append(ids[UNKEYED.owners(ids, workers) == 0])
     return np.concatenate(found)[:count]
 
 
@@ -58,7 +58,7 @@ def draw_image(workers):
     numbers, entries = np.unique(np.append(to_listings, to_buyers), return_inverse=True)
     lengths = np.append(RANDOM.multinomial(SHARE_EDGES, np.full(BUYERS, 1 / BUYERS)), own)
     ids, spread = market.ids(numbers), market.ids(giants)
-    spread = spread[owners(spread, workers) != 0]
+    spread = spread[UNKEYED.owners(spread, workers) != 0]
     features = RANDOM.standard_normal((len(lengths), 16), np.float32)
     entries = entries << NUMBER_SHIFT | 1
     image = Image(0, owned_ids(len(lengths), workers), features, lengths, ids, entries, spread)

@@ -53,7 +53,7 @@ from graphtide.lab.bench.scenario import (
 from graphtide.lab.bench.streams import open_stream
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.exchange.mesh import Mesh, Traffic
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import Batch, check
 
 MODEL = load_model(stand_in())
@@ -118,7 +118,9 @@ class Puller:
         mirrors = np.unique(mirrors)
         requests = np.empty((len(mirrors), 1), REQUEST)
         requests["id"][:, 0], requests["asker"] = graph.mirrors.ids[mirrors], grid.index
-        table = Table.sort(requests, owners(graph.mirrors.ids[mirrors], grid.workers), grid.workers)
+        table = Table.sort(
+            requests, UNKEYED.owners(graph.mirrors.ids[mirrors], grid.workers), grid.workers
+        )
         (asked,) = yield from scatter(grid, table)
         due = np.zeros_like(self.current.array)
         due[graph.homes.find(asked["id"][:, 0].copy()), asked["asker"][:, 0]] = True
@@ -147,14 +149,14 @@ def survey(pullers, hot_ids):
         puller.hot_mirrors = np.flatnonzero(is_hot)
         needs.append(graph.mirrors.ids[puller.hot_mirrors])
     ids, askers = np.concatenate(needs), np.arange(count).repeat(list(map(len, needs)))
-    table = Table.sort(np.column_stack([ids, askers]), owners(ids, count), count)
+    table = Table.sort(np.column_stack([ids, askers]), UNKEYED.owners(ids, count), count)
     for puller, pairs in zip(pullers, table.split(), strict=True):
         puller.wanted = np.zeros_like(puller.current.array)
         puller.wanted[puller.graph.homes.find(pairs[:, 0].copy()), pairs[:, 1]] = True
 
 
 def by_owner(ids, count):
-    return Table.sort(ids, owners(ids, count), count).split()
+    return Table.sort(ids, UNKEYED.owners(ids, count), count).split()
 
 
 def in_step(programs, on_survey=None):

@@ -32,6 +32,7 @@ from graphtide.client.reader import Reader
 from graphtide.node import tuning
 from graphtide.node.reads.serving import ReadServer
 from graphtide.node.relay.relaying import RelayServer
+from graphtide.protocol.partition import UNKEYED
 
 WIDTH = 16
 VERTICES_PER_WORKER = 300_000
@@ -61,7 +62,7 @@ class Run(argparse.Namespace):
 
     @property
     def cohort(self):
-        return Cohort(tuple(range(self.replicas)), self.workers, "zeros", WIDTH)
+        return Cohort(tuple(range(self.replicas)), self.workers, "zeros", WIDTH, UNKEYED)
 
     @property
     def worker_addresses(self):
@@ -91,7 +92,7 @@ class Run(argparse.Namespace):
 
 async def serve(run, seat, results):
     table = Table(run.start)
-    server = ReadServer(table, "token", seat, run.workers)
+    server = ReadServer(table, "token", seat, run.workers, UNKEYED)
     await server.start(*run.worker_addresses[seat])
     counters = server.counters
     measuring = asyncio.create_task(

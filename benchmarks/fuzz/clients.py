@@ -30,7 +30,7 @@ from graphtide.protocol import reads, updates
 from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Update, updates_from_objects
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.tokens import Role, narrow, password, role_granted
 
 
@@ -88,7 +88,7 @@ class _Rows:
     published = 0
 
     def read(self, ids: np.ndarray) -> tuple[int, np.ndarray]:
-        assert ids.min() >= 0 and not owners(ids, 2).any() and len(ids) < 2 * reads.MAX_IDS
+        assert ids.min() >= 0 and not UNKEYED.owners(ids, 2).any() and len(ids) < 2 * reads.MAX_IDS
         return 0, np.zeros((len(ids), 1), np.float32)
 
     def is_stale(self, position: int) -> bool:
@@ -138,7 +138,7 @@ def _converse(server: Server, greeting: bytes, data: bytes) -> bool:
 
 
 def _conversations(greeting: bytes) -> list[bytes]:
-    ids = np.arange(20)[owners(np.arange(20), 2) == 0]
+    ids = np.arange(20)[UNKEYED.owners(np.arange(20), 2) == 0]
     return [greeting + reads.encode_read(ids) * 2, greeting + reads.encode_read(ids[:1])]
 
 
@@ -146,7 +146,7 @@ def worker_port() -> Target:
     greeting = reads.encode_greeting(TOKEN, 0, 0)
     return Target(
         [*_conversations(greeting), greeting + reads.encode_watch(5)],
-        lambda data: _converse(ReadServer(_Rows(), TOKEN, (0, 0), 2), greeting, data),
+        lambda data: _converse(ReadServer(_Rows(), TOKEN, (0, 0), 2, UNKEYED), greeting, data),
     )
 
 
@@ -155,7 +155,7 @@ def relay_port() -> Target:
 
     def attempt(data: bytes) -> bool:
         server = RelayServer(TOKEN)
-        server.set_workers([Cohort((0,), 2, "model", 1)], {})
+        server.set_workers([Cohort((0,), 2, "model", 1, UNKEYED)], {})
         return _converse(server, greeting, data)
 
     return Target(_conversations(greeting), attempt)

@@ -14,8 +14,8 @@ from graphtide.client.lookup import Cohort, Counters
 from graphtide.client.reader import Reader
 from graphtide.node.reads.serving import ReadServer
 from graphtide.node.relay.relaying import RelayServer
-from graphtide.protocol.partition import owners
 from graphtide.protocol.reads import ANSWER, Answer
+from tests.keys import PARTITIONER
 
 TOKEN = "the-token"
 WIDTH = 4
@@ -43,7 +43,7 @@ def rows_at(ids, positions):
 
 def ids_of(partition, workers, count):
     ids = np.arange(4 * workers * count + 100)
-    return ids[owners(ids, workers) == partition][:count]
+    return ids[PARTITIONER.owners(ids, workers) == partition][:count]
 
 
 async def until(condition: Callable[[], object]) -> None:
@@ -111,7 +111,7 @@ class Proxied:
 
 class FakeWorker(Proxied):
     def __init__(self, partition=0, workers=1, token=TOKEN, replica=0):
-        super().__init__(ReadServer(self, token, (replica, partition), workers))
+        super().__init__(ReadServer(self, token, (replica, partition), workers, PARTITIONER))
         self.published = 0
         self.stale = False
         self.calls = []
@@ -171,7 +171,9 @@ class FakeCluster(dict):
 
 @asynccontextmanager
 async def fake_cluster(workers, replicas=1, token=TOKEN, relays=0) -> AsyncIterator[FakeCluster]:
-    cluster = FakeCluster(Cohort(tuple(range(replicas)), workers, "a model", WIDTH), token)
+    cluster = FakeCluster(
+        Cohort(tuple(range(replicas)), workers, "a model", WIDTH, PARTITIONER), token
+    )
     for seat in product(range(replicas), range(workers)):
         await cluster.start_worker(seat)
     cluster.relays = [await cluster.start_relay() for _ in range(relays)]

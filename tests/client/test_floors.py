@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from graphtide import InvalidInput
 from graphtide.client.floors import Floors
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 
 
 @given(st.lists(st.integers(0, 2**62), min_size=1, max_size=20), st.integers(1, 20))
@@ -18,7 +18,9 @@ def test_each_partition_gets_the_highest_floor_of_the_vertices_it_takes_over(see
 
     ids = np.arange(20_000)
     needed = np.zeros(workers, np.int64)
-    np.maximum.at(needed, owners(ids, workers), np.array(seen)[owners(ids, len(seen))])
+    np.maximum.at(
+        needed, UNKEYED.owners(ids, workers), np.array(seen)[UNKEYED.owners(ids, len(seen))]
+    )
     assert [after[partition] for partition in range(workers)] == needed.tolist()
 
 

@@ -9,6 +9,7 @@ from graphtide.client.follower import Follower
 from graphtide.client.lookup import Cohort
 from graphtide.protocol.reads import MAX_IDS
 from tests.client.fakes import TOKEN, WIDTH, FakeWorker, fake_cluster, ids_of, on_loop, until
+from tests.keys import PARTITIONER
 
 
 class ScriptedDirectory:
@@ -42,7 +43,10 @@ async def test_a_handover_mixes_no_models_and_goes_nowhere_backwards(relays):
             stack.callback(worker.kill)
             worker.published = 8
             directory.workers[1, partition] = worker.address
-        directory.cohorts = {"serving": Cohort((1,), 3, "new", WIDTH), "retiring": old.cohort}
+        directory.cohorts = {
+            "serving": Cohort((1,), 3, "new", WIDTH, PARTITIONER),
+            "retiring": old.cohort,
+        }
         for relay in old.relays:
             relay.server.set_workers(directory.cohorts.values(), directory.workers)
         directory.news.put_nowait(None)

@@ -5,9 +5,9 @@ import pytest
 
 from graphtide import Unavailable
 from graphtide.client.link import MAX_UNANSWERED
-from graphtide.protocol.partition import owners
 from graphtide.protocol.reads import MAX_IDS
 from tests.client.fakes import WIDTH, fake_cluster, ids_of, on_loop
+from tests.keys import PARTITIONER
 
 on_both_routes = pytest.mark.parametrize("relays", [0, 4], ids=["direct", "relayed"])
 
@@ -26,8 +26,8 @@ async def test_rows_come_in_order_with_their_own_partitions_position_and_mark(re
         results = await asyncio.gather(*map(cluster.read, requests))
         for ids, result in zip(requests, results, strict=True):
             assert result.embeddings.shape == (len(ids), WIDTH)
-            np.testing.assert_array_equal(result.positions, 10 + owners(ids, 3))
-            np.testing.assert_array_equal(result.stale, owners(ids, 3) == 1)
+            np.testing.assert_array_equal(result.positions, 10 + PARTITIONER.owners(ids, 3))
+            np.testing.assert_array_equal(result.stale, PARTITIONER.owners(ids, 3) == 1)
 
 
 @on_loop

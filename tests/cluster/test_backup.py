@@ -17,6 +17,7 @@ from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.spread import extend_spread_list
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.updates import Op, Schema, check, encode
+from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import LogCluster
 from tests.log.storage.servers import StoreCluster
@@ -51,13 +52,18 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path):
         await found_cluster(log, SCHEMA, layout.workers)
         await registry.put("models.no-model", b"a model")
         spread_ids = await extend_spread_list(registry, ids[:4])
-        snapshots = Snapshots(registry, layout, open_storage(registry, storage, cluster.token))
-        graphs = [Partition(3, layout.workers, index=index) for index in range(layout.workers)]
+        snapshots = Snapshots(
+            registry, layout, open_storage(registry, storage, cluster.token), PARTITIONER
+        )
+        graphs = [
+            Partition(3, layout.workers, index=index, partitioner=PARTITIONER)
+            for index in range(layout.workers)
+        ]
         graphs[1].spread(spread_ids, Changes())  # the others have yet to hear of the list
         for count, updates in enumerate(stream, 1):
             batch = check(updates, SCHEMA)
             position = await writer.write(encode(batch), None, None, 60)
-            for index, routed in enumerate(route(batch, layout.workers, position)):
+            for index, routed in enumerate(route(batch, layout.workers, position, PARTITIONER)):
                 graphs[index].apply(*routed)
                 if count == SAVED_AFTER[index]:
                     await snapshots.save_first(index, graphs[index].image(position))

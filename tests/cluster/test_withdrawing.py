@@ -14,6 +14,7 @@ from graphtide.log.snapshots.catalogue import Catalogue
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.protocol.access import Access
 from graphtide.protocol.updates import Schema
+from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster
 from tests.log.storage.servers import StoreCluster, random_image, same
@@ -46,7 +47,7 @@ def test_a_snapshot_outlives_the_withdrawn_nodes_that_had_all_its_copies(tmp_pat
             async with asyncio.timeout(120), log.connected() as connection:
                 registry = Registry(connection)
                 storage = open_storage(registry, stores.storage, TOKEN)
-                return await scenario(registry, Snapshots(registry, LAYOUT, storage))
+                return await scenario(registry, Snapshots(registry, LAYOUT, storage, PARTITIONER))
 
         return asyncio.run(main())
 

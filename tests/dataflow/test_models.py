@@ -14,7 +14,7 @@ from graphtide.lab.simulator.trial import churn, run_trial
 from graphtide.model import precision
 from graphtide.model.files import load_model, save_chain
 from graphtide.model.steps import Aggregate, Chain, Normalize, Smooth
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 
 SUM = Aggregate(np.array([[1.0, 0.0]]), np.zeros(1), ("sum",))
@@ -28,7 +28,7 @@ def serve(content, stream, ids, workers=2, tuning=None):
         replica.log.batches.append(check(updates, model.schema))
         replica.run_until_quiet()
     for worker in replica.workers:
-        owned = owners(ids, workers) == worker.index
+        owned = UNKEYED.owners(ids, workers) == worker.index
         rows[owned] = worker.read(ids[owned])[1]
     return rows
 

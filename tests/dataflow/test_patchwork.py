@@ -8,7 +8,7 @@ import pytest
 from graphtide.dataflow.patchwork import Patchwork, patch_of
 from graphtide.graph.partition import Partition
 from graphtide.lab.simulator.trial import Setup, Trial, Violation
-from graphtide.protocol.partition import overlapping
+from graphtide.protocol.partition import UNKEYED, Partitioner, overlapping
 
 SEEDS = range(40)
 
@@ -23,17 +23,18 @@ class Resized(Trial):
         for index, starts in enumerate(self._images):
             partitions = overlapping(index, setup.workers, len(old._images))
             images = [self._chance.choice(old._images[each]) or empty for each in partitions]
-            patches = [patch_of(image, index, setup.workers) for image in images]
-            starts[:] = [Patchwork.sew(patches, partitions, len(old._images))]
+            patches = [patch_of(image, index, setup.workers, setup.partitioner) for image in images]
+            starts[:] = [Patchwork.sew(patches, partitions, len(old._images), setup.partitioner)]
             self.replica.replace(index, starts[0])
             while len(self.replica.log.batches) < starts[0].whole_at:
                 self._append()
 
 
-def resize(seed: int) -> None:
+def resize(seed: int, partitioner: Partitioner = UNKEYED) -> None:
     chance = random.Random(seed)
     before, after = chance.sample((1, 2, 3, 4, 5, 7), 2)
     setup = replace(Setup.draw(seed), workers=before, batches=20, windows_per_batch=3)
+    setup = replace(setup, partitioner=partitioner)
     old = Trial(seed, replace(setup, crashes=0))
     old.run()
     Resized(seed, replace(setup, workers=after), old).run()
@@ -42,6 +43,11 @@ def resize(seed: int) -> None:
 def test_any_size_can_be_cut_from_any_other():
     for seed in SEEDS:
         resize(seed)
+
+
+def test_the_same_holds_with_a_partitioning_key():
+    for seed in SEEDS[:8]:
+        resize(seed, Partitioner.seeded(seed))
 
 
 @pytest.mark.parametrize("flaw", ["mend", "_undo"])

@@ -16,7 +16,7 @@ from graphtide.graph.changes import Changes
 from graphtide.lab.simulator.replica import Replica
 from graphtide.lab.simulator.trial import Setup, Trial, Violation
 from graphtide.model.files import load_model, stand_in
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 
 MODEL = load_model(stand_in())
@@ -112,7 +112,9 @@ def read_after_a_cut(model, step):
     published = tuple(worker.published == 3 for worker in replica.workers)
     replica.new_generation()
     replica.run_until_quiet()
-    rows = [worker.read(ids[owners(ids, 3) == worker.index])[1] for worker in replica.workers]
+    rows = [
+        worker.read(ids[UNKEYED.owners(ids, 3) == worker.index])[1] for worker in replica.workers
+    ]
     return np.concatenate(rows).tobytes(), published
 
 

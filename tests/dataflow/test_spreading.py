@@ -8,7 +8,7 @@ from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, save_chain
 from graphtide.model.steps import Aggregate, Chain
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from tests.dataflow.test_state import ALWAYS_DELTAS, MODEL, audit, marketplace, read, write
 
 IDS = np.arange(2000)
@@ -20,7 +20,7 @@ def spread(replica, ids, told=0):
 
 
 def owner_of(replica, vertex):
-    return replica.workers[owners(np.array([vertex]), len(replica.workers))[0]]
+    return replica.workers[UNKEYED.owners(np.array([vertex]), len(replica.workers))[0]]
 
 
 def test_spreading_changes_no_bit_and_no_digest():

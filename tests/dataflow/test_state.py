@@ -13,7 +13,7 @@ from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.replica import Replica
 from graphtide.lab.simulator.trial import churn
 from graphtide.model.files import load_model, stand_in
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 
 MODEL = load_model(stand_in())
@@ -29,7 +29,7 @@ def write(replica, op, src, dst=0, features=None):
 def read(replica, ids):
     rows = np.empty((len(ids), MODEL.output_width), np.float32)
     for worker in replica.workers:
-        owned = owners(ids, len(replica.workers)) == worker.index
+        owned = UNKEYED.owners(ids, len(replica.workers)) == worker.index
         rows[owned] = worker.read(ids[owned])[1]
     return rows
 
@@ -132,7 +132,7 @@ def test_sums_that_wrap_around_are_still_exact(neighbours, listed):
 def test_a_flipped_value_is_reported_and_repaired(layer, state):
     replica, ids = marketplace(), np.arange(2000)
     right, digests = read(replica, ids), [report.digest for report in audit(replica)]
-    worker = replica.workers[owners(ids[:1], 2)[0]]  # of vertex 0, a hub
+    worker = replica.workers[UNKEYED.owners(ids[:1], 2)[0]]  # of vertex 0, a hub
     index = worker.graph.mirrors if state == "mirrored" else worker.graph.homes
     victim = worker.layers[layer]
     arrays = {"outputs": victim.outputs.array, "mirrored": victim.mirrored.array}
@@ -147,7 +147,7 @@ def test_a_flipped_value_is_reported_and_repaired(layer, state):
 
 def test_a_flip_in_the_copy_that_is_being_read_is_reported():
     replica, hub = marketplace(), np.zeros(1, np.int64)
-    worker = replica.workers[owners(hub, 2)[0]]
+    worker = replica.workers[UNKEYED.owners(hub, 2)[0]]
     worker._reader._view.inputs.mirrored[worker.graph.mirrors.find(hub), 3] += 1
     assert any(report.wrong_mirrors for report in audit(replica))
 

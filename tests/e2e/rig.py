@@ -24,6 +24,7 @@ from graphtide.model.files import stand_in
 from graphtide.node.verify import Verification, verify
 from graphtide.node.worker.status import WorkerStatus
 from tests.cluster.waiting import eventually
+from tests.keys import PARTITIONER
 
 WIDTH = 16
 PATIENCE_S = 120  # for a starved machine: nothing here is a test of speed
@@ -140,8 +141,9 @@ def open_rig(root: Path, **options: object) -> Iterator[Rig]:
     """A cluster that has loaded a small graph. No keeper runs, so what is killed stays down."""
     loaded = _write_graph(root / "graph")
     folder = root / "cluster"
+    chosen = local.Options(graph=root / "graph", keeper=False, partitioner=PARTITIONER, **options)
     with (
-        local.running(folder, local.Options(graph=root / "graph", keeper=False, **options)),
+        local.running(folder, chosen),
         graphtide.connect(folder) as client,
     ):
         yield Rig(folder, client, loaded)

@@ -1,5 +1,7 @@
 """Changing a running cluster's tokens, and the certificate that its gateway shows."""
 
+import asyncio
+import base64
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,6 +12,7 @@ from graphtide.cluster import local
 from graphtide.cluster.options import Options
 from graphtide.protocol import tls
 from graphtide.protocol.certificates import host_identity, new_admin_token
+from graphtide.protocol.partition import Partitioner
 from tests.cluster.test_commands import DST, SRC, Expected, start, succeed, write_graph
 from tests.gateway.curl import Curl
 
@@ -25,14 +28,29 @@ def tokens(folder: Path) -> list[str]:
     return [(folder / "tokens" / role).read_text().strip() for role in ("read", "write", "admin")]
 
 
+def partitioner_of(folder: Path) -> Partitioner:
+    async def ask() -> Partitioner:
+        async with graphtide.connect_async(folder, token=tokens(folder)[0]) as client:
+            return client.partitioner
+
+    return asyncio.run(ask())
+
+
+def test_a_new_cluster_has_a_partitioning_key_that_its_status_does_not_show(folder: Path) -> None:
+    key = partitioner_of(folder).key
+    assert len(key) == 32
+    assert base64.b64encode(key).decode() not in succeed(start("status", "--dir", folder, "--json"))
+
+
 def test_new_tokens_shut_out_the_old_and_keep_the_promises(folder: Path) -> None:
-    expected, old = Expected(), tokens(folder)
+    expected, old, partitioner = Expected(), tokens(folder), partitioner_of(folder)
     with graphtide.connect(folder) as client:
         expected.write(client)
         expected.check(client)
         named = client.remove_edges(SRC, DST, kind=9, writer="orders", sequence=1)
         seen = client.seen()
     succeed(start("rotate-tokens", "--dir", folder))
+    assert partitioner_of(folder) == partitioner
     for token in old:
         with pytest.raises(graphtide.Unauthorized):
             graphtide.connect(folder, token=token)

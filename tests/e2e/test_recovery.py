@@ -9,11 +9,11 @@ import pytest
 import graphtide
 from graphtide.cluster import local
 from graphtide.node.worker.freshness import PROMISE_S
-from graphtide.protocol.partition import owners
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, Rig, open_rig, send
+from tests.keys import PARTITIONER
 
-FIRST, SECOND = (IDS[owners(IDS, 2) == partition] for partition in range(2))
+FIRST, SECOND = (IDS[PARTITIONER.owners(IDS, 2) == partition] for partition in range(2))
 
 
 @pytest.fixture(scope="module")

@@ -20,12 +20,12 @@ from graphtide.cluster import local
 from graphtide.gateway import arrow_streams
 from graphtide.gateway.messages import ARROW, MAX_BODY_BYTES, MAX_JSON_IDS
 from graphtide.gateway.requests import LARGE_BODIES, SMALL_BODY_BYTES
-from graphtide.protocol.partition import owners
 from graphtide.protocol.tokens import Role
 from tests.bulk.forms import as_lines, as_table
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
 from tests.gateway.curl import Curl
+from tests.keys import PARTITIONER
 
 PATIENTLY = f"timeout={PATIENCE_S}"
 EDGE = {"updates": [{"src": "1", "dst": "2"}]}
@@ -100,7 +100,7 @@ def test_a_token_holds_back_only_its_own_reads_of_its_own_vertices(rig: Rig, cur
     ahead = Floors(2)
     ahead.lift(0, 2**62)
     assert read(curl, "timeout=0.3", seen=ahead.encode())["error"] == "Unavailable"
-    others = read(curl, ids=IDS[owners(IDS, 2) == 1], seen=ahead.encode())
+    others = read(curl, ids=IDS[PARTITIONER.owners(IDS, 2) == 1], seen=ahead.encode())
     assert read(curl, "timeout=0.3", seen=others["seen"])["error"] == "Unavailable"  # it is kept
     assert "embeddings" in read(curl)
     assert read(curl, seen="nonsense")["error"] == "InvalidInput"

@@ -15,6 +15,7 @@ from graphtide.log.servers.setup import stream_health
 from graphtide.log.storage.config import Stores
 from graphtide.log.streams import COPIES
 from graphtide.protocol.updates import Schema, Updates, check, encode
+from tests.keys import PARTITIONER
 
 SCHEMA = Schema(4)
 
@@ -74,5 +75,5 @@ async def all_copies_current(log: Log) -> None:
 async def found_cluster(log, schema, workers=1, replicas=1, output_width=4):
     """Describe a cluster, and give it replicas, without loading any graph."""
     registry, design = Registry(log), Design(replicas, workers, "no-model", output_width)
-    await describe(registry, Description(schema=schema, storage=Stores()))
+    await describe(registry, Description(schema=schema, storage=Stores(), partitioner=PARTITIONER))
     await change_lineup(registry, lambda old: old.with_load_begun().with_first_replicas(design, 0))

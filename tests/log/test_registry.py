@@ -11,8 +11,11 @@ from graphtide.log.registry import Description, Member, Registry
 from graphtide.log.storage.config import Stores
 from graphtide.log.streams import REGISTRY
 from graphtide.protocol.formats import UnknownFormat
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Schema
 from tests.log.rig import LogCluster
+
+FIRST_FORMAT = b'{"schema":[16,10000.0],"storage":{"type":"stores"},"format":1}'
 
 
 @pytest.fixture(scope="module")
@@ -78,15 +81,37 @@ def test_one_of_many_racing_for_a_key_wins(cluster):
     run(cluster, scenario)
 
 
-def test_a_log_of_another_format_is_refused(cluster):
+def test_a_log_of_a_later_format_is_refused_and_one_of_the_first_has_no_key(cluster):
     async def scenario(registry):
-        await registry.put("description", b'{"format": 2, "schema": "of another kind"}')
+        await registry.put("description", b'{"format": 99, "schema": "of another kind"}')
         for read in records.read_description, records.check_format:
-            with pytest.raises(UnknownFormat, match="has format 2"):
+            with pytest.raises(UnknownFormat, match="has format 99"):
                 await read(registry)
+        with pytest.raises(UnknownFormat, match="has format 99"):
+            await records.describe(registry, Description(schema=Schema(16), storage=Stores()))
+
+        await registry.put("description", FIRST_FORMAT)
+        await records.check_format(registry)
+        assert (await records.read_description(registry)).partitioner == UNKEYED
         await records.describe(registry, Description(schema=Schema(16), storage=Stores()))
 
     run(cluster, scenario)
+
+
+def test_describing_a_cluster_again_keeps_its_partitioning_key(tmp_path):
+    first, second = (
+        Description(schema=Schema(width), storage=Stores(), partitioner=Partitioner.random())
+        for width in (16, 8)
+    )
+
+    async def scenario(registry):
+        assert await records.describe(registry, first) == first
+        kept = await records.describe(registry, second)
+        assert (kept.schema, kept.partitioner) == (second.schema, first.partitioner)
+        assert (await records.read_description(registry)).partitioner == first.partitioner
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        run(cluster, scenario)
 
 
 def test_the_description_and_a_large_model_come_back(cluster):

@@ -8,7 +8,7 @@ from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, save_chain, stand_in
 from graphtide.model.steps import Aggregate, Chain, Normalize, Smooth
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 
 TURN = np.random.default_rng(0).uniform(-0.5, 0.5, (4, 4))
@@ -33,7 +33,7 @@ def largest_error(steps, features, src, dst):
     replica.run_until_quiet()
     served = np.empty((len(ids), 4))
     for worker in replica.workers:
-        owned = owners(ids, 2) == worker.index
+        owned = UNKEYED.owners(ids, 2) == worker.index
         served[owned] = worker.read(ids[owned])[1]
     return np.abs(served - oracle.reference(ids).embeddings).max()
 

@@ -152,11 +152,20 @@ def scenario_of(
 ) -> "Scenario":
     from graphtide.lab.bench import scenario
     from graphtide.lab.bench.marketplace import Marketplace
+    from graphtide.protocol.partition import Partitioner
 
     market = Marketplace(shares, secrets.randbits(32) if seed is None else seed, width, scale)
     updates = _per_second(rate, shares * scenario.SHARE_UPDATES_PER_SECOND)
     reads = _per_second(read_rate, shares * scenario.SHARE_READS_PER_SECOND)
-    plain = scenario.Scenario(workload, market, shares, updates, reads, seconds)
+    plain = scenario.Scenario(
+        workload,
+        market,
+        shares,
+        updates,
+        reads,
+        seconds,
+        partitioner=Partitioner.seeded(market.seed),
+    )
     if workload is Workload.OVERLOAD:
         return replace(plain, updates_per_second=2 * updates, recovery_seconds=20)
     return plain

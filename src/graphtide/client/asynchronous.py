@@ -113,6 +113,7 @@ class AsyncClient:
 
     def __init__(self, access: Access, description: Description, session: _Session) -> None:
         self.feature_width = description.schema.width
+        self.partitioner = description.partitioner
         self._schema = description.schema
         self._access = access
         self._role = role_claimed(access.token)
@@ -266,7 +267,8 @@ class Connecting:
             log = await connection.connect(self._access.urls, self._access.token)
             on_failure.push_async_callback(log.close)
             description = await read_description(Registry(log))
-            follower = await Follower.start(Directory(Registry(log)), self._access.token)
+            directory = Directory(Registry(log), description.partitioner)
+            follower = await Follower.start(directory, self._access.token)
             client = AsyncClient(self._access, description, _Session(log, follower))
             on_failure.push_async_callback(client.close)
             if self._seen is not None:

@@ -12,6 +12,7 @@ from graphtide.log.lineup import Replica, State, watch_lineup
 from graphtide.log.registry import Registry, watch_membership
 from graphtide.log.relays import watch_relays
 from graphtide.protocol.access import Address
+from graphtide.protocol.partition import Partitioner
 
 
 class Directory:
@@ -21,8 +22,9 @@ class Directory:
     workers: Addresses
     relays: list[Address]
 
-    def __init__(self, registry: Registry) -> None:
+    def __init__(self, registry: Registry, partitioner: Partitioner) -> None:
         self._registry = registry
+        self._partitioner = partitioner
         self._unheard = {"lineup", "members", "relays"}
         self._changed = asyncio.Event()
         watches = (self._watch_lineup(), self._watch_members(), self._watch_relays())
@@ -45,7 +47,9 @@ class Directory:
     async def _watch_lineup(self) -> None:
         async for lineup in watch_lineup(self._registry):
             states = {replica.state for replica in lineup.replicas}
-            self.cohorts = {state: _cohort(lineup.in_state(state)) for state in states}
+            self.cohorts = {
+                state: _cohort(lineup.in_state(state), self._partitioner) for state in states
+            }
             self._heard("lineup")
 
     async def _watch_members(self) -> None:
@@ -64,7 +68,7 @@ class Directory:
             self._changed.set()
 
 
-def _cohort(replicas: list[Replica]) -> Cohort:
+def _cohort(replicas: list[Replica], partitioner: Partitioner) -> Cohort:
     first = replicas[0]
     numbers = tuple(replica.number for replica in replicas)
-    return Cohort(numbers, first.workers, first.model, first.output_width)
+    return Cohort(numbers, first.workers, first.model, first.output_width, partitioner)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.partition import owners, scramble
+from graphtide.protocol.partition import Partitioner
 
 MISSING = -1  # the position of a row that has not come
 
@@ -19,6 +19,7 @@ class Cohort(NamedTuple):
     workers: int  # in each
     model: str
     width: int
+    partitioner: Partitioner
 
 
 class Lookup:
@@ -28,8 +29,9 @@ class Lookup:
         self, wanted: Int64s, at_least: int, cohort: Cohort, on_progress: Callable[[], None]
     ) -> None:
         """`wanted` is int64 [1 or more], and may have repeats."""
-        self.ids, self.rows = _distinct(wanted)  # `rows` says where each of `wanted` is in `ids`
-        self.owners = owners(self.ids, cohort.workers)  # in rising order
+        # `rows` says where each of `wanted` is in `ids`.
+        self.ids, self.rows = _distinct(wanted, cohort.partitioner)
+        self.owners = cohort.partitioner.owners(self.ids, cohort.workers)  # in rising order
         self.at_least = at_least
         self.eager = False  # for the rows of whichever replica is ahead
         self.on_progress = on_progress
@@ -59,9 +61,9 @@ class Counters:
         self.distinct_ids += len(lookup.ids)
 
 
-def _distinct(ids: Int64s) -> tuple[Int64s, Int64s]:
+def _distinct(ids: Int64s, partitioner: Partitioner) -> tuple[Int64s, Int64s]:
     """Each id once, grouped by owner in order of partition; and where each of `ids` is in that."""
-    order = scramble(ids).argsort()
+    order = partitioner.scramble(ids).argsort()
     ordered = ids[order]
     is_first = np.empty(len(ids), np.bool_)
     is_first[0] = True

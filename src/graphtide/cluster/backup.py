@@ -96,7 +96,9 @@ async def _attempt_patiently(
             description = await read_description(Registry(log))
             (draft / MODEL).write_bytes(await read_model(Registry(log), replica.model))
         with tempfile.TemporaryFile(dir=draft) as scratch:
-            spill = Spill(scratch, replica.workers, description.schema.width)
+            spill = Spill(
+                scratch, replica.workers, description.schema.width, description.partitioner
+            )
             attempt = _Attempt(log, description, replica, spill, draft, patience_s)
             try:
                 position, seniority = await attempt.copy(token, progress)
@@ -163,7 +165,7 @@ class _Attempt(NamedTuple):
         """Returns a position and a spread list that none of the snapshots is ahead of."""
         registry = Registry(self.log)
         storage = open_storage(registry, self.description.storage, token)
-        snapshots = Snapshots(registry, self.replica.layout, storage)
+        snapshots = Snapshots(registry, self.replica.layout, storage, self.description.partitioner)
         for partition in range(self.replica.workers):
             async with asyncio.timeout(self.patience_s):
                 while (image := await snapshots.load(partition)).position < oldest:

@@ -27,6 +27,7 @@ from graphtide.log.storage.config import Stores
 from graphtide.log.storage.directory import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import DEFAULT_FEATURE_LIMIT
 
 CHECK_INTERVAL_S = 0.1
@@ -117,9 +118,14 @@ def initialise(
     from graphtide.model.files import load_model
 
     parsed, shape = load_model(model, _limit(options.feature_limit)), options.shape
-    description = Description(schema=parsed.schema, storage=options.bucket or Stores())
+    wanted = Description(
+        schema=parsed.schema,
+        storage=options.bucket or Stores(),
+        partitioner=options.partitioner or Partitioner.random(),
+    )
     design = Design(shape.replicas, shape.workers, model_name(model), parsed.output_width)
-    if patience.wait(_prepare_log(access, description, model), lambda: "starting the log"):
+    description = patience.wait(_prepare_log(access, wanted, model), lambda: "starting the log")
+    if description is None:
         return
     if options.bucket is None:
         await_stores(access, shape.workers, patience)
@@ -179,14 +185,14 @@ def _limit(feature_limit: float | None) -> float:
     return DEFAULT_FEATURE_LIMIT if feature_limit is None else feature_limit
 
 
-async def _prepare_log(access: Access, description: Description, model: bytes) -> bool:
-    """Returns whether the graph has already been loaded."""
+async def _prepare_log(access: Access, wanted: Description, model: bytes) -> Description | None:
+    """Returns the description to load the graph by, or None if it has already been loaded."""
     async with connected(access) as log:
         await create_streams(log)
         registry = Registry(log)
         if not (lineup := await current_lineup(registry)).serving:
-            await describe(registry, description)
+            description = await describe(registry, wanted)
             await store_model(registry, model)
-            return False
+            return description
         _require_serving(lineup, model)
-        return True
+        return None

@@ -16,6 +16,7 @@ from graphtide.gateway.config import Certificate
 from graphtide.log.storage.config import Bucket
 from graphtide.protocol.access import Access
 from graphtide.protocol.formats import FOLDER_FORMAT, format_of, require_format
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.tls import is_encrypted
 from graphtide.protocol.updates import DEFAULT_FEATURE_LIMIT
 
@@ -81,6 +82,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     keeper: bool = True
     ray: str | None = None  # the address of the Ray cluster that the nodes run on, if any
     certificate: Certificate | None = None  # the operator's own, for the gateway
+    partitioner: Partitioner | None = None  # if one was asked for. The log has the one in use
     first_name: str | None = None  # keeps `name` when the token changes
     format: int = FOLDER_FORMAT
 

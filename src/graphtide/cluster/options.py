@@ -12,6 +12,7 @@ from graphtide.gateway.config import Certificate
 from graphtide.log.storage.config import Bucket
 from graphtide.log.storage.directory import FEW_WORKERS
 from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.tls import is_encrypted
 
 
@@ -35,6 +36,7 @@ class Options:
     ray: str | None = None  # the address of a Ray cluster to run on
     tls: bool | None = None
     certificate: Certificate | None = None  # for the gateway to show
+    partitioner: Partitioner | None = None  # for repeatable runs; by default, a secret one
 
     @classmethod
     def of(cls, config: ClusterConfig, model: Path | None, graph: Path | None) -> "Options":
@@ -114,6 +116,7 @@ _SETTINGS = [
     "keeper",
     "ray",
     "certificate",
+    "partitioner",
 ]
 
 

@@ -16,7 +16,7 @@ from graphtide.dataflow.ports import Audit, AuditReport, Round
 from graphtide.dataflow.reading import Reader
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Bools, Floats, Int64s
-from graphtide.protocol.partition import HALF, scramble
+from graphtide.protocol.partition import HALF
 
 
 def audit(
@@ -24,8 +24,8 @@ def audit(
 ) -> Generator[Round, None, AuditReport]:
     """Runs between two windows."""
     homes = graph.live_homes()
-    homes, listed = homes[_in_stripe(graph.homes.ids[homes], mark)], graph.seniority.ids
-    spread = np.append(graph.spread_homes, graph.parts(listed[_in_stripe(listed, mark)]))
+    homes, listed = homes[_in_stripe(graph, graph.homes.ids[homes], mark)], graph.seniority.ids
+    spread = np.append(graph.spread_homes, graph.parts(listed[_in_stripe(graph, listed, mark)]))
     digest = _digest(graph, homes, reader)
     wrong_aggregators = wrong_mirrors = 0
     for layer in layers:
@@ -36,8 +36,8 @@ def audit(
     return AuditReport(*mark, wrong_aggregators, wrong_mirrors, digest)
 
 
-def _in_stripe(ids: Int64s, mark: Audit) -> Bools:
-    chosen: Bools = (scramble(ids) >> HALF) % mark.stripes == mark.stripe
+def _in_stripe(graph: Partition, ids: Int64s, mark: Audit) -> Bools:
+    chosen: Bools = (graph.partitioner.scramble(ids) >> HALF) % mark.stripes == mark.stripe
     return chosen
 
 
@@ -68,7 +68,7 @@ def _check_aggregators(layer: Layer, homes: Int64s) -> Generator[Round, None, in
 
 
 def _digest(graph: Partition, homes: Int64s, reader: Reader) -> int:
-    ids = graph.homes.ids[homes]
+    ids, scramble = graph.homes.ids[homes], graph.partitioner.scramble
     rows = np.hstack([graph.features.array[homes], reader.read(ids)[1]])
     words = (rows + np.float32(0)).view(np.int32)  # no negative zeros
     summary = np.einsum("vw,w->v", words, np.arange(1, 2 * rows.shape[1], 2))

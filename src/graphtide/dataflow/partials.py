@@ -26,7 +26,6 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.spread import are_parts
 from graphtide.model.weights import Aggregation
 from graphtide.protocol.arrays import Float32s, Float64s, Int64s
-from graphtide.protocol.partition import owners
 
 
 class Partials:
@@ -80,7 +79,8 @@ class Partials:
         """Those of the homes that are parts, and the owners of their vertices."""
         graph = self._graph
         parts = homes[are_parts(graph.homes.ids[homes])]
-        return parts, owners(graph.seniority.real_ids(graph.homes.ids[parts]), graph.workers)
+        ids = graph.seniority.real_ids(graph.homes.ids[parts])
+        return parts, graph.partitioner.owners(ids, graph.workers)
 
     def _partials_of(self, inputs: Inputs, totals: Totals, parts: Int64s) -> NDArray[Any]:
         graph, partials = self._graph, np.empty(len(parts), self._partial)

@@ -15,16 +15,16 @@ from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.records import OP_SHIFT, POSITION_SHIFT, TAG_MASK, VERTEX, ops_of, positions_of
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Op
 
 _NEVER = np.iinfo(np.int64).max
 _BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
 
 
-def patch_of(image: Image, partition: int, workers: int) -> Image:
+def patch_of(image: Image, partition: int, workers: int, partitioner: Partitioner) -> Image:
     """The part of an image that this partition of `workers` owns."""
-    is_owned = owners(image.vertex_ids, workers) == partition
+    is_owned = partitioner.owners(image.vertex_ids, workers) == partition
     entries = image.entries[np.repeat(is_owned, image.lengths)]
     is_named = np.zeros(len(image.neighbour_ids), np.bool_)
     is_named[entries >> NUMBER_SHIFT] = True
@@ -43,9 +43,12 @@ class Patchwork(NamedTuple):
 
     image: Image
     positions: Int64s  # by partition of the old size; 0 for those that it has nothing of
+    partitioner: Partitioner
 
     @classmethod
-    def sew(cls, patches: Sequence[Image], partitions: range, old_workers: int) -> Self:
+    def sew(
+        cls, patches: Sequence[Image], partitions: range, old_workers: int, partitioner: Partitioner
+    ) -> Self:
         """Join what `patch_of` gave for each of these old partitions."""
         positions = np.zeros(old_workers, np.int64)
         positions[partitions] = [patch.position for patch in patches]
@@ -61,7 +64,7 @@ class Patchwork(NamedTuple):
             entries=entries,
             spread_ids=max((patch.spread_ids for patch in patches), key=len),
         )
-        return cls(image, positions)
+        return cls(image, positions, partitioner)
 
     @property
     def whole_at(self) -> int:
@@ -82,7 +85,7 @@ class Patchwork(NamedTuple):
         return merge(records, np.concatenate([due.features, undoing.features]), after=0)
 
     def _position_of(self, ids: Int64s) -> Int64s:
-        return self.positions[owners(ids, len(self.positions))]
+        return self.positions[self.partitioner.owners(ids, len(self.positions))]
 
     def _undo(self, removed: Int64s, removed_at: Int64s) -> Routed:
         """Records that restore, at each patch's position, what earlier removals take from it."""

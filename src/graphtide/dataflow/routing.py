@@ -29,7 +29,7 @@ from graphtide.graph.records import (
 from graphtide.graph.spread import Seniority
 from graphtide.model.compiling import inline, kernel
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Batch, Op
 
 _NOBODY = -1
@@ -88,9 +88,12 @@ class Router:
         return Routed(records[:due], features[:featured])
 
 
-def route(batch: Batch, workers: int, positions: Int64s | int = 0) -> list[Routed]:
+def route(
+    batch: Batch, workers: int, positions: Int64s | int = 0, partitioner: Partitioner = UNKEYED
+) -> list[Routed]:
     """What each partition gets of a batch, if no vertex is spread."""
-    records, features = _route(batch, workers, positions, Seniority(np.zeros(0, np.int64)))
+    unspread = Seniority(np.zeros(0, np.int64))
+    records, features = _route(batch, workers, positions, unspread, partitioner)
     return [Routed(*part) for part in zip(records.split(), features.split(), strict=True)]
 
 
@@ -123,16 +126,20 @@ def _route_all(batches: Sequence[tuple[int, Batch]], graph: Partition) -> tuple[
     joined = Batch(*map(np.concatenate, zip(*(batch for _, batch in batches), strict=True)))
     sizes = [len(batch.op) for _, batch in batches]
     positions = np.repeat([position for position, _ in batches], sizes)
-    return _route(joined, graph.workers, positions, graph.seniority)
+    return _route(joined, graph.workers, positions, graph.seniority, graph.partitioner)
 
 
 def _route(
-    batch: Batch, workers: int, positions: Int64s | int, seniority: Seniority
+    batch: Batch,
+    workers: int,
+    positions: Int64s | int,
+    seniority: Seniority,
+    partitioner: Partitioner,
 ) -> tuple[Table, Table]:
     src, dst = (np.require(ids, np.int64, ["C", "W", "A"]) for ids in (batch.src, batch.dst))
     details = np.left_shift(positions, POSITION_SHIFT) | batch.kind.astype(np.int64) << 1
     details |= batch.op.astype(np.int64) << OP_SHIFT
-    src_owners, dst_owners = owners(src, workers), owners(dst, workers)
+    src_owners, dst_owners = partitioner.owners(src, workers), partitioner.owners(dst, workers)
     if seniority:  # the owner of an edge's senior end keeps nothing of it
         src_owners[seniority.outranks(src, dst) & (batch.op <= Op.REMOVE_EDGE)] = _NOBODY
         dst_owners[seniority.outranks(dst, src)] = _NOBODY

@@ -40,6 +40,7 @@ from graphtide.graph.partition import HUB_ORDER, Partition
 from graphtide.graph.spread import giant_length
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.partition import UNKEYED, Partitioner
 
 _AUDITS_KEPT = 16
 
@@ -68,13 +69,15 @@ class Worker:
         workers: int,
         start: Image | Patchwork | None,
         tuning: Tuning | None = None,
+        *,
+        partitioner: Partitioner = UNKEYED,
     ) -> None:
         tuning = tuning or Tuning()
         self._patchwork = start if isinstance(start, Patchwork) else None
         image = start.image if isinstance(start, Patchwork) else start
         self.index = index
         self.grid = Grid(index, workers, tuning.most_direct)
-        self.graph = Partition(model.schema.width, workers, tuning.hub_order, index)
+        self.graph = Partition(model.schema.width, workers, tuning.hub_order, index, partitioner)
         self.spreading = Spreading(
             self.grid, self.graph, tuning.giant_length or giant_length(workers)
         )

@@ -18,7 +18,6 @@ from graphtide.gateway.sharing import Shared
 from graphtide.log.connection import happens_within
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.partition import owners
 from graphtide.protocol.updates import check_ids
 
 RANGES = 64  # of the scrambled ids, in a token: it stays short, whatever the number of workers
@@ -63,9 +62,9 @@ class Backend:
         checked, floors = check_ids(ids), Floors(RANGES)
         if seen is not None:
             floors.adopt(seen)
-        ranges = owners(checked, RANGES)
-        wanted = floors.of(ranges)
         client = await self.client(timeout_s)
+        ranges = client.partitioner.owners(checked, RANGES)
+        wanted = floors.of(ranges)
         while True:
             left_s = max(0.0, deadline_s - time.monotonic())
             result = await client.read(checked, at_least=at_least, timeout=left_s)

@@ -11,7 +11,7 @@ from graphtide.graph.columns import Column
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.lanes import LANES, aligned_zeros, first_lane, load, prefetch, splat
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.partition import scramble
+from graphtide.protocol.partition import UNKEYED, Partitioner
 
 FREE = -1
 
@@ -27,7 +27,8 @@ _KEY, _NUMBER = range(2)  # the key is the id's complement, so that zero means a
 class Index:
     """Numbers ids from 1 up, and reuses the numbers that are released."""
 
-    def __init__(self) -> None:
+    def __init__(self, partitioner: Partitioner = UNKEYED) -> None:
+        self._scramble = partitioner.scramble
         self._ids = Column(np.int64, blank=FREE)
         self._ids.extend_to(1)
         self._free: Int64s = np.zeros(0, np.int64)
@@ -60,7 +61,7 @@ class Index:
         missing = np.flatnonzero(numbers == 0)
         if len(missing):
             # In scrambled order, so that each worker's ids are together, and in its own order.
-            distinct, repeats = np.unique(scramble(ids[missing]), return_inverse=True)
+            distinct, repeats = np.unique(self._scramble(ids[missing]), return_inverse=True)
             new_ids = np.empty(len(distinct), np.int64)
             new_ids[repeats] = ids[missing]
             numbers[missing] = self._add_new(new_ids)[repeats]

@@ -26,7 +26,7 @@ from graphtide.graph.spread import UNLISTED, Seniority, are_parts, part_ids
 from graphtide.graph.subscribers import Subscribers
 from graphtide.model.compiling import kernel
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Op
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
@@ -41,10 +41,15 @@ class Partition:
     """The part of the graph that worker `index` of `workers` owns."""
 
     def __init__(
-        self, width: int, workers: int = 1, hub_order: int = HUB_ORDER, index: int = 0
+        self,
+        width: int,
+        workers: int = 1,
+        hub_order: int = HUB_ORDER,
+        index: int = 0,
+        partitioner: Partitioner = UNKEYED,
     ) -> None:
-        self.workers, self._index = workers, index
-        self.homes, self.mirrors = Index(), Index()
+        self.workers, self._index, self.partitioner = workers, index, partitioner
+        self.homes, self.mirrors = Index(partitioner), Index(partitioner)
         self.sources = Lists(hub_order)
         self.subscribers = Subscribers(workers)
         self.plain_targets, self.hub_targets = Lists(_TARGETS_ORDER), Lists(_TARGETS_ORDER)
@@ -87,7 +92,7 @@ class Partition:
         edges = self._take_out(ids, changes)
         ranks = len(self.seniority) + np.arange(len(ids))
         self.seniority = Seniority(np.concatenate([self.seniority.ids, ids]))
-        homes = self.homes.add(ids[owners(ids, self.workers) == self._index])
+        homes = self.homes.add(ids[self.partitioner.owners(ids, self.workers) == self._index])
         self.spread_homes = np.append(self.spread_homes, homes)
         parts = self.homes.add(part_ids(ranks))
         self._add_mirrors(ids)
@@ -189,7 +194,7 @@ class Partition:
         """Their numbers. Also makes room for all the homes that there are."""
         mirrors = self.mirrors.add(ids)
         self._extend()
-        self._keepers.array[mirrors] = owners(ids, self.workers)
+        self._keepers.array[mirrors] = self.partitioner.owners(ids, self.workers)
         if self.seniority:
             self._keepers.array[mirrors[self.seniority.ranks(ids) != UNLISTED]] = self._index
         return mirrors

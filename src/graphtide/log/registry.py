@@ -22,7 +22,8 @@ from graphtide.log.link import Message
 from graphtide.log.storage.config import StorageConfig
 from graphtide.log.streams import PATIENCE_S, REGISTRY, Conflict, Record, as_record
 from graphtide.protocol.access import Address
-from graphtide.protocol.formats import LOG_FORMAT, format_of, require_format
+from graphtide.protocol.formats import LOG_FORMAT, OLDEST_LOG_FORMAT, format_of, require_format
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Schema
 
 _ID_HEADER = "Nats-Msg-Id"
@@ -251,12 +252,23 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
 
     schema: Schema
     storage: StorageConfig
+    partitioner: Partitioner = UNKEYED
     format: int = LOG_FORMAT
 
 
-async def describe(registry: Registry, description: Description) -> None:
-    """Record the cluster's description."""
-    await registry.put(_DESCRIPTION_KEY, msgspec.json.encode(description))
+async def describe(registry: Registry, description: Description) -> Description:
+    """Record the cluster's description, and return what was recorded.
+
+    The first partitioner stays: after an interrupted start, running processes may have read it.
+    """
+
+    def parse(entry: Entry | None) -> Description | None:
+        return _description(entry.value) if entry else None
+
+    def change(old: Description | None) -> Description:
+        return msgspec.structs.replace(description, partitioner=(old or description).partitioner)
+
+    return change(await change_record(registry, _DESCRIPTION_KEY, parse, change))
 
 
 async def read_description(registry: Registry) -> Description:
@@ -271,7 +283,7 @@ async def check_format(registry: Registry) -> None:
 
 
 def _description(value: bytes) -> Description:
-    require_format("this cluster's log", format_of(value), LOG_FORMAT)
+    require_format("this cluster's log", format_of(value), LOG_FORMAT, OLDEST_LOG_FORMAT)
     return msgspec.json.decode(value, type=Description)
 
 

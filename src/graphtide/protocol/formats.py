@@ -8,7 +8,8 @@ import msgspec
 
 from graphtide.protocol.errors import Error
 
-LOG_FORMAT = 1  # all that the log keeps or carries: cuts, parcels, checkpoints, registry, requests
+LOG_FORMAT = 2  # all that the log keeps or carries: cuts, parcels, checkpoints, registry, requests
+OLDEST_LOG_FORMAT = 1  # that still opens. It differs only in having no partitioning key
 PEER_FORMAT = 2  # what nodes send straight to each other: rounds, datagrams, snapshots' transfers
 FOLDER_FORMAT = 1  # the files in the folder of a cluster that `up` started
 
@@ -26,8 +27,9 @@ def format_of(document: bytes) -> int:
     return msgspec.json.decode(document, type=_Versioned).format
 
 
-def require_format(what: str, found: int, known: int) -> None:
-    if found != known:
+def require_format(what: str, found: int, known: int, oldest: int | None = None) -> None:
+    if not (oldest or known) <= found <= known:
+        formats = f"formats {oldest} to {known}" if oldest else f"format {known}"
         raise UnknownFormat(
-            f"{what} has format {found}, and this release of Graphtide knows only format {known}"
+            f"{what} has format {found}, and this release of Graphtide knows only {formats}"
         )

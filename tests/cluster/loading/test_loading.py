@@ -1,4 +1,5 @@
 import asyncio
+import pickle
 import subprocess
 import sys
 import threading
@@ -28,8 +29,8 @@ from graphtide.log.lineup import Design, Lineup, current_lineup
 from graphtide.log.registry import Description, Registry
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.protocol.access import Access
-from graphtide.protocol.partition import owners, scramble
 from graphtide.protocol.updates import Batch, Schema
+from tests.keys import PARTITIONER
 from tests.log.rig import LogCluster
 from tests.log.storage.servers import StoreCluster, eventually, export_keys, objects_of, s3_server
 
@@ -41,7 +42,7 @@ DESIGN = Design(1, WORKERS, "a model", 4)
 @pytest.fixture
 def cluster(tmp_path):
     with LogCluster(tmp_path, sequencers=False) as log, StoreCluster(tmp_path, log) as stores:
-        description = Description(schema=SCHEMA, storage=stores.storage)
+        description = Description(schema=SCHEMA, storage=stores.storage, partitioner=PARTITIONER)
         yield log, stores, Load(Access(list(log.urls), log.token), description, DESIGN, id)
 
 
@@ -69,7 +70,7 @@ def contents(images: list[Image]) -> tuple[dict[int, list[float]], Counter]:
     features, arcs = {}, Counter()
     for partition, image in enumerate(images):
         assert image.position == 0
-        assert (owners(image.vertex_ids, len(images)) == partition).all()
+        assert (PARTITIONER.owners(image.vertex_ids, len(images)) == partition).all()
         rows = zip(image.vertex_ids.tolist(), image.features.tolist(), strict=True)
         features |= {vertex: row for vertex, row in rows if any(row)}
         vertices = np.repeat(image.vertex_ids, image.lengths).tolist()
@@ -87,7 +88,7 @@ def snapshots(log: LogCluster, load: Load) -> list[Image] | None:
             registry = Registry(connection)
             for layout in (await current_lineup(registry)).layouts:
                 storage = open_storage(registry, load.description.storage, log.token)
-                source = Snapshots(registry, layout, storage)
+                source = Snapshots(registry, layout, storage, PARTITIONER)
                 return [await source.load(partition) for partition in range(layout.workers)]
         return None
 
@@ -115,11 +116,9 @@ def test_after_a_broken_and_a_killed_load_only_the_next_one_counts(cluster, tmp_
 
     write_graph(tmp_path / "killed", seed=2)
     script = f"""
+import pickle
 from pathlib import PosixPath
-from graphtide.cluster.loading.load import Access, Description, Design, Load
-from graphtide.log.storage.config import Stores
-from graphtide.protocol.updates import Schema
-Load(*{load[:-1]!r}, id).from_folder({tmp_path / "killed"!r}, {scratch!r})
+pickle.loads({pickle.dumps(load)!r}).from_folder({tmp_path / "killed"!r}, {scratch!r})
 """
     stores.pause(1)
     stores.pause(2)  # so that it gets no further than one copy of a partition
@@ -163,7 +162,9 @@ def test_threads_build_a_partition_from_slices_in_scrambled_order(cluster, tmp_p
     assert contents(images) == expected
     for image in images:
         for ids in (image.vertex_ids, image.neighbour_ids[1:]):
-            assert scramble(ids).tolist() == sorted(set(scramble(ids).tolist()))
+            assert PARTITIONER.scramble(ids).tolist() == sorted(
+                set(PARTITIONER.scramble(ids).tolist())
+            )
 
 
 @contextmanager
@@ -285,7 +286,7 @@ def test_more_copies_of_an_edge_than_an_entry_can_count():
     copies = MAX_COPIES + 5
     ends, zeros = np.full(copies, 3), np.zeros(copies, np.uint8)
     batch = Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), np.float32))
-    image = assemble([lambda: route(batch, 1)], 16, np.zeros(0, np.int64))
+    image = assemble([lambda: route(batch, 1)], 16, np.zeros(0, np.int64), PARTITIONER)
     assert contents([image]) == ({}, {(3, 4, 1): copies, (4, 3, 0): copies})
     graph = Partition(16)
     graph.restore(image)

@@ -11,13 +11,15 @@ from graphtide.lab.bench.choices import Workload
 from graphtide.lab.bench.marketplace import Marketplace
 from graphtide.lab.bench.scenario import SALE_TICKS, Scenario
 from graphtide.lab.bench.streams import PURGED_CELEBRITY, PURGED_SELLER, open_stream
-from graphtide.protocol.partition import owners
+from tests.keys import PARTITIONER
 
 MARKET = Marketplace(shares=2, seed=5, scale=0.02)
 
 
 def scenario_of(workload, seconds=6, rate=5_000):
-    return Scenario(workload, MARKET, 4, rate, 80_000, seconds, warm_up_seconds=0)
+    return Scenario(
+        workload, MARKET, 4, rate, 80_000, seconds, warm_up_seconds=0, partitioner=PARTITIONER
+    )
 
 
 def batches(scenario):
@@ -117,7 +119,7 @@ def test_a_sale_hits_three_vertices_of_one_partition_and_moves_on():
         dst = concatenate(made[start : start + per_sale]).dst
         hot, counts = zip(*Counter(dst.tolist()).most_common(3), strict=True)
         assert 0.40 <= sum(counts) / len(dst) < 0.45
-        assert len(set(owners(MARKET.ids(np.array(hot)), 4))) == 1
+        assert len(set(PARTITIONER.owners(MARKET.ids(np.array(hot)), 4))) == 1
         degrees.append(max(MARKET.degrees(np.array(hot)) * (np.array(hot) < MARKET.vertices)))
     popular, cold, brand_new = degrees
     assert popular > 4 * cold > brand_new == 0

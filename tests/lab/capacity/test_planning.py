@@ -10,7 +10,7 @@ from graphtide.lab.bench.marketplace import Marketplace
 from graphtide.lab.capacity import planning
 from graphtide.lab.capacity.planning import Machine, plan
 from graphtide.lab.capacity.work import Demand, work
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED
 
 SMALL = Machine(cores=1, memory_gib=4)
 
@@ -24,7 +24,9 @@ def test_mirrors_are_as_many_as_in_a_marketplace(workers):
     market = Marketplace(shares=1, seed=0, scale=0.2)
     buyers, listings, _ = market.edges(0)
     senders, receivers = np.append(buyers, listings), np.append(listings, buyers)
-    mirrors = len(np.unique(senders * np.int64(workers) + owners(market.ids(receivers), workers)))
+    mirrors = len(
+        np.unique(senders * np.int64(workers) + UNKEYED.owners(market.ids(receivers), workers))
+    )
     demand = Demand(market.vertices, market.edge_count, 1, 1, 16)
     assert work(demand, workers, 0.5).mirrors == pytest.approx(mirrors / workers, rel=0.03)
 

@@ -13,6 +13,7 @@ from graphtide.log.snapshots.copies import survey_snapshots
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.storage.directory import Store, StoreDirectory, choose
 from graphtide.protocol.updates import Schema
+from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster
 from tests.log.storage.servers import StoreCluster, eventually, random_image, same
@@ -59,7 +60,7 @@ def test_snapshots_are_spread_evenly_and_outlive_the_stores_that_they_began_on(c
             async with asyncio.timeout(120), log.connected() as connection:
                 registry = Registry(connection)
                 storage = open_storage(registry, stores.storage, TOKEN)
-                return await scenario(Snapshots(registry, LAYOUT, storage), connection)
+                return await scenario(Snapshots(registry, LAYOUT, storage, PARTITIONER), connection)
 
         return asyncio.run(main())
 

@@ -19,8 +19,10 @@ from graphtide.log.snapshots.shelf import MAX_OPEN_TICKETS
 from graphtide.log.storage import wire
 from graphtide.log.storage.blobs import Blob, StorageError
 from graphtide.log.storage.config import Bucket
-from graphtide.protocol.formats import PEER_FORMAT
+from graphtide.protocol.formats import PEER_FORMAT, UnknownFormat
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Schema
+from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster, free_ports
 from tests.log.storage.servers import (
@@ -54,9 +56,10 @@ class Rig:
 
         return asyncio.run(main())
 
-    def run(self, scenario):
+    def run(self, scenario, partitioner=PARTITIONER):
         def begin(registry):
-            snapshots = Snapshots(registry, LAYOUT, open_storage(registry, self.storage, TOKEN))
+            storage = open_storage(registry, self.storage, TOKEN)
+            snapshots = Snapshots(registry, LAYOUT, storage, partitioner)
             return scenario(snapshots, Catalogue(registry, LAYOUT))
 
         return self.connected(begin)
@@ -144,6 +147,16 @@ def test_the_catalogue_only_moves_forward_and_history_takes_no_disk(rig, partiti
     assert saved == [True, True, False, False, True]
     assert rig.loads(partition, 13)
     rig.settles_on(partition, 13)
+
+
+@pytest.mark.parametrize("other", [Partitioner.seeded(1), UNKEYED])
+def test_a_snapshot_is_never_loaded_under_another_partitioning_key(rig, partition, other):
+    assert rig.save(partition, 1)
+    with pytest.raises(UnknownFormat, match="another partitioning key"):
+        rig.run(lambda snapshots, _: snapshots.load(partition), other)
+    assert rig.run(lambda snapshots, _: snapshots.save(partition, random_image(2)), other)
+    with pytest.raises(UnknownFormat, match="another partitioning key"):
+        rig.loads(partition, 2)
 
 
 def test_replicas_save_one_partition_while_others_load_it(rig, partition):

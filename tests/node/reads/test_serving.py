@@ -8,9 +8,9 @@ import pytest
 
 from graphtide.node.reads.listening import MAX_STRANGERS
 from graphtide.protocol import reads
-from graphtide.protocol.partition import owners
 from graphtide.protocol.reads import MAX_IDS, REQUEST, Answer
 from tests.client.fakes import TOKEN, FakeWorker, RawClient, ids_of, on_loop, until
+from tests.keys import PARTITIONER
 
 GREETING = reads.encode_greeting(TOKEN, 0, 0)
 OWNED = ids_of(0, 2, MAX_IDS)
@@ -39,7 +39,7 @@ async def serving():
 
 def owned_negative_id():
     ids = -np.arange(1, 50)
-    return ids[owners(ids, 2) == 0][:1]
+    return ids[PARTITIONER.owners(ids, 2) == 0][:1]
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ from graphtide.graph.image import Image
 from graphtide.graph.index import FREE, Index
 from graphtide.graph.records import TAG_MASK, ops_of
 from graphtide.protocol.arrays import Float32s, Int32s, Int64s
-from graphtide.protocol.partition import scramble
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Op
 
 FetchSlice = Callable[[], list[Routed]]
@@ -43,7 +43,11 @@ class _Slice(NamedTuple):
 
 
 def assemble(
-    slices: Sequence[FetchSlice], width: int, spread_ids: Int64s, threads: int = 1
+    slices: Sequence[FetchSlice],
+    width: int,
+    spread_ids: Int64s,
+    partitioner: Partitioner,
+    threads: int = 1,
 ) -> Image:
     """The graph at position 0. There must be at least one slice, though it may have no records."""
     neighbours, lock = Index(), threading.Lock()
@@ -56,8 +60,10 @@ def assemble(
         return numbers
 
     with ThreadPoolExecutor(threads) as pool:
-        numbered = list(pool.map(lambda fetch: _number(fetch(), width, number_neighbours), slices))
-        neighbour_ids, ranks = _in_scrambled_order(neighbours)
+        numbered = list(
+            pool.map(lambda fetch: _number(fetch(), width, number_neighbours, partitioner), slices)
+        )
+        neighbour_ids, ranks = _in_scrambled_order(neighbours, partitioner)
         ranks += 1  # as in a worker's own images, neighbour 0 is nobody
         lists = pool.map(lambda each: _sort(each, ranks), numbered)
         lengths, entries = map(list, zip(*lists, strict=True))
@@ -76,7 +82,10 @@ def assemble(
 
 
 def _number(
-    segments: list[Routed], width: int, number_neighbours: Callable[[Int64s], Int64s]
+    segments: list[Routed],
+    width: int,
+    number_neighbours: Callable[[Int64s], Int64s],
+    partitioner: Partitioner,
 ) -> _Slice:
     """Replace the ids of a slice's records by numbers. Empties `segments`."""
     index, arcs, feature_changes = Index(), [], []
@@ -90,7 +99,7 @@ def _number(
             numbers, neighbours, details = numbers[is_edge], neighbours[is_edge], details[is_edge]
         tags = (details & TAG_MASK).astype(np.int16)
         arcs.append(_Arcs(numbers, number_neighbours(neighbours).astype(np.int32), tags))
-    ids, ranks = _in_scrambled_order(index)
+    ids, ranks = _in_scrambled_order(index, partitioner)
     features = np.zeros((len(ids), width), np.float32)
     for numbers, rows in feature_changes:
         featured, from_end = np.unique(numbers[::-1], return_index=True)
@@ -98,10 +107,10 @@ def _number(
     return _Slice(ids, features, ranks, arcs)
 
 
-def _in_scrambled_order(index: Index) -> tuple[Int64s, Int64s]:
+def _in_scrambled_order(index: Index, partitioner: Partitioner) -> tuple[Int64s, Int64s]:
     """The index's ids in that order, and for each of its numbers the place of the id."""
     numbers = np.flatnonzero(index.ids != FREE)
-    numbers = numbers[np.argsort(scramble(index.ids[numbers]))]
+    numbers = numbers[np.argsort(partitioner.scramble(index.ids[numbers]))]
     ranks = np.zeros(len(index.ids), np.int64)
     ranks[numbers] = np.arange(len(numbers))
     return index.ids[numbers], ranks

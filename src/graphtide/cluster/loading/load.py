@@ -73,11 +73,12 @@ class Load(NamedTuple):
 
     def from_nothing(self) -> None:
         """An empty graph has snapshots too, so that having none can only mean a fault."""
-        image = assemble([list], self.description.schema.width, np.zeros(0, np.int64))
+        partitioner = self.description.partitioner
+        image = assemble([list], self.description.schema.width, np.zeros(0, np.int64), partitioner)
 
         async def save(registry: Registry, layout: Layout) -> None:
             storage = open_storage(registry, self.description.storage, self.access.token)
-            snapshots = Snapshots(registry, layout, storage)
+            snapshots = Snapshots(registry, layout, storage, partitioner)
             for partition in range(layout.workers):
                 await snapshots.save_first(partition, image)
                 self.progress((partition + 1) / layout.workers)

@@ -174,7 +174,8 @@ class _Loader:
         """What goes wrong is for the coordinator to hear, who tells every loader."""
         bulletin, width = self._bulletin, orders.description.schema.width
         try:
-            spill = Spill(self._scratch, shuffle.count_buckets(orders.layout.workers), width)
+            buckets = shuffle.count_buckets(orders.layout.workers)
+            spill = Spill(self._scratch, buckets, width, orders.description.partitioner)
             bulletin.sample = (await asyncio.to_thread(self._route, orders, spill)).tobytes()
             bulletin.awaits_sources = True
             sources = await self._sources
@@ -228,9 +229,9 @@ class _Loader:
 
     async def _build(self, orders: Orders, sources: Sources, spread_ids: Int64s) -> None:
         layout, registry = orders.layout, Registry(self._log)
-        width = orders.description.schema.width
+        width, partitioner = orders.description.schema.width, orders.description.partitioner
         storage = open_storage(registry, orders.description.storage, self._token)
-        snapshots = Snapshots(registry, layout, storage)
+        snapshots = Snapshots(registry, layout, storage, partitioner)
         partitions = range(self._part.number, layout.workers, orders.loaders)
         threads = min(self._part.threads or len(os.sched_getaffinity(0)), _MOST_THREADS)
         # Loaders with no partition add nothing to the progress, so these make up for them.
@@ -248,7 +249,7 @@ class _Loader:
         def build(partition: int) -> Image:
             slices = shuffle.slices_of(partition, layout.workers, sources.rows)
             fetches = [partial(fetch, *each, len(slices)) for each in slices]
-            return assemble(fetches, width, spread_ids, threads)
+            return assemble(fetches, width, spread_ids, partitioner, threads)
 
         for partition in partitions:
             await snapshots.save_first(partition, await asyncio.to_thread(build, partition))

@@ -12,7 +12,7 @@ from graphtide.log.registry import Description
 from graphtide.protocol.access import Address
 from graphtide.protocol.errors import InvalidInput
 
-LOAD_SUBJECT = "loading.v1"
+LOAD_SUBJECT = "loading.v2"
 SILENCE_S = 90.0  # after which the other side is taken for dead
 SAMPLES_OF_A_GIANT = 32  # ends of edges are sampled so that the smallest giant gets this many
 

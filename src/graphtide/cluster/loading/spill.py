@@ -12,7 +12,8 @@ from typing import IO
 import numpy as np
 
 from graphtide.dataflow.routing import Routed, route
-from graphtide.protocol.arrays import Bytes
+from graphtide.protocol.arrays import Bytes, Int64s
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Batch
 
 _JOINED_BYTES = 16 << 20  # routed at once, so that even 1,000 buckets get segments of some size
@@ -21,21 +22,22 @@ _JOINED_BYTES = 16 << 20  # routed at once, so that even 1,000 buckets get segme
 class Spill:
     """One thread writes it, and then any may read."""
 
-    def __init__(self, file: IO[bytes], buckets: int, width: int) -> None:
+    def __init__(self, file: IO[bytes], buckets: int, width: int, partitioner: Partitioner) -> None:
         self._file = file
         self._width = width
+        self._partitioner = partitioner
         self._segments: list[list[tuple[int, int]]] = [[] for _ in range(buckets)]  # offset, size
 
     def write(self, batches: Iterable[Batch]) -> None:
         """Route the batches of a graph that is being loaded, and keep the records."""
         for batch in _joined(batches):
-            self._keep(route(batch, len(self._segments)))
+            self._keep(batch, 0)
 
     def write_from_log(self, batches: list[tuple[int, Batch]]) -> None:
         """Likewise for batches with their positions."""
         if batches:
             positions = np.repeat([at for at, _ in batches], [len(each.op) for _, each in batches])
-            self._keep(route(_join([each for _, each in batches]), len(self._segments), positions))
+            self._keep(_join([each for _, each in batches]), positions)
 
     def read(self, buckets: Iterable[int]) -> Iterator[Routed]:
         for offset, size in (each for bucket in buckets for each in self._segments[bucket]):
@@ -44,7 +46,8 @@ class Spill:
                 raise OSError("the scratch file has been cut short")
             yield unpack(content, self._width)
 
-    def _keep(self, by_bucket: list[Routed]) -> None:
+    def _keep(self, batch: Batch, positions: Int64s | int) -> None:
+        by_bucket = route(batch, len(self._segments), positions, self._partitioner)
         for segments, routed in zip(self._segments, by_bucket, strict=True):
             if len(routed.records):
                 offset = self._file.tell()

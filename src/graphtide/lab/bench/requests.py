@@ -11,7 +11,6 @@ from graphtide.lab.bench.choices import Workload
 from graphtide.lab.bench.marketplace import LISTING_STRIDE, ZIPF_EXPONENT, Purpose
 from graphtide.lab.bench.scenario import SALE_TICKS, TICKS_PER_SECOND, Scenario
 from graphtide.protocol.arrays import Int32s, Int64s
-from graphtide.protocol.partition import owners
 
 BLOCK_SECONDS = 0.2
 DRIFT_RANKS_PER_SECOND = 1
@@ -85,7 +84,8 @@ def one_of_each_partition(scenario: Scenario) -> Int32s:
     """Vertices of the loaded graph, in the order of their partitions."""
     market = scenario.market
     last = np.arange(market.vertices - 48 * scenario.workers, market.vertices, dtype=np.int32)
-    return last[np.unique(owners(market.ids(last), scenario.workers), return_index=True)[1]]
+    owners = scenario.partitioner.owners(market.ids(last), scenario.workers)
+    return last[np.unique(owners, return_index=True)[1]]
 
 
 def landmarks(scenario: Scenario, tick: int) -> Int32s:

@@ -89,6 +89,7 @@ def gather_evidence(
             model=model,
             graph=graph,
             cpus=rig.server_cpus,
+            partitioner=scenario.partitioner,
             keeper=False,  # a fault ends when the benchmark says so
         )
         began = time.monotonic()

@@ -11,7 +11,7 @@ import numpy as np
 from graphtide.lab.bench.choices import Workload
 from graphtide.lab.bench.marketplace import CELEBRITIES, LISTING_STRIDE, Marketplace, Purpose
 from graphtide.protocol.arrays import Int32s
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED, Partitioner
 
 TICKS_PER_SECOND = 50
 SHARE_UPDATES_PER_SECOND = 1_500
@@ -38,6 +38,7 @@ class Scenario:
     recovery_seconds: float = 0.0  # at the base rate
     newcomers: int = 0  # the numbers that earlier runs on the same cluster have used up
     celebrity_changes_at: float | None = None  # the second at which one gets new features, once
+    partitioner: Partitioner = UNKEYED  # the cluster's, by which sales and probes are aimed
 
     @property
     def measured_until(self) -> float:
@@ -96,7 +97,7 @@ class Scenario:
         cold = (self.market.listings - 1 - steps) * LISTING_STRIDE
         unborn = self._first_unborn(index) + steps * LISTING_STRIDE
         candidates = (popular, cold, unborn)[index % 3]
-        partitions = owners(self.market.ids(candidates), self.workers)
+        partitions = self.partitioner.owners(self.market.ids(candidates), self.workers)
         together = candidates[partitions == random.integers(self.workers)]
         return random.choice(together, SALE_VERTICES, replace=False)
 

@@ -25,6 +25,7 @@ from graphtide.lab.chaos.plan import KINDS, Plan, Step
 from graphtide.lab.chaos.promises import RECOVERY_LIMIT_S
 from graphtide.lab.chaos.recorder import recording
 from graphtide.lab.chaos.rig import Rig
+from graphtide.protocol.partition import Partitioner
 
 HISTORY = "history"
 CALM_S = 4.0
@@ -53,7 +54,11 @@ def run(folder: Path, settings: Settings) -> Path:
 def _run_here(folder: Path, settings: Settings) -> None:
     plan = settings.plan
     shape = msgspec.structs.asdict(plan.shape)
-    options = Options(**shape, snapshot_interval_s=plan.snapshot_interval_s)
+    options = Options(
+        **shape,
+        snapshot_interval_s=plan.snapshot_interval_s,
+        partitioner=Partitioner.seeded(plan.seed),
+    )
     rig = Rig(folder / "cluster", options, settings.sandboxed)
     load = recording(folder / HISTORY, rig.access, plan.seed, settings.load, rig.client_prefixes)
     with rig.running(), load as events:

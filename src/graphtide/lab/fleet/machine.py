@@ -4,6 +4,7 @@ The machine keeps a folder for as long as the cluster lives. In it, each run lea
 slice for the next, so that a large cluster need be loaded only once.
 """
 
+import asyncio
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -28,6 +29,7 @@ from graphtide.lab.fleet.team import PATIENCE_S, Team, assembled
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.arrays import Int32s
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.tokens import Role, narrow
 
 PROBE_EVERY_S = 0.05
@@ -82,11 +84,13 @@ def run(
         saved = post.folder / "slice.npz"
         oracle = _oracle(scenario, team, saved, watcher) if checks_answers else None
         watcher.doing("waiting for the cluster")
+        scenario = replace(scenario, partitioner=asyncio.run(_partitioner_of(post.cluster)))
         _await_fresh(post.cluster, scenario)
         note_start = partial(history_file.write_bytes, msgspec.json.encode(after))
         began, recording = _send_load(scenario, post, team, watcher, note_start)
         tallies, cores = tally(scenario, recording), round(recording.generator_cores, 2)
-        summary = Summary(scenario, post.index, team.size, began, tallies, cores)
+        public = replace(scenario, partitioner=UNKEYED)  # results are passed around
+        summary = Summary(public, post.index, team.size, began, tallies, cores)
         publish(summary)
         if oracle is not None:
             watcher.doing("checking live answers against the oracle")
@@ -143,6 +147,13 @@ def _oracle(scenario: Scenario, team: Team, saved: Path, watcher: Watcher) -> Sl
         watcher.doing("dealing the loaded graph to the oracle's slices")
         oracle.load()
     return oracle
+
+
+async def _partitioner_of(cluster: Access) -> Partitioner:
+    async with graphtide.connect_async(
+        cluster.urls, token=cluster.token, timeout=PATIENCE_S
+    ) as client:
+        return client.partitioner
 
 
 def _await_fresh(cluster: Access, scenario: Scenario) -> None:

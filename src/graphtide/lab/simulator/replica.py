@@ -8,6 +8,7 @@ import random
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
 
 from graphtide.dataflow.patchwork import Patchwork
 from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer, Round
@@ -15,6 +16,7 @@ from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Bytes
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Batch
 
 
@@ -85,10 +87,18 @@ class Replica:
     Some of those still send, as across a one-way cut, so that their peers end a round without them.
     """
 
-    def __init__(self, model: Model, count: int, seed: int, tuning: Tuning | None = None) -> None:
-        self._model, self._tuning, self._chance = model, tuning, random.Random(seed)
+    def __init__(
+        self,
+        model: Model,
+        count: int,
+        seed: int,
+        tuning: Tuning | None = None,
+        partitioner: Partitioner = UNKEYED,
+    ) -> None:
+        self._model, self._chance = model, random.Random(seed)
+        self._new_worker = partial(Worker, tuning=tuning, partitioner=partitioner)
         self.log = Log()
-        self.workers = [Worker(model, index, count, None, tuning) for index in range(count)]
+        self.workers = [self._new_worker(model, index, count, None) for index in range(count)]
         self.stopped: dict[int, bool] = {}  # whether it still sends
         self.new_generation()
 
@@ -106,7 +116,7 @@ class Replica:
 
     def replace(self, index: int, image: Image | Patchwork | None) -> None:
         """Start a worker afresh from an image, or from nothing, in a new generation."""
-        self.workers[index] = Worker(self._model, index, len(self.workers), image, self._tuning)
+        self.workers[index] = self._new_worker(self._model, index, len(self.workers), image)
         self.new_generation()
 
     def step(self) -> Worker:

@@ -19,7 +19,7 @@ from graphtide.lab.simulator.models import random_model
 from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import MAX_ID, Op, Updates, check
 
 _MOST_STEPS = 3_000_000
@@ -44,6 +44,7 @@ class Setup:
     windows_per_batch: int = 1  # with more, a recovery as a rule ends before the next crash
     fatal_fraction: float = 0.7  # of the crashes; the others are pauses, which lose no state
     any_model: bool = False  # or else a GraphSAGE like the stand-in
+    partitioner: Partitioner = UNKEYED
 
     @staticmethod
     def draw(seed: int) -> "Setup":
@@ -142,14 +143,15 @@ class Trial:
         model = load_model(model_bytes)
         stream, self._ids = _draw_stream(np.random.default_rng(seed), setup)
         self._unsent = [check(updates, model.schema) for updates in reversed(stream)]
-        self._owners = owners(self._ids, setup.workers)
+        self._owners = setup.partitioner.owners(self._ids, setup.workers)
         oracle = Oracle(model_bytes, stand_in=setup.depth == 2 and not setup.any_model)
         self._references = [oracle.reference(self._ids)]
         for updates in stream:
             oracle.apply(updates)
             self._references.append(oracle.reference(self._ids))
         # A memo with room for every row would hide what is folded in the middle of a window.
-        self.replica = Replica(model, setup.workers, seed, setup.tuning._replace(memo_bytes=256))
+        tuning = setup.tuning._replace(memo_bytes=256)
+        self.replica = Replica(model, setup.workers, seed, tuning, setup.partitioner)
         self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
         self._spread_list: list[int] = []
         self._seen: dict[Worker, int] = {}

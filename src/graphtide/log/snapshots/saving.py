@@ -20,6 +20,8 @@ from graphtide.log.storage.blobs import Blob, Delivery, Storage, StorageError, c
 from graphtide.log.storage.config import StorageConfig, Stores
 from graphtide.log.storage.directory import StoreDirectory
 from graphtide.log.storage.stores import StoreClient
+from graphtide.protocol.formats import UnknownFormat
+from graphtide.protocol.partition import Partitioner
 
 _RETRY_PAUSE_S = 0.2
 _FIRST_SAVE_PATIENCE_S = 60.0
@@ -34,9 +36,15 @@ class Snapshots:
     """
 
     def __init__(
-        self, registry: Registry, layout: Layout, storage: Storage, node: str = ""
+        self,
+        registry: Registry,
+        layout: Layout,
+        storage: Storage,
+        partitioner: Partitioner,
+        node: str = "",
     ) -> None:
         self.layout = layout
+        self.partitioner = partitioner
         self._catalogue = Catalogue(registry, layout)
         self._storage = storage
         self._node = node
@@ -47,10 +55,17 @@ class Snapshots:
         return None if snapshot is None else snapshot.position
 
     async def fetch(self, partition: int) -> Image:
-        """The newest snapshot. Raises `StorageError`, perhaps only because it was just replaced."""
+        """The newest snapshot. Raises `StorageError`, perhaps only because it was just replaced.
+
+        Raises `UnknownFormat` if it was made with another partitioning key.
+        """
         snapshot = await self._catalogue.newest(partition)
         if snapshot is None:
             raise StorageError("no snapshot of it is known")
+        if snapshot.partitioner != self.partitioner.fingerprint:
+            raise UnknownFormat(
+                f"the snapshot of partition {partition} has another partitioning key"
+            )
         return encoding.decode(await self._storage.get(snapshot.blob, snapshot.stores))
 
     async def load(self, partition: int) -> Image:
@@ -99,7 +114,8 @@ class Snapshots:
         ticket = begun.open_tickets[-1].number
         blob = Blob(layout.number, partition, ticket, sum(map(len, pieces)), digest)
         delivery = Delivery(bytes_per_s, self._node, layout.workers)
-        return Snapshot(image.position, blob, await self._storage.put(blob, pieces, delivery))
+        stores = await self._storage.put(blob, pieces, delivery)
+        return Snapshot(image.position, blob, stores, self.partitioner.fingerprint)
 
 
 def open_storage(registry: Registry, config: StorageConfig, token: str) -> Storage:

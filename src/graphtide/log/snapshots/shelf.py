@@ -23,6 +23,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     position: int
     blob: Blob
     stores: tuple[str, ...] = ()  # that have a copy or are to get one; none in a bucket
+    partitioner: str = ""  # the fingerprint of the one that chose its vertices
 
 
 class Ticket(msgspec.Struct, frozen=True):

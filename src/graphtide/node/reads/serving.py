@@ -22,7 +22,7 @@ import numpy as np
 from graphtide.node.reads.listening import BEAT_S, Connection, Server
 from graphtide.node.reads.pausing import WORKER_COSTS
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.partition import owners
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.reads import ID_BYTES, MAX_IDS, MAX_SILENCE_S, UNPUBLISHED, Answer
 
 TURN_INTERVAL_S = 0.003
@@ -59,12 +59,20 @@ class ReadCounters:
 class ReadServer(Server):
     """Serves one seat: a partition of a replica of so many workers."""
 
-    def __init__(self, source: Source, token: str, seat: tuple[int, int], workers: int) -> None:
+    def __init__(
+        self,
+        source: Source,
+        token: str,
+        seat: tuple[int, int],
+        workers: int,
+        partitioner: Partitioner,
+    ) -> None:
         super().__init__(token, WORKER_COSTS)
         self.counters = ReadCounters()
         self._source = source
         self._replica, self._partition = seat
         self._workers = workers
+        self._partitioner = partitioner
         self._turn: asyncio.Handle | None = None
         self._last_turn_s = 0.0
         self._last_served: list[Connection] = []
@@ -163,7 +171,8 @@ class ReadServer(Server):
         self.counters.stale_ids += len(ids) * stale
 
     def _owns(self, ids: Int64s) -> bool:
-        return not np.count_nonzero((owners(ids, self._workers) != self._partition) | (ids < 0))
+        owners = self._partitioner.owners(ids, self._workers)
+        return not np.count_nonzero((owners != self._partition) | (ids < 0))
 
     def _single_out(self, taken: list[tuple[Connection, bytearray]]) -> None:
         """Refuse those who asked for an id that is not here, and answer the others."""

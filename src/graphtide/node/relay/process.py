@@ -14,7 +14,7 @@ import uvloop
 from graphtide.client.directory import Directory
 from graphtide.log.connection import connect
 from graphtide.log.questions import answering
-from graphtide.log.registry import Registry
+from graphtide.log.registry import Registry, read_description
 from graphtide.log.relays import set_relay
 from graphtide.node import tuning
 from graphtide.node.logs import log_as_json
@@ -32,7 +32,8 @@ async def _run(config: RelayConfig) -> None:
     crash_on_failed_callbacks()
     log = await connect(config.log_urls, config.token)
     registry, name = Registry(log), relay_name(config.node, config.number)
-    directory, server = Directory(registry), RelayServer(config.token)
+    partitioner = (await read_description(registry)).partitioner
+    directory, server = Directory(registry, partitioner), RelayServer(config.token)
     await _follow_once(directory, server)
     port = await server.start(config.host, config.port)
     await set_relay(registry, name, (config.host, port))

@@ -92,8 +92,8 @@ class WorkerProcess:
         replica = (await current_lineup(self._registry)).replica(seat.replica)
         if replica is None:
             raise StartOver(f"replica {seat.replica} has been retired")
-        config, workers = self._config, replica.workers
-        server = ReadServer(self._view, config.token, seat.key, workers)
+        config, workers, partitioner = self._config, replica.workers, self._description.partitioner
+        server = ReadServer(self._view, config.token, seat.key, workers, partitioner)
         read_address = config.host, await server.start(config.host, config.read_port)
         rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         prover = Prover(config.token)
@@ -109,7 +109,9 @@ class WorkerProcess:
         tasks.create_task(self._leave_when_retired(replica))
         tasks.create_task(rendezvous.listen())
 
-        snapshots = Snapshots(self._registry, replica.layout, self._storage, config.node)
+        snapshots = Snapshots(
+            self._registry, replica.layout, self._storage, partitioner, config.node
+        )
         worker = self._view.worker = await self._load(replica, seat.partition)
         feed = self._open_feed(seat.partition, workers, tasks)
         dumps = Dumps(self._log, seat, self._view.lag_s)
@@ -148,8 +150,13 @@ class WorkerProcess:
         model_file = await read_model(self._registry, replica.model)
         model = load_model(model_file, self._description.schema.feature_limit)
         await self._on_thread(partial(compile_for, model))
-        start = await fetch_start(self._registry, self._storage, replica.layout, partition)
-        worker = await self._on_thread(partial(Worker, model, partition, replica.workers, start))
+        partitioner = self._description.partitioner
+        start = await fetch_start(
+            self._registry, self._storage, replica.layout, partition, partitioner
+        )
+        worker = await self._on_thread(
+            partial(Worker, model, partition, replica.workers, start, partitioner=partitioner)
+        )
         tuning.exempt_from_collection()
         return worker
 

@@ -13,7 +13,7 @@ from graphtide.log.lineup import Layout, read_lineup
 from graphtide.log.registry import Registry
 from graphtide.log.snapshots.saving import Snapshots
 from graphtide.log.storage.blobs import Storage, StorageError
-from graphtide.protocol.partition import overlapping
+from graphtide.protocol.partition import Partitioner, overlapping
 
 _RETRY_PAUSE_S = 0.2
 
@@ -21,14 +21,15 @@ logger = logging.getLogger(__name__)
 
 
 async def fetch_start(
-    registry: Registry, storage: Storage, layout: Layout, partition: int
+    registry: Registry, storage: Storage, layout: Layout, partition: int, partitioner: Partitioner
 ) -> Image | Patchwork:
     """Waits, for ever if need be, for sound copies."""
-    own = Snapshots(registry, layout, storage)
+    own = Snapshots(registry, layout, storage, partitioner)
     while await own.newest_position(partition) is None:
         for old in (await read_lineup(registry)).layouts - {layout}:
+            source = Snapshots(registry, old, storage, partitioner)
             try:
-                return await _piece_together(Snapshots(registry, old, storage), layout, partition)
+                return await _piece_together(source, layout, partition)
             except StorageError as error:
                 logger.warning(
                     "cannot cut partition %d from the old ones yet: %s", partition, error
@@ -43,8 +44,12 @@ async def _piece_together(old: Snapshots, layout: Layout, partition: int) -> Pat
     """One old snapshot is in memory at a time."""
     partitions = overlapping(partition, layout.workers, old.layout.workers)
     patches = [
-        await asyncio.to_thread(patch_of, await old.fetch(each), partition, layout.workers)
+        await asyncio.to_thread(
+            patch_of, await old.fetch(each), partition, layout.workers, old.partitioner
+        )
         for each in partitions
     ]
     logger.info("cut from snapshots at positions %s", [patch.position for patch in patches])
-    return await asyncio.to_thread(Patchwork.sew, patches, partitions, old.layout.workers)
+    return await asyncio.to_thread(
+        Patchwork.sew, patches, partitions, old.layout.workers, old.partitioner
+    )

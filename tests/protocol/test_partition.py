@@ -1,0 +1,91 @@
+"""Without the key, nobody can choose ids that share a partition."""
+
+import pickle
+
+import msgspec
+import numpy as np
+import pytest
+
+from graphtide.graph.partition import Partition
+from graphtide.protocol.partition import HALF, UNKEYED, Partitioner
+
+KEYS = [Partitioner.seeded(seed) for seed in range(200)]
+COUNT, WORKERS = 4096, 16
+STEPS = np.arange(COUNT)
+
+
+def unscramble(partitioner, bits):
+    first, second, third = (np.uint64(pow(int(m), -1, 2**64)) for m in partitioner.multipliers)
+    for inverse in (third, second):
+        bits = bits * inverse
+        bits ^= bits >> HALF
+    return (bits * first).view(np.int64)
+
+
+def skew(partitioner, ids):
+    """The largest partition, as a multiple of the mean."""
+    return np.bincount(partitioner.owners(ids, WORKERS)).max() * WORKERS / len(ids)
+
+
+def test_a_cluster_without_a_key_keeps_the_partitioning_of_the_first_release():
+    ids = np.array([0, 1, 7, 2**32, 2**63 - 1])
+    assert UNKEYED.scramble(ids).tolist() == [
+        0x0,
+        0x93649591BB8D8C9C,
+        0x6360FAD86054BCFC,
+        0xA75DFC19B1ACB8F5,
+        0x9B3B364002E221,
+    ]
+    assert UNKEYED.fingerprint == ""  # as its snapshots have it
+
+
+def test_what_a_key_means_never_changes():
+    partitioner = Partitioner(bytes(range(32)))
+    assert partitioner.scramble(np.array([1, 2**63 - 1])).tolist() == [
+        0xEDCCDFDC0378E8F5,
+        0xB701DED4365CBBCD,
+    ]
+    assert partitioner.fingerprint == "6db3d6a280478c38"
+
+
+def test_scrambling_can_be_undone_so_no_two_ids_collide():
+    ids = np.random.default_rng(0).integers(-(2**63), 2**63, COUNT)
+    for partitioner in [UNKEYED, *KEYS]:
+        assert (unscramble(partitioner, partitioner.scramble(ids)) == ids).all()
+
+
+@pytest.mark.parametrize("known", [UNKEYED, Partitioner.seeded(-1)])
+def test_ids_aimed_at_one_partition_spread_out_under_any_other_key(known):
+    ids = unscramble(known, STEPS.view(np.uint64))
+    assert skew(known, ids) == WORKERS
+    assert max(skew(partitioner, ids) for partitioner in KEYS) < 1.4
+
+
+@pytest.mark.parametrize("stride", [1, 2**20, 2**32, 2**32 + 1, 2**51, 2**51 + 2**19])
+def test_ids_in_arithmetic_progression_spread_out_under_every_key(stride):
+    assert max(skew(partitioner, STEPS * stride) for partitioner in KEYS) < 1.4
+
+
+def test_no_small_difference_keeps_two_ids_together():
+    """Each difference of one or two bits, in a thousand ranges. Chance alone gives 1 in 1,024."""
+    bits = 1 << np.arange(63)
+    differences = np.unique(bits[:, np.newaxis] | bits)
+    ids = np.random.default_rng(0).integers(2**63, size=len(differences))
+    together = sum(key.owners(ids, 1024) == key.owners(ids ^ differences, 1024) for key in KEYS)
+    assert together.max() <= 5
+
+
+def test_a_worker_numbers_its_mirrors_in_the_order_of_their_owners():
+    """Rows arrive in that order, and are then found without hashing."""
+    mirrors = Partition(1, WORKERS, partitioner=KEYS[0]).mirrors
+    mirrors.add(STEPS)
+    assert (np.diff(KEYS[0].owners(mirrors.ids[1:], WORKERS)) >= 0).all()
+
+
+def test_new_keys_differ_and_travel_but_are_not_printed():
+    partitioner = Partitioner.random()
+    partitioner.scramble(STEPS)
+    assert partitioner != Partitioner.random()
+    assert msgspec.json.decode(msgspec.json.encode(partitioner), type=Partitioner) == partitioner
+    assert pickle.loads(pickle.dumps(partitioner)) == partitioner
+    assert repr(partitioner) == f"<Partitioner {partitioner.fingerprint}>"
