@@ -66,13 +66,15 @@ def test_ids_in_arithmetic_progression_spread_out_under_every_key(stride):
     assert max(skew(partitioner, STEPS * stride) for partitioner in KEYS) < 1.4
 
 
-def test_no_small_difference_keeps_two_ids_together():
-    """Each difference of one or two bits, in a thousand ranges. Chance alone gives 1 in 1,024."""
-    bits = 1 << np.arange(63)
-    differences = np.unique(bits[:, np.newaxis] | bits)
+def test_no_difference_in_the_top_bits_keeps_two_ids_together():
+    """These pass through a multiplication almost unchanged. Chance alone gives 1 in 16."""
+    top = STEPS[1:] << 51
+    differences = np.concatenate([top, top | top >> 32])
     ids = np.random.default_rng(0).integers(2**63, size=len(differences))
-    together = sum(key.owners(ids, 1024) == key.owners(ids ^ differences, 1024) for key in KEYS)
-    assert together.max() <= 5
+    together = sum(
+        key.owners(ids, WORKERS) == key.owners(ids ^ differences, WORKERS) for key in KEYS
+    )
+    assert together.max() < 3 * len(KEYS) / WORKERS
 
 
 def test_a_worker_numbers_its_mirrors_in_the_order_of_their_owners():

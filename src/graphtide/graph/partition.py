@@ -222,7 +222,7 @@ class Partition:
 
     def _remove_vertices(self, ids: Int64s, changes: Changes) -> Int64s:
         """Drop every arc into or out of these vertices. Returns those that are owned here."""
-        ids = np.unique(ids)
+        ids, _ = np.unique(ids, return_counts=True)  # which sorts. NumPy's hash has no key
         self._take_out(ids, changes)
         return ids[np.flatnonzero(self.homes.find(ids))]
 

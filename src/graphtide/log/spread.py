@@ -14,7 +14,8 @@ async def extend_spread_list(registry: Registry, ids: Int64s) -> Int64s:
     while True:
         value, revision = await registry.get(SPREAD_KEY) or (b"", 0)
         listed = np.frombuffer(value, np.int64).copy()
-        longer = np.concatenate([listed, ids[~np.isin(ids, listed)]])[:LONGEST_LIST]
+        is_listed = np.isin(ids, listed, assume_unique=True)  # or NumPy hashes them, with no key
+        longer = np.concatenate([listed, ids[~is_listed]])[:LONGEST_LIST]
         if len(longer) == len(listed):
             return listed
         if await registry.compare_and_set(SPREAD_KEY, longer.tobytes(), revision) is not None:

@@ -4,10 +4,10 @@ Ids are scrambled, and each worker owns one contiguous range of the scrambled sp
 residues, so that a range means the same vertices whatever the number of workers.
 
 The key chooses the multipliers. Mixing it into the id instead would not do: with public multipliers
-some differences between ids give nearly the same hash under every key. The last multiplication
-alone is multiply-shift hashing, so two ids that were chosen without the key share the top k bits
-with a probability of at most 2 / 2^k. The others break up ids in arithmetic progression. This is
-not a cipher. See `journal/keyed-partitioning.md`.
+some differences between ids put them on one worker far more often than chance.
+The last multiplication alone is multiply-shift hashing, so two ids that were chosen without the
+key share the top k bits with a probability of at most 2 / 2^k. The others break up ids in
+arithmetic progression. This is not a cipher. See `journal/keyed-partitioning.md`.
 """
 
 import hashlib

@@ -20,6 +20,6 @@ async def keep_listing(registry: Registry, spreading: Spreading) -> NoReturn:
     while True:
         await asyncio.sleep(_LOOK_INTERVAL_S)
         wanted = spreading.wanted
-        if len(wanted) and not np.isin(wanted, spreading.known).all():
+        if len(wanted) and not np.isin(wanted, spreading.known, assume_unique=True).all():
             logger.info("spreading %d vertices, among them %d", len(wanted), wanted[0])
             spreading.learn(await extend_spread_list(registry, wanted))
