@@ -235,7 +235,8 @@ class AsyncClient:
         else:
             abandon(session)
             log = Log(self._access.urls, self._access.token)
-            self._session = _Session(log, session.follower.forked(Directory(Registry(log))))
+            directory = Directory(Registry(log), self.partitioner)
+            self._session = _Session(log, session.follower.forked(directory))
         return self._session
 
 
