@@ -1,5 +1,6 @@
 """`resize`, `rollout` and `backup`, as an operator runs them on one machine."""
 
+import asyncio
 import json
 from collections.abc import Iterator
 from pathlib import Path
@@ -7,8 +8,11 @@ from pathlib import Path
 import pytest
 
 import graphtide
+from graphtide.client.target import resolve
 from graphtide.cluster import local
+from graphtide.log.connection import connected
 from graphtide.log.lineup import model_name
+from graphtide.log.registry import Registry, read_membership
 from graphtide.model.files import stand_in
 from tests.cluster.test_commands import IDS, Expected, nodes, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, processes_naming
@@ -25,6 +29,11 @@ def folder(tmp_path: Path) -> Iterator[Path]:
 
 def workers(folder: Path) -> set[str]:
     return {name for name, node in nodes(folder).items() if "worker" in node["roles"]}
+
+
+async def registered_seats(folder: Path) -> set[tuple[int, int]]:
+    async with connected(resolve(folder, None)) as log:
+        return set((await read_membership(Registry(log))).members)
 
 
 def trimmed_position(folder: Path) -> int:
@@ -81,6 +90,7 @@ def test_a_rollout_that_is_refused_or_killed_harms_nothing(folder: Path, tmp_pat
         expected.change_model(model.read_bytes())
         eventually(lambda: client.read(IDS, timeout=60).model == model_name(stand_in(seed=1)))
         expected.check(client)
+    eventually(lambda: len(asyncio.run(registered_seats(folder))) == 2)
     local.down(folder)
     succeed(start("up", "--dir", folder, "--model", model, "--replicas=1"))
     expected.check_and_write(folder)

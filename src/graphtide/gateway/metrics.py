@@ -14,6 +14,7 @@ from prometheus_client.registry import Collector
 
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, overview
+from graphtide.log.streams import REGISTRY
 from graphtide.node.worker.status import WorkerStatus
 
 UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, and that are gone
@@ -106,6 +107,8 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
     if sequencer and sequencer.usage:
         for name, path, about in _OF_SEQUENCER:
             yield _gauge(name, about, getattr(sequencer.usage, path))
+    if registry := sample.streams.get(REGISTRY.name):
+        yield _gauge("registry_keys", "Keys in the registry.", registry.keys)
     streams = sample.streams.items()
     copies = [((name,), each.current_copies if each else 0) for name, each in streams]
     sizes = [((name,), each.size_bytes) for name, each in streams if each]

@@ -19,6 +19,7 @@ from graphtide.log.registry import Entry, Registry, change_record
 
 _PREFIX = "lineup."
 LINEUP_KEY = f"{_PREFIX}current"
+MODELS_PREFIX = "models."
 _POLL_S = 0.1
 
 State = Literal["joining", "serving", "retiring"]
@@ -187,10 +188,10 @@ def model_name(model: bytes) -> str:
 
 async def store_model(registry: Registry, model: bytes) -> str:
     """Keep a model file, for replicas to name. Returns its name."""
-    await registry.put(f"models.{model_name(model)}", model)
+    await registry.put(MODELS_PREFIX + model_name(model), model)
     return model_name(model)
 
 
 async def read_model(registry: Registry, name: str) -> bytes:
     """The model file that a replica names."""
-    return await registry.constant(f"models.{name}")
+    return await registry.constant(MODELS_PREFIX + name)

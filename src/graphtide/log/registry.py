@@ -5,7 +5,8 @@ Keys are words joined by dots, and values are at most 8 MB. Revisions rise acros
 majority: bound them with `asyncio.timeout`. `peek` and `watch` need one server only, and may lag.
 
 A thousand watchers of a thousand keys must cost the log next to nothing. So a watcher reads only
-what has changed, and the more keys there are, the less often it looks.
+what has changed, and the more keys there are, the less often it looks. A deletion leaves no
+record to read, so the prefixes that were last deleted are listed under a key of their own.
 """
 
 import asyncio
@@ -28,6 +29,8 @@ from graphtide.protocol.updates import Schema
 
 _ID_HEADER = "Nats-Msg-Id"
 _BARRIER_KEY = "barrier"
+_DELETED_KEY = "deleted"
+_DELETED_PREFIXES_LISTED = 512
 _DESCRIPTION_KEY = "description"
 _MEMBERS_PREFIX = "members."
 _LEAST_POLL_S = 0.5  # announcements can be lost
@@ -66,13 +69,42 @@ class Registry:
     async def entries(self, prefix: str) -> dict[str, Entry]:
         """All keys that begin with `prefix`, which ends with a dot, as the leader has them now."""
         await self._barrier()
-        newest = await _insist(lambda _: REGISTRY.last_sequence(self.log, f"{prefix}>"))
+        newest = await self.last_revision(prefix)
         found: dict[str, Entry] = {}
         while (revision := _revision(found.values())) < newest:
             if not (changes := await self._changes(prefix, revision)):
                 await asyncio.sleep(RETRY_PAUSE_S / 10)
+                newest = min(newest, await self.last_revision(prefix))  # it may have been deleted
             found |= changes
         return found
+
+    async def last_revision(self, key: str) -> int:
+        """The leader's highest for a key, or for all under a prefix that ends with a dot. Or 0."""
+        return await _insist(lambda _: REGISTRY.last_sequence(self.log, _pattern(key)))
+
+    async def keys(self) -> tuple[list[str], int]:
+        """The names of the keys, and a revision from just before they were listed."""
+        revision = await self._barrier()
+        return await _insist(lambda _: REGISTRY.keys(self.log)), revision
+
+    async def delete(self, keys: list[str], revision: int) -> None:
+        """Delete those of the keys that have not been set since `revision`.
+
+        One that ends with a dot stands for all that begin so. Watchers drop only such prefixes,
+        which must therefore never be used again.
+        """
+
+        def with_these(listed: list[str]) -> list[str]:
+            new = [key for key in keys if key.endswith(".") and key not in listed]
+            return [*listed, *new][-_DELETED_PREFIXES_LISTED:]
+
+        await change_record(self, _DELETED_KEY, _as_prefixes, with_these)
+        for key in keys:
+            await _insist(functools.partial(self._delete, key, revision))
+            await self._barrier()  # so that log nodes can tell who has seen it: see `inspection`
+
+    async def _delete(self, key: str, revision: int, _timeout_s: float) -> None:
+        await REGISTRY.delete(self.log, _pattern(key), revision)
 
     async def peek(self, key: str) -> Entry | None:
         """An entry that the key has or once had, or None."""
@@ -115,14 +147,18 @@ class Registry:
         """All keys that begin with `prefix`: at once, and after changes. Never goes back."""
         now = asyncio.get_running_loop().time
         known, read_s = await self._changes(prefix, 0), now()
+        revision = 0
         while True:
             yield dict(known)
+            revision = max(revision, _revision(known.values()))
+            deleted = tuple(_as_prefixes(await self.peek(_DELETED_KEY)))
+            known = {key: entry for key, entry in known.items() if not key.startswith(deleted)}
             await asyncio.sleep(len(known) * _REST_S_PER_KEY)
             since_s, changes = now(), dict[str, Entry]()
             announcements = _Announcements()
             with self.log.subscription(f"stored.{REGISTRY.name}.{prefix}>", announcements.note):
                 while not changes:
-                    after = revision = _revision(known.values())
+                    after = revision
                     if now() - read_s > len(known) ** 2 * _REREAD_S_PER_KEY_SQUARED:
                         after, read_s = 0, now()
                     changes = _newer(await self._changes(prefix, after), known)
@@ -221,6 +257,14 @@ def _poll_s(keys: int, subscribed_s: float) -> float:
     """Short at first, for a change that came just before the subscription did."""
     first_s = RETRY_PAUSE_S + keys * _REST_S_PER_KEY
     return min(first_s + subscribed_s, max(_LEAST_POLL_S, keys * _POLL_S_PER_KEY))
+
+
+def _pattern(key: str) -> str:
+    return f"{key}>" if key.endswith(".") else key
+
+
+def _as_prefixes(entry: Entry | None) -> list[str]:
+    return msgspec.json.decode(entry.value, type=list[str]) if entry else []
 
 
 def _by_key(records: list[Record]) -> dict[str, Record]:

@@ -46,6 +46,7 @@ class StreamHealth(msgspec.Struct, frozen=True):
     last_sequence: int
     size_bytes: int
     is_current: dict[str, bool]  # by the name of each node that should have a copy
+    keys: int = 0
 
 
 class _Refusal(msgspec.Struct):
@@ -136,6 +137,16 @@ class Stream:
         if sequence > 1:  # JetStream would take 0 to mean everything
             await self.call(log, "PURGE", {"seq": sequence})
 
+    async def delete(self, log: Log, pattern: str, sequence: int) -> None:
+        """Drop the records with a matching key, up to `sequence`. Raises `NoAnswer`."""
+        if sequence > 0:
+            await self.call(log, "PURGE", {"filter": f"{self.name}.{pattern}", "seq": sequence + 1})
+
+    async def keys(self, log: Log) -> list[str]:
+        """Up to 100,000 of the keys that the leader has. Raises `NoAnswer`."""
+        state = (await self.call(log, "INFO", {"subjects_filter": ">"}))["state"]
+        return [subject.removeprefix(f"{self.name}.") for subject in state.get("subjects", {})]
+
     async def health(self, log: Log) -> StreamHealth:
         """Ask the leader. Raises `NoAnswer` if there is none."""
         info = await self.call(log, "INFO", {})
@@ -145,9 +156,8 @@ class Stream:
         is_current = {each["name"]: each["current"] for each in cluster.get("replicas", [])}
         is_current[cluster["leader"]] = True
         extent = state["first_seq"], state["last_seq"], state["bytes"]
-        return StreamHealth(
-            self.name, cluster["leader"], sum(is_current.values()), *extent, is_current
-        )
+        copies, keys = sum(is_current.values()), state.get("num_subjects", 0)
+        return StreamHealth(self.name, cluster["leader"], copies, *extent, is_current, keys)
 
     async def call(
         self, log: Log, verb: str, arguments: dict[str, Any], harmless: int | None = None

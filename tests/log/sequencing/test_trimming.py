@@ -14,11 +14,11 @@ from graphtide.log.cuts import CutReader, Trimmed
 from graphtide.log.messages import Progress
 from graphtide.log.parcels import Uploader
 from graphtide.log.sequencing.admission import REPORT_LIFE_S
-from graphtide.log.sequencing.checkpoints import load_ledger
+from graphtide.log.sequencing.checkpoints import load_ledger, save_ledger
 from graphtide.log.sequencing.ledger import RECENT_WRITES
 from graphtide.log.sequencing.term import STORED_LIFE_S
 from graphtide.log.sequencing.trimming import trim
-from graphtide.log.streams import ORDER, SHARDS
+from graphtide.log.streams import CHECKPOINTS, ORDER, SHARDS
 from graphtide.log.writer import LogWriter
 from tests.log.helpers import SCHEMA, found_cluster, probe_patiently, read_labels, record
 from tests.log.rig import NODES, LogCluster
@@ -156,3 +156,17 @@ def test_writers_are_refused_while_the_workers_lag_and_nothing_refused_is_applie
         assert await read_labels(log, 0, max(saved)) == saved
 
     run(tmp_path, scenario)
+
+
+def test_only_the_newest_checkpoint_is_kept(tmp_path):
+    async def scenario():
+        async with asyncio.timeout(120), cluster.connected() as log:
+            ledger = await load_ledger(log)
+            for _ in range(3):
+                await CHECKPOINTS.append(log, "part", b"of a save that failed", None, 30)
+                ledger.cut_bytes += 10_000
+                [part] = (await save_ledger(log, ledger)).parts
+                assert (await CHECKPOINTS.health(log)).first_sequence == part
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        asyncio.run(scenario())

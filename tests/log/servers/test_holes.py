@@ -11,9 +11,10 @@ import psutil
 
 from graphtide.log.connection import SYSTEM_USER, NoAnswer, connect
 from graphtide.log.registry import Registry
+from graphtide.log.servers.inspection import HOLE_CHECK_S
 from graphtide.log.servers.raft import holdings
 from graphtide.log.servers.vouching import verified_nodes
-from graphtide.log.streams import SHARDS
+from graphtide.log.streams import REGISTRY, SHARDS
 from tests.log.failures import rebuild_the_others_from, run
 from tests.log.rig import NODES
 
@@ -102,6 +103,28 @@ def test_a_disk_with_silent_holes_and_then_with_garbage_is_made_whole(tmp_path):
         await rebuild_the_others_from(cluster, history, node)
 
     run(tmp_path, scenario)
+
+
+def test_deleted_keys_are_not_taken_for_holes_and_do_not_come_back(tmp_path):
+    async def scenario(cluster, history):
+        registry = Registry(history.log)
+        await asyncio.gather(*(registry.put(f"keys.{n % 2}.{n}", b"old") for n in range(40)))
+        await until_all_verified(cluster)
+        await registry.delete(["keys.0."], (await registry.keys())[1])
+        cluster.kill(NODES[0])  # it has seen one deletion, and misses the other
+        await registry.delete(["keys.1."], (await registry.keys())[1])
+        for _ in range(5):  # so that the others compact their Raft logs meanwhile
+            await registry.put("large", bytes(4 << 20))
+        cluster.start(NODES[0])
+        await until_all_verified(cluster)
+        await asyncio.sleep(2 * HOLE_CHECK_S)
+        system = await connect(cluster.urls, cluster.token, SYSTEM_USER)
+        held = [(await holdings(system, node))[REGISTRY.name].num_subjects for node in NODES]
+        await system.close()
+        assert max(held) < 20
+
+    run(tmp_path, scenario)
+    assert not any("lacks records" in path.read_text() for path in tmp_path.glob("*.log"))
 
 
 def test_a_stranger_cannot_talk_a_node_into_discarding_its_disk(tmp_path):

@@ -122,6 +122,32 @@ def test_lagging_or_trimming_first_makes_no_holes():
     assert not holes([trimmed, trimmed], [{"shard0": records(90, 90)}] * 2)
 
 
+@pytest.mark.parametrize(
+    ("own", "peers"),
+    [
+        ([(50, 8), (60, 4)], [(50, 8), (60, 4)]),  # between the two looks
+        ([(52, 4), (60, 5)], [(50, 8), (60, 5)]),  # seen here first, and then a new key
+        ([(52, 7), (62, 2)], [(50, 8), (60, 3)]),  # one after another
+        ([(52, 4), (60, 4)], [(50, 8), (50, 8)]),  # while the peers stand still
+    ],
+)
+def test_deleting_keys_makes_no_holes(own, peers):
+    assert not holes(*([{"registry": keys(*at)} for at in each] for each in (own, peers)))
+
+
+def test_keys_that_are_deleted_everywhere_are_not_missed_but_one_more_is():
+    def everywhere(own_keys):
+        return [node("a", registry=keys(60, own_keys))] + [
+            node(n, registry=keys(60, 4)) for n in "bc"
+        ]
+
+    catching_up = [node("a", registry=keys(40, 8)), *PEERS]
+    assert inspected(catching_up, everywhere(4)).is_whole
+    assert not inspected(catching_up, everywhere(3)).is_whole
+    assert inspected([node("a"), *PEERS], [node("a", registry=keys(60, 4)), *PEERS]).is_whole
+    assert inspected([node("a"), *PEERS], everywhere(3), everywhere(3)).damage
+
+
 def test_no_copy_is_discarded_unless_another_is_whole():
     damaged = [node(name, whole=False, suspect=True) for name in "abc"]
     assert not may_discard(damaged[1:])

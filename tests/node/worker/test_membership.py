@@ -72,6 +72,10 @@ def test_a_displaced_worker_cannot_win_its_seat_back_by_ending_a_generation(
                     await attempt
             assert (await read_membership(registry)).members[seat.key].node == "b"
 
+            await registry.delete(["members.1."], (await registry.keys())[1])
+            with pytest.raises(StartOver, match="retired"):
+                await old.end(generation)
+
     asyncio.run(run())
 
 

@@ -23,6 +23,7 @@ class Inspector:
         self._holes = HoleFinder()
         self._targets: dict[tuple[str, str], Holding] = {}  # by peer and stream, as first seen
         self._trimmed_alike: set[str] = set()
+        self._fewest_keys: dict[str, int] = {}  # in the registry, by peer: keys can be deleted
         self._behind: dict[str, Holding | None] = {}
         self._moved_s = 0.0
 
@@ -30,7 +31,9 @@ class Inspector:
         """Bring `is_whole` and `damage` up to date."""
         for peer in peers:
             for name, holding in peer.holdings.items():
-                self._targets.setdefault((peer.node, name), holding)
+                target = self._targets.setdefault((peer.node, name), holding)
+                if name == REGISTRY.name and holding.last_seq >= target.last_seq:
+                    self._note_keys(peer.node, holding.num_subjects)
         behind = {
             stream.name: own.holdings.get(stream.name)
             for stream in STREAMS
@@ -44,6 +47,11 @@ class Inspector:
             self._is_complete(stream.name, own.holdings[stream.name], peers) for stream in STREAMS
         )
 
+    def _note_keys(self, peer: str, keys: int) -> None:
+        if peer not in self._fewest_keys:
+            self._trimmed_alike.discard(REGISTRY.name)
+        self._fewest_keys[peer] = min(keys, self._fewest_keys.get(peer, keys))
+
     def _targets_of(self, name: str) -> list[Holding]:
         return [target for (_, stream), target in self._targets.items() if stream == name]
 
@@ -52,9 +60,11 @@ class Inspector:
         return name in own.holdings and bool(ends) and own.holdings[name].last_seq >= max(ends)
 
     def _is_complete(self, name: str, own: Holding, peers: Sequence[Presence]) -> bool:
-        if name == REGISTRY.name:
-            return all(own.num_subjects >= each.num_subjects for each in self._targets_of(name))
         # Seeing this once is enough. Later, each trim is seen here a moment before it is there.
+        if name == REGISTRY.name:
+            if own.num_subjects >= max(self._fewest_keys.values()):
+                self._trimmed_alike.add(name)
+            return name in self._trimmed_alike
         if any(name in peer.holdings and peer.holdings[name].gone >= own.gone for peer in peers):
             self._trimmed_alike.add(name)
         return name in self._trimmed_alike and not own.has_gaps
@@ -72,8 +82,8 @@ class Inspector:
 class HoleFinder:
     """Notices that this server has silently lost records which its peers hold.
 
-    Servers are never seen at the same moment, so it compares numbers that cannot fall, across a
-    gap in time: the records gone from a stream, and the keys in the registry.
+    Servers are never seen at the same moment, so it compares across a gap in time: the records
+    gone from a stream, which cannot fall, and the keys in the registry.
     """
 
     def __init__(self) -> None:
@@ -88,22 +98,26 @@ class HoleFinder:
         earlier, self._earlier, self._earlier_s = self._earlier, now, now_s
         if len(now) < COPIES or now.keys() != earlier.keys():
             return []
+
+        def both(node: Presence, name: str) -> tuple[Holding, Holding]:
+            return earlier[node.node][name], now[node.node][name]
+
         return [
             name
             for name in own.holdings
             if all(name in each for each in [*now.values(), *earlier.values()])
             and (
-                _lacks_keys(now[own.node][name], [earlier[peer.node][name] for peer in peers])
+                any(_lacks_keys(both(own, name), both(peer, name)) for peer in peers)
                 if name == REGISTRY.name
                 else _lacks_records(earlier[own.node][name], [now[p.node][name] for p in peers])
             )
         ]
 
 
-def _lacks_keys(own: Holding, peers: list[Holding]) -> bool:
-    return any(
-        own.last_seq >= peer.last_seq and own.num_subjects < peer.num_subjects for peer in peers
-    )
+def _lacks_keys(own: tuple[Holding, Holding], peer: tuple[Holding, Holding]) -> bool:
+    """Each is seen earlier and now. A write follows each deletion, so `last_seq` tracks both."""
+    overlap = own[1].last_seq >= peer[0].last_seq and peer[1].last_seq >= own[0].last_seq
+    return overlap and max(h.num_subjects for h in own) < min(h.num_subjects for h in peer)
 
 
 def _lacks_records(own: Holding, peers: list[Holding]) -> bool:

@@ -59,8 +59,17 @@ class StoreDirectory:
         return _stores(await self._registry.peek_all([_PREFIX + name for name in names]))
 
     async def list_all(self) -> list[Store]:
-        """Every store that has ever registered, in order of name."""
+        """Every store that has registered and was not dropped, in order of name."""
         return _stores(await self._registry.entries(_PREFIX))
+
+    async def drop_unused(self, retired: set[str], revision: int) -> set[str]:
+        """Delete the retired and the lost, unless registered since `revision`. Returns the rest."""
+        entries = await self._registry.entries(_PREFIX)
+        old = _stores({key: each for key, each in entries.items() if each.revision <= revision})
+        unused = {store.name for store in old if store.is_lost or store.name in retired}
+        if unused:
+            await self._registry.delete([_PREFIX + name for name in unused], revision)
+        return {key.removeprefix(_PREFIX) for key in entries} - unused
 
     async def ring(self, workers: int) -> list[Store]:
         """Stores that may be chosen for a layout of this size.

@@ -16,6 +16,7 @@ import uvloop
 
 from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
 from graphtide.log.cuts import CUT_KEY, CutReader, Trimmed, read_cuts, read_horizon
+from graphtide.log.garbage import GarbageCollector
 from graphtide.log.lineup import read_lineup, watch_lineup
 from graphtide.log.link import Message
 from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Cut, decode_request, encode_cut
@@ -83,6 +84,7 @@ class Sequencer:
             chores = [
                 tasks.create_task(self._keep_trimmed(admission)),
                 tasks.create_task(self._count_workers(admission)),
+                tasks.create_task(GarbageCollector(Registry(self._log)).run()),
             ]
             await self._serve(term)
             for chore in chores:

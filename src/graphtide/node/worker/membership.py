@@ -101,7 +101,9 @@ class Tenure:
         return await set_member(self._registry, *self._seat.key, self._member, revision)
 
     def _adopt(self, membership: Membership) -> None:
-        holder = membership.members[self._seat.key]
+        holder = membership.members.get(self._seat.key)
+        if holder is None:
+            raise StartOver(f"replica {self._seat.replica} has been retired")
         if holder != self._member:
             raise StartOver(f"{holder.node} has taken over {self._seat}")
         self._members = membership.members
