@@ -11,5 +11,8 @@ settings.load_profile("ci")
 # Torch's threads wait for each other by spinning, which takes minutes on a busy machine.
 os.environ["OMP_NUM_THREADS"] = "1"
 
+# Or each worker that a command starts would have a thread for every core of the machine.
+os.environ["GRAPHTIDE_CORES"] = "2"
+
 # A shell's background job ignores interrupts, and so would the commands that tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -127,7 +127,9 @@ class TestOneClusterThroughItsLife:
         root = tmp_path_factory.mktemp("life")
         folder, graph = root / "cluster", write_graph(root / "graph")
         try:
-            for up in [start("up", "--dir", folder, "--graph", graph) for _ in range(2)]:
+            for up in [
+                start("up", "--dir", folder, "--graph", graph, "--workers=2") for _ in range(2)
+            ]:
                 succeed(up)
             yield folder
         finally:
@@ -149,6 +151,7 @@ class TestOneClusterThroughItsLife:
         before = {name: node["pids"] for name, node in nodes(folder).items()}
         (other_model := tmp_path / "model").write_bytes(stand_in(seed=1))
         assert "'workers'" in refusal("up", "--dir", folder, "--workers", 3)
+        assert "'cores'" in refusal("up", "--dir", folder, "--cores", 3)
         assert "'model'" in refusal("up", "--dir", folder, "--model", other_model)
         assert "'graph'" in refusal("up", "--dir", folder, "--graph", tmp_path)
         succeed(start("up", "--dir", folder, "--workers", 2))
@@ -228,12 +231,12 @@ def test_a_first_up_that_fails_or_is_interrupted_can_be_repeated(
 
     sound = write_graph(tmp_path / "sound")
     for interruption in signal.SIGINT, signal.SIGKILL:
-        up = start("up", "--dir", folder, "--graph", sound, "--workers", 1)
+        up = start("up", "--dir", folder, "--graph", sound, "--workers", 2)
         eventually(lambda: processes_naming(folder / "cluster.run"))
         up.send_signal(interruption)
         up.communicate()
         assert bool(processes_naming(folder)) == (interruption == signal.SIGKILL)
 
     succeed(start("up", "--dir", folder))
-    assert "worker-1" not in nodes(folder)
+    assert "worker-1" in nodes(folder)
     Expected().check_and_write(folder)

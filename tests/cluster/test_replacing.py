@@ -46,8 +46,9 @@ def test_a_cluster_on_s3_through_restarts_a_resize_and_a_backup(
 ):
     expected, graph = Expected(), write_graph(tmp_path / "graph")
     with s3_server(tmp_path) as bucket:
+        small = "--workers=2", "--snapshot-interval=1"
         s3 = ["--s3", bucket.url, export_keys(bucket, monkeypatch)]
-        succeed(start("up", "--dir", folder, "--graph", graph, "--snapshot-interval=1", *s3))
+        succeed(start("up", "--dir", folder, "--graph", graph, *small, *s3))
         expected.check_and_write(folder)
         eventually(lambda: trimmed_position(folder) >= expected.position, timeout_s=300)
         local.down(folder)
@@ -55,7 +56,8 @@ def test_a_cluster_on_s3_through_restarts_a_resize_and_a_backup(
         expected.check_and_write(folder)
         assert not list(folder.glob("nodes/*/snapshots"))
 
-        succeed(start("resize", "--dir", folder, "--workers=3"))
+        succeed(start("resize", "--dir", folder, "--workers=3", "--cores=1"))
+        assert [node.worker.cores for node in local.status(folder).nodes if node.worker] == [1] * 3
         assert workers(folder) == {f"worker-1-{partition}" for partition in range(3)}
         paths = [found["path"] for found in objects_of(bucket).list("1").collect()]
         assert {path.split("/")[1] for path in paths} == {"0", "1", "2"}
@@ -72,7 +74,7 @@ def test_a_cluster_on_s3_through_restarts_a_resize_and_a_backup(
 
 
 def test_a_rollout_that_is_refused_or_killed_harms_nothing(folder: Path, tmp_path: Path):
-    succeed(start("up", "--dir", folder, "--graph", write_graph(tmp_path / "graph")))
+    succeed(start("up", "--dir", folder, "--graph", write_graph(tmp_path / "graph"), "--workers=2"))
     expected, model = Expected(), tmp_path / "model"
     model.write_bytes(stand_in(width=8))
     assert "takes 8 features, but the graph has 16" in refusal(

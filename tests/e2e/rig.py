@@ -137,11 +137,18 @@ class Rig:
 
 
 @contextlib.contextmanager
-def open_rig(root: Path, **options: object) -> Iterator[Rig]:
+def open_rig(root: Path, workers: int = 2, **options: object) -> Iterator[Rig]:
     """A cluster that has loaded a small graph. No keeper runs, so what is killed stays down."""
     loaded = _write_graph(root / "graph")
     folder = root / "cluster"
-    chosen = local.Options(graph=root / "graph", keeper=False, partitioner=PARTITIONER, **options)
+    chosen = local.Options(
+        graph=root / "graph",
+        workers=workers,
+        cores=2,
+        keeper=False,
+        partitioner=PARTITIONER,
+        **options,
+    )
     with (
         local.running(folder, chosen),
         graphtide.connect(folder) as client,

@@ -20,7 +20,7 @@ from tests.gateway.curl import Curl
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     root = tmp_path_factory.mktemp("credentials")
-    with local.running(root / "cluster", Options(graph=write_graph(root / "g"), workers=1)):
+    with local.running(root / "cluster", Options(graph=write_graph(root / "g"), cores=2)):
         yield root / "cluster"
 
 

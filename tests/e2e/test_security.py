@@ -22,7 +22,8 @@ from tests.cluster.waiting import eventually, listening, processes_naming
 def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     root = tmp_path_factory.mktemp("secure")
     with local.running(
-        root / "cluster", Options(graph=write_graph(root / "g"), relays=1, tls=True)
+        root / "cluster",
+        Options(graph=write_graph(root / "g"), workers=2, cores=2, relays=1, tls=True),
     ):
         yield root / "cluster"
 

@@ -2,6 +2,7 @@
 
 import math
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphtide.gateway.metrics import Totals, cluster_metrics, worker_metrics
@@ -32,6 +33,13 @@ def test_replicas_share_the_reads_but_not_the_updates_or_the_graph() -> None:
     assert (seen.updates_per_s, seen.ids_per_s, seen.vertices) == (6000, 320_000, 1_200_000)
     assert [hub.degree for hub in seen.largest_hubs] == [1003, 1002, 1001, 1000]
     assert seen.problems == []
+
+
+def test_cpu_is_a_share_of_a_workers_cores() -> None:
+    now, before = healthy_sample(2, 1, 12.0), healthy_sample(2, 1, 10.0)
+    now.workers[0].cores, now.workers[0].cpu_s = 8, before.workers[0].cpu_s + 4
+    assert overview(now, before).replicas[0].workers[0].cpu_share == pytest.approx(0.25)
+    assert scrape(now, Totals())["cores", "0"] == 9
 
 
 def test_readers_lag_only_where_every_replica_does() -> None:

@@ -117,7 +117,7 @@ def test_the_page_shows_a_running_cluster_and_looks_up_a_hub(
     with rig.streaming():
         page.shows("#health", "healthy")
         page.shows("#updates strong", "[1-9]")
-        page.shows("#workers tr", r"0/1\s+worker-1\s+fresh\s+[\d.]+%")
+        page.shows("#workers tr", r"0/1\s+worker-1\s+2\s+fresh\s+[\d.]+%")
         page.shows("#hubs tr", rf"{HUB}\s+5,000")
         page.shows("#log", "sequencer")
 

@@ -30,7 +30,12 @@ def _new(folder: Path | None) -> Path | None:
     return folder
 
 
-Shares = Annotated[int, typer.Option(min=1, help="Each is 300k vertices, 6M edges and a worker.")]
+Shares = Annotated[int, typer.Option(min=1, help="Each is 300k vertices and 6M edges.")]
+Workers = Annotated[int, typer.Option(min=1, help="In each replica.")]
+Cores = Annotated[
+    int | None,
+    typer.Option(min=1, help="Of each worker (default: the workers divide one for each share)."),
+]
 Rate = Annotated[
     str | None,
     typer.Option(help=f"Updates (default 1x, and {RATED_LOAD} for overload). {RATE_HELP}"),
@@ -43,7 +48,7 @@ Width = Annotated[int, typer.Option(min=1, help="Of the features and of both lay
 Scale = Annotated[float, typer.Option(min=0.01, max=1, help="Shrinks each share's graph.")]
 Cpus = Annotated[
     str | None,
-    typer.Option(metavar="0-9", help="For the servers (default: two more than there are workers)."),
+    typer.Option(metavar="0-9", help="For the servers (default: two more than the workers have)."),
 ]
 Keep = Annotated[
     Path | None, typer.Option(help="A new folder to leave the cluster in.", callback=_new)
@@ -54,6 +59,8 @@ JsonFile = Annotated[Path | None, typer.Option("--json", help="Also write the fi
 def bench(
     workload: Annotated[Workload, typer.Argument(help="`overload` sends twice the rate.")],
     shares: Shares = 8,
+    workers: Workers = 1,
+    cores: Cores = None,
     rate: Rate = None,
     read_rate: ReadRate = "1x",
     seconds: Seconds = 60,
@@ -90,8 +97,8 @@ def bench(
     if victim and fault_at + fault_for >= seconds:
         raise typer.BadParameter("the fault must be over before the run is")
     rate = rate or (RATED_LOAD if workload is Workload.OVERLOAD else "1x")
-    scenario = scenario_of(workload, shares, rate, read_rate, seconds, seed, width, scale)
-    rig = replace(plan_rig(scenario, replicas, parsing.cpus(cpus)), tls=tls)
+    scenario = scenario_of(workload, shares, workers, rate, read_rate, seconds, seed, width, scale)
+    rig = replace(plan_rig(scenario, replicas, parsing.cpus(cpus), cores), tls=tls)
     fault = Fault(victim, blow, scenario.warm_up_seconds + fault_at, fault_for) if victim else None
     outcome = _run(scenario, rig, fault, keep)
     write_json(json, outcome)
@@ -100,6 +107,8 @@ def bench(
 
 def rated(
     shares: Shares = 8,
+    workers: Workers = 1,
+    cores: Cores = None,
     guess: Annotated[str, typer.Option(help=f"The rate to try first. {RATE_HELP}")] = "10x",
     seconds: Seconds = 60,
     width: Width = 16,
@@ -115,8 +124,10 @@ def rated(
     trials: list[Outcome] = []
 
     def holds(workload: Workload, rate: float) -> bool:
-        scenario = scenario_of(workload, shares, f"{rate:.0f}", "1x", seconds, None, width, scale)
-        trials.append(_run(scenario, plan_rig(scenario, cpus=parsing.cpus(cpus))))
+        scenario = scenario_of(
+            workload, shares, workers, f"{rate:.0f}", "1x", seconds, None, width, scale
+        )
+        trials.append(_run(scenario, plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)))
         if not trials[-1].is_right:
             raise typer.Exit(WRONG)
         return trials[-1].holds
@@ -133,7 +144,9 @@ def demo(seconds: Seconds = 40) -> None:
     """Stream a small marketplace with flash sales through a new cluster, and check the answers."""
     from graphtide.lab.bench.rig import plan_rig
 
-    scenario = scenario_of(Workload.FLASH_SALE, 2, "10k", "20k", seconds, None, width=16, scale=0.2)
+    scenario = scenario_of(
+        Workload.FLASH_SALE, 2, 1, "10k", "20k", seconds, None, width=16, scale=0.2
+    )
     outcome = _run(scenario, plan_rig(scenario), is_brief=True)
     if not outcome.is_right:
         raise typer.Exit(WRONG)
@@ -143,6 +156,7 @@ def demo(seconds: Seconds = 40) -> None:
 def scenario_of(
     workload: Workload,
     shares: int,
+    workers: int,
     rate: str,
     read_rate: str,
     seconds: int,
@@ -160,7 +174,7 @@ def scenario_of(
     plain = scenario.Scenario(
         workload,
         market,
-        shares,
+        workers,
         updates,
         reads,
         seconds,

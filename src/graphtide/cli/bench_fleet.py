@@ -64,7 +64,9 @@ def load(
     seconds: bench.Seconds = 60,
     width: bench.Width = 16,
     scale: bench.Scale = 1.0,
-    workers: Annotated[int | None, typer.Option(min=1, help="If not one for each share.")] = None,
+    workers: Annotated[
+        int | None, typer.Option(min=1, help="By default, as the cluster says.")
+    ] = None,
     celebrity_at: Annotated[
         float | None, typer.Option(min=0, help="The second at which one gets new features.")
     ] = None,
@@ -76,19 +78,21 @@ def load(
 ) -> None:
     """Send this machine's part of a workload, with the other load machines, and check answers."""
     from graphtide.lab.bench.report import live_view
-    from graphtide.lab.fleet.machine import Post, run
+    from graphtide.lab.fleet.machine import Post, run, serving_workers
     from graphtide.lab.fleet.summary import SUFFIX
 
     addresses = parsing.addresses(machines, TEAM_PORT)
-    if not part < len(addresses) <= min(shares, workers or shares):
-        raise typer.BadParameter("each load machine needs a --part, a share and a worker to probe")
+    if not part < len(addresses) <= shares:
+        raise typer.BadParameter("each load machine needs a --part and a share")
     if workload is Workload.OVERLOAD:
         raise typer.BadParameter("overload is judged only on one machine")
+    cluster = shared.access(folder, log, token)
+    workers = workers or serving_workers(cluster)
     plain = bench.scenario_of(
-        workload, shares, rate or "1x", read_rate, seconds, seed, width, scale
+        workload, shares, workers, rate or "1x", read_rate, seconds, seed, width, scale
     )
-    scenario = replace(plain, workers=workers or shares, celebrity_changes_at=celebrity_at)
-    post = Post(shared.access(folder, log, token), addresses, part, state, writers_per_client)
+    scenario = replace(plain, celebrity_changes_at=celebrity_at)
+    post = Post(cluster, addresses, part, state, writers_per_client)
 
     def publish(summary: "Summary") -> None:
         out.with_suffix(SUFFIX).write_bytes(msgspec.msgpack.encode(summary))

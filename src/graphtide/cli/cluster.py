@@ -31,6 +31,7 @@ Keeper = Annotated[
 def up(
     folder: shared.Folder,
     workers: shared.Workers = None,
+    cores: shared.Cores = None,
     replicas: shared.Replicas = None,
     model: shared.Model = None,
     graph: shared.Graph = None,
@@ -59,6 +60,7 @@ def up(
 
     options = replace(
         shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option),
+        cores=cores,
         spares=spares,
         relays=relays,
         snapshot_interval_s=snapshot_interval,

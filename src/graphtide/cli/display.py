@@ -48,9 +48,10 @@ def progress_bar(
 
 
 def print_status(status: ClusterStatus) -> None:
-    table = Table("node", "state", "pids", "doing", box=None, pad_edge=False)
+    table = Table("node", "state", "pids", "doing", "cores", box=None, pad_edge=False)
     for node in status.nodes:
-        table.add_row(node.name, _state(node), " ".join(map(str, node.pids)), _doing(node, status))
+        pids = " ".join(map(str, node.pids))
+        table.add_row(node.name, _state(node), pids, _doing(node, status), _cores(node))
     console = Console(highlight=False)
     console.print(_headline(status))
     console.print(table)
@@ -96,7 +97,7 @@ def _totals(workers: list[WorkerStatus], rates: dict[str, Rates]) -> str:
 
 def _busy(status: ClusterStatus, rates: dict[str, Rates]) -> Table:
     """If there are too many nodes for a screen, those in trouble come first."""
-    numbers = (Column(name, justify="right") for name in ("lag", "cpu", "ids/s"))
+    numbers = (Column(name, justify="right") for name in ("cores", "lag", "cpu", "ids/s"))
     table = Table("node", "state", "doing", *numbers, box=None, pad_edge=False)
     nodes = status.nodes
     if len(nodes) > WATCHED_ROWS:
@@ -104,9 +105,10 @@ def _busy(status: ClusterStatus, rates: dict[str, Rates]) -> Table:
         table.caption = f"and {len(status.nodes) - WATCHED_ROWS} more"
     for node in nodes:
         lag_s, own = node.worker and node.worker.lag_s, rates.get(node.name)
-        work = (f"{own.cpu:.0%}", f"{own.ids:,.0f}") if own else ()
+        cores = node.worker.cores if node.worker else 1
+        work = (f"{own.cpu / cores:.0%}", f"{own.ids:,.0f}") if own else ()
         lag = f"{lag_s:.2f} s" if lag_s else ""
-        table.add_row(node.name, _state(node), _doing(node, status), lag, *work)
+        table.add_row(node.name, _state(node), _doing(node, status), _cores(node), lag, *work)
     return table
 
 
@@ -116,6 +118,10 @@ def _is_well(node: NodeStatus) -> bool:
 
 def _state(node: NodeStatus) -> str:
     return f"[{STATE_STYLES[node.state]}]{node.state}[/]"
+
+
+def _cores(node: NodeStatus) -> str:
+    return str(node.worker.cores) if node.worker else ""
 
 
 def _doing(node: NodeStatus, status: ClusterStatus) -> str:

@@ -67,6 +67,7 @@ def node(
     replica: Annotated[
         int | None, setting("replica", "Let a worker serve only in this replica.", min=0)
     ] = None,
+    cores: shared.Cores = None,
     relays: Annotated[
         int, setting("relays", "How many relays a node of that role runs.", min=1)
     ] = 1,
@@ -88,6 +89,7 @@ def node(
         access=access,
         host=host,
         port=port,
+        cores=cores or fleet.default_cores(access, host),
         seat=parsing.seat(seat),
         replica=replica,
         relays=relays,

@@ -62,7 +62,11 @@ LogUrls = Annotated[
 Token = Annotated[
     str | None, setting("token", "The cluster's token. Prefer the variable: flags show in ps.")
 ]
-Workers = Annotated[int | None, setting("workers", "Workers in each replica (default 2).", min=1)]
+Workers = Annotated[int | None, setting("workers", "Workers in each replica (default 1).", min=1)]
+Cores = Annotated[
+    int | None,
+    setting("cores", "That each worker uses (default: its part of the machine's).", min=1),
+]
 Replicas = Annotated[
     int | None,
     setting("replicas", "Sets of workers, each able to answer every read (default 1).", min=1),

@@ -25,7 +25,7 @@ def plan(
     updates: Annotated[float, _amount_option("Each second.")],
     reads: Annotated[float, _amount_option("Ids, each second.")],
     width: Annotated[int, typer.Option(min=1, help="Of the features and of both layers.")] = 16,
-    cores: Annotated[int, typer.Option(min=1, help="Of each machine.")] = 1,
+    cores: Annotated[int, typer.Option(min=1, help="Of each machine, and so of its worker.")] = 1,
     memory: Annotated[float, typer.Option(min=0.5, help="GiB, of each machine.")] = 4,
     speed: Annotated[
         float, typer.Option(min=0.1, help="Of a core. 1 is a crowded virtual one, 2 a quiet one.")
@@ -36,12 +36,10 @@ def plan(
     from graphtide.lab.capacity.work import Demand
 
     demand = Demand(vertices, edges, updates, reads, width)
-    found = planning.plan(demand, planning.Machine(cores, memory, speed))
-    each = found.each_worker
+    each = planning.plan(demand, planning.Machine(cores, memory, speed))
     typer.echo(
-        f"Projected for one replica: {found.machines:,} machines, with {each.workers:,} workers, "
-        f"{found.workers_per_machine} to a machine.\n"
-        f"Each worker: {each.busy_cores:.2f} cores, {each.memory_gib:.1f} GiB, "
+        f"Projected for one replica: {each.workers:,} machines, with one worker each.\n"
+        f"Each worker: {each.busy_cores:.2f} of {cores} cores busy, {each.memory_gib:.1f} GiB, "
         f"and {each.received_mb_s:.0f} MB/s each way.\n"
         f"Besides: 3 log machines, and {planning.relays(demand, each.workers)} relays."
     )

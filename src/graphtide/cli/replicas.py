@@ -13,6 +13,7 @@ from graphtide.protocol.tokens import Role
 Workers = Annotated[
     int | None, typer.Option(min=1, help="Workers in each replica (default: as now).")
 ]
+Cores = Annotated[int | None, typer.Option(min=1, help="That each worker uses (default: as now).")]
 Replicas = Annotated[int | None, typer.Option(min=1, help="How many replicas (default: as now).")]
 Timeout = Annotated[float, typer.Option(help="Seconds after which to give up, and go back.")]
 
@@ -20,20 +21,22 @@ Timeout = Annotated[float, typer.Option(help="Seconds after which to give up, an
 def resize(
     folder: shared.AnyFolder = None,
     workers: Workers = None,
+    cores: Cores = None,
     replicas: Replicas = None,
     log: shared.LogUrls = None,
     token: shared.Token = None,
     timeout: Timeout = 1800,
     config: shared.ConfigFile = None,
 ) -> None:
-    """Change the number of workers or replicas, with no downtime."""
-    _replace(folder, log, token, workers, replicas, None, timeout)
+    """Change the number of workers, cores or replicas, with no downtime."""
+    _replace(folder, log, token, workers, cores, replicas, None, timeout)
 
 
 def rollout(
     model: Annotated[Path, typer.Option(help="A safetensors model that takes the same features.")],
     folder: shared.AnyFolder = None,
     workers: Workers = None,
+    cores: Cores = None,
     replicas: Replicas = None,
     log: shared.LogUrls = None,
     token: shared.Token = None,
@@ -41,7 +44,7 @@ def rollout(
     config: shared.ConfigFile = None,
 ) -> None:
     """Serve another model, with no downtime."""
-    _replace(folder, log, token, workers, replicas, model, timeout)
+    _replace(folder, log, token, workers, cores, replicas, model, timeout)
 
 
 def _replace(
@@ -49,6 +52,7 @@ def _replace(
     log: str | None,
     token: str | None,
     workers: int | None,
+    cores: int | None,
     replicas: int | None,
     model: Path | None,
     timeout_s: float,
@@ -59,7 +63,9 @@ def _replace(
     from graphtide.cluster.options import read_model_file
     from graphtide.cluster.replacing import Spares, Wish, replace_replicas
 
-    wish = Wish(workers, replicas, read_model_file(model) if model else None)
+    if cores and folder is None:
+        raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
+    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores)
     access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
     asyncio.run(_require_up(access))
     with progress_bar() as report:

@@ -12,6 +12,8 @@ HALF_THE_RATED_LOAD = "100k"
 
 def soak(
     shares: bench.Shares = 8,
+    workers: Annotated[int, typer.Option(min=1, help="The first is only ever paused.")] = 2,
+    cores: bench.Cores = None,
     rate: Annotated[str, typer.Option(help=f"Updates. {bench.RATE_HELP}")] = HALF_THE_RATED_LOAD,
     read_rate: bench.ReadRate = "1x",
     faults: Annotated[int, typer.Option(min=2, help="How many there are.")] = 60,
@@ -32,8 +34,10 @@ def soak(
 
     if workload is Workload.OVERLOAD:
         raise typer.BadParameter("nothing stays flat under overload")
-    scenario = bench.scenario_of(workload, shares, rate, read_rate, faults * every, seed, 16, scale)
-    rig = plan_rig(scenario, cpus=parsing.cpus(cpus))
+    scenario = bench.scenario_of(
+        workload, shares, workers, rate, read_rate, faults * every, seed, 16, scale
+    )
+    rig = plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)
     console = Console(highlight=False)
     console.print(report.describe(scenario, rig))
     with report.live_view(scenario) as view:

@@ -123,7 +123,9 @@ def initialise(
         storage=options.bucket or Stores(),
         partitioner=options.partitioner or Partitioner.random(),
     )
-    design = Design(shape.replicas, shape.workers, model_name(model), parsed.output_width)
+    design = Design(
+        shape.replicas, shape.workers, model_name(model), parsed.output_width, shape.cores
+    )
     description = patience.wait(_prepare_log(access, wanted, model), lambda: "starting the log")
     if description is None:
         return

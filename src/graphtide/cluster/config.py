@@ -36,19 +36,24 @@ class Node(msgspec.Struct, frozen=True):
     port: int  # the first of its ports
     seat: tuple[int, int] | None = None
     has_store: bool = True  # unless there is a bucket
+    cores: int | None = 1  # as in `Shape`; a spare has those of the newest workers
+    first_replica: int = 0  # of the replicas that were added together with its own
 
 
 class Shape(msgspec.Struct, frozen=True):
     """How many workers each replica has, and how many replicas, spares and relays there are."""
 
-    workers: int = 2
+    workers: int = 1
     replicas: int = 1
     spares: int = 0
     relays: int = 0
+    cores: int | None = 1  # of each worker; None divides the machine. Old folders do not say.
 
     def __post_init__(self) -> None:
         if self.workers < 1 or self.replicas < 1 or min(self.spares, self.relays) < 0:
             raise ClusterError("a cluster needs at least one worker and one replica")
+        if self.cores is not None and self.cores < 1:
+            raise ClusterError("a worker needs at least one core")
 
     def log_names(self) -> list[str]:
         return list(LOG_NAMES)
@@ -120,13 +125,14 @@ class ClusterConfig(msgspec.Struct, frozen=True):
         token = new_admin_token(is_encrypted(self.token))
         return msgspec.structs.replace(self, token=token, first_name=self.name)
 
-    def settings_of(self, node: Node) -> NodeSettings:
+    def settings_of(self, node: Node, cores: int = 1) -> NodeSettings:
         return NodeSettings(
             role=self._role_of(node),
             name=node.name,
             access=self.access,
             host=node.placement.host,
             port=node.port,
+            cores=cores,
             seat=node.seat,
             is_spare=node.seat is None,
             has_store=self.bucket is None and node.has_store,

@@ -1,20 +1,53 @@
-"""Which CPUs each node of a cluster runs on.
+"""How many cores each worker of a machine uses, and which CPUs each node runs on.
 
-Where workers and the log must share few cores, each worker gets one to itself and the log gets the
-rest. Left to the scheduler, reads queue behind the log and behind other workers' windows.
+Unless the operator gives a number, the workers divide the cores that the log leaves them.
+
+Where workers and the log must share few cores, each worker gets its own and the log gets the rest.
+Left to the scheduler, reads queue behind the log and behind other workers' windows.
 """
 
-from graphtide.cluster.config import ClusterConfig
+from graphtide.cluster.allowance import allowed_cores
+from graphtide.cluster.config import ClusterConfig, Node
 
-FEWEST_LOG_CPUS = 2
+LOG_CORES = 2  # for the log, the sequencer and the stores, where they share a worker's machine
+
+
+def divide_cores(allowed: int, workers: int, has_log: bool) -> int:
+    """The cores of each of a machine's workers."""
+    return max(1, (allowed - LOG_CORES * has_log) // workers)
+
+
+def cores_of(config: ClusterConfig, name: str, inherited: set[int]) -> int:
+    """The cores that a worker uses if it is started with the `inherited` CPUs."""
+    seated = [node for node in _workers_beside(config, name) if node.seat]
+    allowed = allowed_cores(len(config.cpus or inherited))
+    return seated[0].cores or divide_cores(allowed, len(seated), has_log=True)
 
 
 def cpus_of(config: ClusterConfig, name: str, inherited: set[int]) -> set[int]:
     """The CPUs for a node whose supervisor was started with the `inherited` ones."""
     cpus = sorted(config.cpus or inherited)
-    workers = [node.name for node in config.worker_nodes]
-    share_a_machine = len({node.placement for node in config.nodes}) == 1
-    # With cores to spare, the scheduler does well, and other programs may want the first ones too.
-    if not share_a_machine or not len(workers) + FEWEST_LOG_CPUS <= len(cpus) <= 2 * len(workers):
+    if config.ray or len({node.placement for node in config.nodes}) > 1:
         return set(cpus)
-    return {cpus[workers.index(name)]} if name in workers else set(cpus[len(workers) :])
+    workers = [node.name for node in _workers_beside(config, name)]
+    cores = cores_of(config, name, inherited)
+    taken = cores * len(workers)
+    # With cores to spare, the scheduler does well, and other programs may want the first ones too.
+    if not taken + LOG_CORES <= len(cpus) <= 2 * taken:
+        return set(cpus)
+    if name not in workers:
+        return set(cpus[taken:])
+    return set(cpus[cores * workers.index(name) :][:cores])
+
+
+def _workers_beside(config: ClusterConfig, name: str) -> list[Node]:
+    """The spares, and the workers that were added with this node, or else those added last.
+
+    During a resize the old and the new workers each divide the whole machine, since a worker
+    keeps its cores for as long as it runs, and the old ones will soon be gone.
+    """
+    added = {node.name: node.first_replica for node in config.worker_nodes if node.seat}
+    first_replica = added.get(name, max(added.values()))
+    return [
+        node for node in config.worker_nodes if not node.seat or node.first_replica == first_replica
+    ]

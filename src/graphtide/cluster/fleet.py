@@ -8,12 +8,20 @@ from pathlib import Path
 from typing import NoReturn
 
 from graphtide.cluster import bootstrap, programs
+from graphtide.cluster.allowance import allowed_cores
 from graphtide.cluster.bootstrap import Report, report_nothing
+from graphtide.cluster.cores import divide_cores
 from graphtide.cluster.layout import NodeFolder
 from graphtide.cluster.options import Options
 from graphtide.cluster.processes import server_environment
-from graphtide.cluster.settings import NodeSettings
+from graphtide.cluster.settings import NodeSettings, log_addresses
 from graphtide.protocol.access import Access
+
+
+def default_cores(access: Access, host: str) -> int:
+    """For the only worker of a machine."""
+    has_log = any(each == host for each, _ in log_addresses(access))
+    return divide_cores(allowed_cores(), 1, has_log)
 
 
 def become_node(node: NodeSettings, path: Path) -> NoReturn:

@@ -15,7 +15,7 @@ from graphtide.cluster.config import ClusterConfig, Node, load_config, save_conf
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.locks import exclusive
 from graphtide.cluster.ports import reserve_ports
-from graphtide.log.lineup import Lineup
+from graphtide.log.lineup import Design, Lineup
 from graphtide.log.storage.directory import FEW_WORKERS
 
 
@@ -37,8 +37,9 @@ class LocalNodes:
                 node for node in old.worker_nodes if not node.seat or lineup.replica(node.seat[0])
             ]
             added = [] if old.ray else self._new_nodes(old, lineup)
+            serving = Design.of(lineup.serving)
             shape = replace(
-                old.shape, workers=lineup.serving[0].workers, replicas=len(lineup.serving)
+                old.shape, workers=serving.workers, cores=serving.cores, replicas=serving.replicas
             )
             new = replace(old, shape=shape, worker_nodes=wanted + added)
             save_config(new, folder.config_file)
@@ -51,7 +52,7 @@ class LocalNodes:
         seats = [seat for seat in lineup.seats() if seat not in taken]
         if not seats:
             return []
-        sizes = {replica.number: replica.workers for replica in lineup.replicas}
+        first = lineup.newest[0]
         placements = cycle(node.placement for node in config.worker_nodes)
         with reserve_ports(self._folder.config_file, len(seats)) as ports:
             return [
@@ -60,7 +61,9 @@ class LocalNodes:
                     next(placements),
                     port,
                     seat,
-                    has_store=sizes[seat[0]] > FEW_WORKERS,
+                    has_store=first.workers > FEW_WORKERS,
+                    cores=first.cores,
+                    first_replica=first.number,
                 )
                 for seat, port in zip(seats, ports, strict=True)
             ]

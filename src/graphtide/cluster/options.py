@@ -21,6 +21,7 @@ class Options:
     """None means the default for a new cluster, and whatever it already has for an existing one."""
 
     workers: int | None = None  # of each replica
+    cores: int | None = None  # of each worker; by default, the workers divide the machine
     replicas: int | None = None
     spares: int | None = None
     relays: int | None = None
@@ -54,7 +55,7 @@ class Options:
 
     @property
     def shape(self) -> Shape:
-        return Shape(**self._chosen(_SHAPE))
+        return Shape(**self._chosen(_COUNTS), cores=self.cores)
 
     @property
     def node_count(self) -> int:
@@ -70,7 +71,11 @@ class Options:
         for name, value in self._chosen(_FIXED).items():
             has = getattr(existing, name)
             if _essence(name, value) != _essence(name, has):
-                detail = f" ({has}, not {value})" if name in _SHAPE else ""
+                detail = (
+                    f" ({'automatic' if has is None else has}, not {value})"
+                    if name in _SHAPE
+                    else ""
+                )
                 remedy = "`graphtide resize`" if name in _RESIZED else "a new folder"
                 raise ClusterError(
                     f"this cluster has a different {name!r} option{detail}; "
@@ -84,14 +89,13 @@ class Options:
         if unknown := placements.keys() - set(names):
             raise ClusterError(f"there is no node {min(unknown)!r} to place")
         place = dict.fromkeys(names, Placement()) | placements
+        are_many = shape.workers > FEW_WORKERS
         return ClusterConfig(
             token=new_admin_token(is_encrypted=bool(self.tls)),
             shape=shape,
             log_nodes=[Node(name, place[name], next(free)) for name in shape.log_names()],
             worker_nodes=[
-                Node(
-                    name, place[name], next(free), seat, bool(seat) and shape.workers > FEW_WORKERS
-                )
+                Node(name, place[name], next(free), seat, bool(seat) and are_many, shape.cores)
                 for name, seat in shape.seats().items()
                 if self.ray is None
             ],
@@ -106,8 +110,9 @@ class Options:
 
 _ALL = [field.name for field in fields(Options)]
 _FIXED = [name for name in _ALL if name not in ("model", "certificate")]
-_RESIZED = ["workers", "replicas"]
-_SHAPE = [*_RESIZED, "spares", "relays"]
+_RESIZED = ["workers", "cores", "replicas"]
+_COUNTS = ["workers", "replicas", "spares", "relays"]
+_SHAPE = [*_COUNTS, "cores"]
 _SETTINGS = [
     "feature_limit",
     "bucket",

@@ -12,7 +12,7 @@ import psutil
 
 from graphtide.cluster import programs
 from graphtide.cluster.config import ClusterConfig
-from graphtide.cluster.cores import cpus_of
+from graphtide.cluster.cores import cores_of, cpus_of
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.layout import KEEPER, PLACER, ClusterFolder, RunFolder
 from graphtide.cluster.locks import claimant, is_held, shared
@@ -112,10 +112,10 @@ def _command(folder: ClusterFolder, config: ClusterConfig, name: str) -> list[st
     if name == PLACER:
         placer = [sys.executable, "-m", "graphtide.cluster.on_ray.placer", str(folder.path)]
         return programs.supervised(name, folder.run(name), folder.data(name), {name: placer})
-    node, cpus = config.node(name), cpus_of(config, name, os.sched_getaffinity(0))
-    supervisor = programs.prepare(
-        config.settings_of(node), folder.run(name), folder.data(name), cpus
-    )
+    node, inherited = config.node(name), os.sched_getaffinity(0)
+    cores = cores_of(config, name, inherited) if node in config.worker_nodes else 1
+    settings, cpus = config.settings_of(node, cores), cpus_of(config, name, inherited)
+    supervisor = programs.prepare(settings, folder.run(name), folder.data(name), cpus)
     return [*node.placement.prefix, *supervisor]
 
 

@@ -140,6 +140,7 @@ def _worker(node: NodeSettings) -> WorkerConfig:
         node=node.name,
         log_urls=node.access.urls,
         token=node.access.token,
+        cores=node.cores,
         seat=Seat(*node.seat) if node.seat else None,
         replica=node.replica,
         is_spare=node.is_spare,

@@ -52,6 +52,7 @@ class Wish(NamedTuple):
     workers: int | None = None
     replicas: int | None = None
     model: bytes | None = None
+    cores: int | None = None
 
 
 class Nodes(Protocol):
@@ -151,7 +152,9 @@ class _Replacement:
         from graphtide.model.files import load_model
 
         design = serving._replace(
-            workers=wish.workers or serving.workers, replicas=wish.replicas or serving.replicas
+            workers=wish.workers or serving.workers,
+            cores=wish.cores or serving.cores,
+            replicas=wish.replicas or serving.replicas,
         )
         if wish.model is None:
             return design

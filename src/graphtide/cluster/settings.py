@@ -40,6 +40,7 @@ class NodeSettings:
     access: Access
     host: str = LOOPBACK  # bound, and advertised
     port: int = 0  # the first of its ports; a worker may leave the choice to the kernel
+    cores: int = 1  # that a worker uses
     seat: tuple[int, int] | None = None  # a worker's first (replica, partition)
     replica: int | None = None  # the only one in which a worker without a seat may take one
     is_spare: bool = False  # every seat is meant for some other node

@@ -40,6 +40,7 @@ _COUNTERS = (
     _Measure("cpu_seconds", "cpu_s", "CPU time."),
 )
 _GAUGES = (
+    _Measure("cores", "cores", "Cores that it may use."),
     _Measure("vertices", "counters.vertices", "Vertices held."),
     _Measure("mirrors", "counters.mirrors", "Mirrors held."),
     _Measure("hubs", "counters.hubs", "Hubs held."),
@@ -129,6 +130,8 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     lags = [((each.number, each.state, each.model), _lag(each.lag_s)) for each in seen.replicas]
     labels = ("replica", "phase", "model")
     yield _family(GaugeMetricFamily, "replica_lag_seconds", "Its worst worker's.", labels, lags)
+    cores = [((each.number,), sum(w.cores or 0 for w in each.workers)) for each in seen.replicas]
+    yield _family(GaugeMetricFamily, "cores", "Of its workers that answer.", ("replica",), cores)
     counts = [
         ((each.number, each.state, state), sum(worker.state == state for worker in each.workers))
         for each in seen.replicas

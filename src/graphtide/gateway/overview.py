@@ -23,6 +23,8 @@ class WorkerOverview(msgspec.Struct, kw_only=True):
     partition: int
     state: WorkerState
     node: str | None = None
+    cores: int | None = None
+    cpu_share: Annotated[float | None, msgspec.Meta(description="Of its cores.")] = None
     lag_s: float | None = None
     window_s: float | None = None
     vertices: int = 0
@@ -132,15 +134,18 @@ def _replica(
 def _worker(partition: int, status: WorkerStatus | None, rates: dict[str, Rates]) -> WorkerOverview:
     if status is None:
         return WorkerOverview(partition=partition, state="silent")
+    own = rates.get(status.node)
     return WorkerOverview(
         partition=partition,
         state="starting" if not status.serving else "stale" if status.stale else "fresh",
         node=status.node,
+        cores=status.cores,
+        cpu_share=own.cpu / status.cores if own else None,
         lag_s=status.lag_s,
         window_s=next(reversed(status.timings.recent_windows_s), None),
         vertices=status.counters.vertices,
         resident_bytes=status.resident_bytes,
-        rates=rates.get(status.node),
+        rates=own,
     )
 
 

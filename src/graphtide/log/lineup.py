@@ -36,11 +36,13 @@ class Design(NamedTuple):
     workers: int  # in each
     model: str  # as `model_name` gives it
     output_width: int
+    cores: int | None = 1  # as in `Replica`
 
     @classmethod
     def of(cls, replicas: "list[Replica]") -> Self:
         """What these replicas, which were added together, are."""
-        return cls(len(replicas), replicas[0].workers, replicas[0].model, replicas[0].output_width)
+        first = replicas[0]
+        return cls(len(replicas), first.workers, first.model, first.output_width, first.cores)
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -58,6 +60,7 @@ class Replica(msgspec.Struct, frozen=True):
     model: str
     output_width: int
     state: State
+    cores: int | None = 1  # that `up` or Ray gives each worker; None divides the machine
 
     @property
     def workers(self) -> int:
@@ -148,7 +151,10 @@ class Lineup(msgspec.Struct, frozen=True):
 
     def _with_replicas(self, design: Design, layout: Layout, state: State) -> Self:
         numbers = range(self.next_replica, self.next_replica + design.replicas)
-        new = (Replica(each, layout, design.model, design.output_width, state) for each in numbers)
+        new = (
+            Replica(each, layout, design.model, design.output_width, state, design.cores)
+            for each in numbers
+        )
         return replace(self, replicas=(*self.replicas, *new), next_replica=numbers.stop)
 
 

@@ -107,6 +107,7 @@ def ray() -> Iterator[Ray]:
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("RAY_AUTH_MODE", "token")
             patch.setenv("RAY_AUTH_TOKEN", secrets.token_hex(16))
+            patch.delenv("GRAPHTIDE_CORES")  # each machine has one CPU
             ray.start(HEAD, *MACHINES)
             yield ray
     finally:

@@ -4,6 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from graphtide.cluster.config import Shape
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.on_ray.placing import (
     FIRST_ANSWER_ROLL_CALLS,
@@ -11,6 +12,8 @@ from graphtide.cluster.on_ray.placing import (
     Absences,
     Crew,
     Machine,
+    Size,
+    fit_cores,
     place_log,
     place_relays,
 )
@@ -21,14 +24,18 @@ def machines(*cpus: int) -> list[Machine]:
 
 
 @settings(derandomize=True, deadline=None)
-@given(st.lists(st.integers(1, 6), min_size=3, max_size=12), st.integers(1, 9), st.integers(1, 3))
-def test_replicas_never_share_a_machine_and_none_is_overfilled(cpus, workers, replicas):
-    fleet, sizes, crew = machines(*cpus), dict.fromkeys(range(replicas), workers), Crew()
-    log_hosts = list(place_log(fleet, {}, {}).values())
+@given(
+    st.lists(st.integers(1, 6), min_size=3, max_size=12),
+    st.builds(Size, st.integers(1, 9), st.integers(1, 3)),
+    st.integers(1, 3),
+)
+def test_replicas_never_share_a_machine_and_none_is_overfilled(cpus, size, replicas):
+    fleet, sizes, crew = machines(*cpus), dict.fromkeys(range(replicas), size), Crew()
+    log_hosts = list(place_log(fleet, {}).values())
     for _ in range(3):
         without_room = crew.fill(sizes, fleet, log_hosts)
-        assert len(crew.workers) + without_room == workers * replicas
-        taken = Counter(log_hosts + [each.host for each in crew.workers])
+        assert len(crew.workers) + without_room == size.workers * replicas
+        taken = Counter(log_hosts + [each.host for each in crew.workers] * size.cores)
         assert all(taken[machine.host] <= machine.cpus for machine in fleet)
         pairs = {(each.host, each.replica) for each in crew.workers}
         assert len(pairs) == len({host for host, _ in pairs})
@@ -37,9 +44,9 @@ def test_replicas_never_share_a_machine_and_none_is_overfilled(cpus, workers, re
 
 
 def test_the_head_is_used_last():
-    assert set(place_log(machines(1, 1, 1, 1), {}, {}).values()) == {"m1", "m2", "m3"}
+    assert set(place_log(machines(1, 1, 1, 1), {}).values()) == {"m1", "m2", "m3"}
     crew = Crew()
-    crew.fill({0: 3}, machines(8, 1, 1), [])
+    crew.fill({0: Size(3)}, machines(8, 1, 1), [])
     assert [worker.host for worker in crew.workers] == ["m1", "m2", "m0"]
 
 
@@ -54,7 +61,17 @@ def test_the_head_is_used_last():
 )
 def test_a_cluster_that_would_not_survive_a_lost_machine_is_refused(cpus, chosen, reason):
     with pytest.raises(ClusterError, match=reason):
-        place_log(machines(*cpus), chosen, {0: 1, 1: 1})
+        hosts = place_log(machines(*cpus), chosen)
+        fit_cores(Shape(replicas=2), machines(*cpus), list(hosts.values()))
+
+
+@pytest.mark.parametrize(
+    ("cpus", "workers", "cores"),
+    [((1, 1, 1, 8, 8), 2, 8), ((1, 1, 1, 8, 8), 3, 4), ((10, 10, 10), 3, 8), ((2, 2, 2), 3, 1)],
+)
+def test_by_default_workers_get_the_most_cores_with_which_all_fit(cpus, workers, cores):
+    shape = Shape(workers, cores=None)
+    assert fit_cores(shape, machines(*cpus), ["m0", "m1", "m2"]) == cores
 
 
 def test_a_relay_goes_where_it_is_wanted_or_else_where_most_cpus_are_free():

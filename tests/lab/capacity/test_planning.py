@@ -33,19 +33,23 @@ def test_mirrors_are_as_many_as_in_a_marketplace(workers):
 
 def test_a_plan_is_within_its_limits_and_one_machine_fewer_is_not():
     found = plan(shares(8), SMALL)
-    for workers, fits in ((found.machines, True), (found.machines - 1, False)):
+    for workers, fits in ((found.workers, True), (found.workers - 1, False)):
         each = planning.estimate(shares(8), workers)
         has_time = each.busy_cores <= planning.MOST_BUSY
         assert (has_time and each.memory_gib <= 4 * planning.MOST_MEMORY) == fits
 
 
 def test_more_load_and_width_need_more_machines_and_better_ones_fewer():
-    machines = plan(shares(8), SMALL).machines
-    assert plan(shares(8, load=2), SMALL).machines > machines
-    assert plan(shares(8, load=0.1, width=64), SMALL).machines > machines
-    assert plan(shares(8), Machine(8, 32)).machines < machines
+    machines = plan(shares(8), SMALL).workers
+    assert plan(shares(8, load=2), SMALL).workers > machines
+    assert plan(shares(8, load=0.1, width=64), SMALL).workers > machines
+    assert plan(shares(8), Machine(8, 32)).workers < machines
     busy = shares(8, load=2)  # or memory would decide
-    assert plan(busy, Machine(1, 4, speed=2)).machines < plan(busy, SMALL).machines
+    assert plan(busy, Machine(1, 4, speed=2)).workers < plan(busy, SMALL).workers
+
+
+def test_one_worker_uses_all_the_cores_of_its_machine():
+    assert 1 < plan(shares(100), Machine(8, 64)).busy_cores <= 8 * planning.MOST_BUSY
 
 
 def test_what_no_fleet_could_carry_is_refused():
@@ -56,7 +60,7 @@ def test_what_no_fleet_could_carry_is_refused():
 def test_the_command_reads_amounts_and_says_that_it_projects():
     words = "plan --vertices 2.4M --edges 48M --updates 12k --reads 320000"
     output = CliRunner().invoke(app, words.split()).output
-    assert f"Projected for one replica: {plan(shares(8), SMALL).machines} machines" in output
+    assert f"Projected for one replica: {plan(shares(8), SMALL).workers} machines" in output
     assert "No run" not in output
 
 

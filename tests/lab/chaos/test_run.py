@@ -33,7 +33,7 @@ def test_every_promise_is_kept_through_faults(tmp_path: Path) -> None:
     if obstacle := sandbox.obstacle():
         warnings.warn(f"network cuts are left out, since {obstacle}", stacklevel=1)
         steps = [step for step in steps if not KINDS[step.kind].needs_sandbox]
-    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2), steps), obstacle is None)
+    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, cores=2), steps), obstacle is None)
     assert {name: verdict.violations[name][:3] for name in verdict.broken} == {}
     assert len(verdict.costs) == len(steps)
     for kind in ("repeats answered", "unknown outcomes", "stale rows", "log trimmed up to"):
@@ -46,7 +46,9 @@ def test_every_promise_is_kept_through_relays(tmp_path: Path) -> None:
         Step("kill", Role.WORKER, 3, overlaps=True),
         Step("kill", Role.RELAY, 0.5),
     ]
-    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, relays=2), steps), sandboxed=False)
+    verdict = verdict_on(
+        tmp_path, Plan(0, Shape(workers=2, cores=2, relays=2), steps), sandboxed=False
+    )
     assert {name: verdict.violations[name][:3] for name in verdict.broken} == {}
     assert len(verdict.costs) == len(steps)
     assert verdict.evidence["rows relayed"] > 0
@@ -58,7 +60,7 @@ def test_a_planted_delta_is_caught(
 ) -> None:
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent / "planted"), prepend=os.pathsep)
     monkeypatch.setenv("PLANTED_APPLICATIONS", str(applications))
-    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2), []), sandboxed=False)
+    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, cores=2), []), sandboxed=False)
     assert verdict.broken == ["3 exact at every position"]
     found = verdict.violations["3 exact at every position"]
     assert [each for each in found if "audits failed" not in each]  # by the oracle, that is

@@ -103,7 +103,7 @@ class RayCluster:
         self._actor_class.options(
             name=f"{node.name}@{machine.ray_id}",
             lifetime="detached",
-            num_cpus=0 if node.role is NodeRole.RELAY else 1,
+            num_cpus=0 if node.role is NodeRole.RELAY else node.cores,
             max_restarts=-1,
             scheduling_strategy=NodeAffinitySchedulingStrategy(machine.ray_id, soft=False),
         ).remote(msgspec.json.encode(node), str(self._folder.path), self._name)

@@ -5,13 +5,13 @@ from dataclasses import replace
 from graphtide.cluster.config import Placement
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.cluster.on_ray.placing import place_log
+from graphtide.cluster.on_ray.placing import fit_cores, place_log
 from graphtide.cluster.options import Options
 from graphtide.cluster.settings import LOG_NAMES
 
 
 def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
-    """The options with a host for each log node. Raises if Ray has no room for the cluster."""
+    """The options with the log's hosts and the workers' cores. Raises if Ray has no room."""
     from graphtide.cluster.on_ray.actors import joined
 
     assert options.ray is not None
@@ -26,9 +26,10 @@ def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
         if given[name].host not in {machine.host for machine in machines}:
             raise ClusterError(f"Ray has no machine {given[name].host} with a CPU")
     chosen = {name: placement.host for name, placement in given.items() if name in LOG_NAMES}
-    hosts = place_log(machines, chosen, dict.fromkeys(range(shape.replicas), shape.workers))
+    hosts = place_log(machines, chosen)
+    cores = fit_cores(shape, machines, list(hosts.values()))
     placed = {name: Placement(host) for name, host in hosts.items()}
-    return replace(options, placements=given | placed)
+    return replace(options, cores=cores, placements=given | placed)
 
 
 def stop_nodes(address: str, folder: ClusterFolder, name: str) -> None:

@@ -15,7 +15,7 @@ from graphtide.cluster.config import ClusterConfig, Node, Placement, load_config
 from graphtide.cluster.layout import PLACER, ClusterFolder
 from graphtide.cluster.on_ray.actors import RayCluster, joined
 from graphtide.cluster.on_ray.crew_file import load_crew, save_crew
-from graphtide.cluster.on_ray.placing import Absences, Machine, place_relays
+from graphtide.cluster.on_ray.placing import Absences, Machine, Size, place_relays
 from graphtide.cluster.settings import NodeSettings
 from graphtide.log.connection import SYSTEM_USER, Log
 from graphtide.log.lineup import Lineup, current_lineup
@@ -40,7 +40,7 @@ class Placer:
         self._crew = load_crew(folder)
         self._absences = Absences()
         self._shunned_until: dict[str, float] = {}
-        self._sizes: dict[int, int] = {}  # of the replicas
+        self._sizes: dict[int, Size] = {}  # of the replicas
 
     async def run(self) -> None:
         """Never returns."""
@@ -65,15 +65,18 @@ class Placer:
                 len(log_nodes) == len(config.log_nodes)
                 and relaying >= set(config.shape.relay_names())
                 and self._crew.workers == before
-                and len(answered & {each.name for each in before}) == sum(self._sizes.values())
+                and len(answered & {each.name for each in before})
+                == sum(size.workers for size in self._sizes.values())
             )
 
     def _dismiss(self, lineup: Lineup, answered: set[str]) -> None:
         """Give up on workers that are lost, or whose replica is gone."""
-        self._sizes = {replica.number: replica.workers for replica in lineup.replicas}
+        self._sizes = {each.number: Size(each.workers, each.cores or 1) for each in lineup.replicas}
         if not self._sizes:  # the graph is yet to be loaded, perhaps into the workers' stores
             shape = self._config.shape
-            self._sizes = dict.fromkeys(range(shape.replicas), shape.workers)
+            self._sizes = dict.fromkeys(
+                range(shape.replicas), Size(shape.workers, shape.cores or 1)
+            )
         workers = [each for each in self._crew.workers if each.replica in self._sizes]
         lost = self._absences.lost([each.name for each in workers], answered)
         for worker in workers:
@@ -113,7 +116,7 @@ class Placer:
         settings_of = self._config.settings_of
         return [settings_of(node) for node in self._config.log_nodes] + [
             replace(
-                settings_of(Node(each.name, Placement(each.host), 0)),
+                settings_of(Node(each.name, Placement(each.host), 0), each.cores),
                 replica=each.replica,
                 is_spare=False,
             )

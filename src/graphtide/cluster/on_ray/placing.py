@@ -1,8 +1,9 @@
 """Which machine each node goes on, and when one counts as lost. Decisions only, with no I/O.
 
-A machine holds at most one copy of the log and workers of at most one replica, and each takes
-one of its CPUs. A worker's name is used once, so one that was given up on and comes back is never
-taken for its replacement. Log nodes never move: two servers with one name could both vote.
+A machine holds at most one copy of the log and workers of at most one replica. A log node takes
+one of its CPUs, and a worker as many as it has cores. A worker's name is used once, so one that was
+given up on and comes back is never taken for its replacement.
+Log nodes never move: two servers with one name could both vote.
 Relays keep nothing, so they move freely, and take no CPU away from the spares.
 """
 
@@ -12,6 +13,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from graphtide.cluster.config import Shape
+from graphtide.cluster.cores import LOG_CORES
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.settings import LOG_NAMES
 
@@ -28,10 +31,18 @@ class Machine(NamedTuple):
     is_head: bool = False
 
 
+class Size(NamedTuple):
+    """Of a replica."""
+
+    workers: int
+    cores: int = 1  # of each
+
+
 class PlacedWorker(msgspec.Struct, frozen=True):
     name: str
     host: str
     replica: int
+    cores: int = 1
 
 
 class Crew(msgspec.Struct):
@@ -41,16 +52,18 @@ class Crew(msgspec.Struct):
     ever_placed: int = 0
 
     def fill(
-        self, sizes: Mapping[int, int], machines: Sequence[Machine], log_hosts: Collection[str]
+        self, sizes: Mapping[int, Size], machines: Sequence[Machine], log_hosts: Collection[str]
     ) -> int:
         """Place workers until each replica has its size. Returns how many found no room.
 
         Machines are filled one after the other, which leaves whole ones for other replicas.
         """
-        taken = Counter(log_hosts) + Counter(worker.host for worker in self.workers)
+        taken = Counter(log_hosts) + Counter(
+            each.host for each in self.workers for _ in range(each.cores)
+        )
         replica_on = {worker.host: worker.replica for worker in self.workers}
         without_room = 0
-        for replica, size in sizes.items():
+        for replica, (size, cores) in sizes.items():
             missing = size - sum(worker.replica == replica for worker in self.workers)
             allowed = [each for each in machines if replica_on.get(each.host, replica) == replica]
             allowed.sort(
@@ -62,19 +75,23 @@ class Crew(msgspec.Struct):
                     each.host,
                 )
             )
-            hosts = [each.host for each in allowed for _ in range(each.cpus - taken[each.host])]
+            hosts = [
+                each.host
+                for each in allowed
+                for _ in range((each.cpus - taken[each.host]) // cores)
+            ]
             for host in hosts[: max(missing, 0)]:
-                self.workers.append(PlacedWorker(f"worker-{self.ever_placed}", host, replica))
+                self.workers.append(
+                    PlacedWorker(f"worker-{self.ever_placed}", host, replica, cores)
+                )
                 self.ever_placed += 1
                 replica_on[host] = replica
             without_room += max(missing - len(hosts), 0)
         return without_room
 
 
-def place_log(
-    machines: Sequence[Machine], chosen: Mapping[str, str], sizes: Mapping[int, int]
-) -> dict[str, str]:
-    """A host for each log node, unless `chosen` has one. Raises if the workers would not fit."""
+def place_log(machines: Sequence[Machine], chosen: Mapping[str, str]) -> dict[str, str]:
+    """A host for each log node, unless `chosen` has one."""
     usable = [each.host for each in sorted(machines, key=lambda m: (m.is_head, m.cpus, m.host))]
     if strangers := set(chosen.values()) - set(usable):
         raise ClusterError(f"Ray has no machine {min(strangers)} with a CPU")
@@ -82,12 +99,27 @@ def place_log(
     hosts = {name: chosen.get(name) or next(free, "") for name in LOG_NAMES}
     if len(set(hosts.values()) - {""}) < len(LOG_NAMES):
         raise ClusterError(f"the log needs three different machines, and Ray has {len(usable)}")
-    if without_room := Crew().fill(sizes, machines, list(hosts.values())):
-        raise ClusterError(
-            f"Ray has no room for {without_room} of the workers: "
-            "each node takes a CPU, and replicas may not share a machine"
-        )
     return hosts
+
+
+def fit_cores(shape: Shape, machines: Sequence[Machine], log_hosts: Sequence[str]) -> int:
+    """The cores of each worker: those asked for, or else the most with which all find room.
+
+    All get as many, since a replica goes at the pace of its slowest. Raises if they do not fit.
+    """
+
+    def without_room(cores: int, log_cores: int) -> int:
+        sizes = dict.fromkeys(range(shape.replicas), Size(shape.workers, cores))
+        return Crew().fill(sizes, machines, [*log_hosts] * log_cores)
+
+    counts = range(max(each.cpus for each in machines), 1, -1)
+    cores = shape.cores or next((each for each in counts if not without_room(each, LOG_CORES)), 1)
+    if missing := without_room(cores, 1):
+        raise ClusterError(
+            f"Ray has no room for {missing} of the workers: each takes a CPU for each of its "
+            "cores, a log node takes one, and replicas may not share a machine"
+        )
+    return cores
 
 
 def place_relays(

@@ -20,7 +20,7 @@ const whole = known((value) => BigInt(value).toLocaleString("en"));
 
 // A bar is full at `full`, or at the largest value if that is larger.
 const MEASURES = [
-  { name: "CPU", of: (worker) => worker.rates?.cpu, format: percent, full: 1 },
+  { name: "CPU", of: (worker) => worker.cpu_share, format: percent, full: 1 },
   { name: "lag", of: (worker) => worker.lag_s, format: seconds, full: PROMISE_S },
   { name: "window", of: (worker) => worker.window_s, format: seconds, full: PROMISE_S / 2 },
   { name: "records/s", of: (worker) => worker.rates?.records, format: count, full: 1 },
@@ -126,10 +126,11 @@ function showWorkers(now) {
   const urgency = (worker) => chosen.share(worker) + { fresh: 0, stale: 2, starting: 4, silent: 6 }[worker.state];
   const listed = areMany ? workers.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, EXTREME_ROWS) : workers;
   byId("workers").replaceChildren(
-    headings(["replica/partition", "node", "state"], columns.map((column) => column.name)),
+    headings(["replica/partition", "node", "cores", "state"], columns.map((column) => column.name)),
     ...listed.map((worker) => row(
       worker.replica.state === "serving" ? worker.seat : `${worker.seat} (${worker.replica.state})`,
       worker.node ?? "–",
+      count(worker.cores),
       badge(worker.state),
       ...columns.map((column) => meter(column.share(worker), column.text(worker))))),
   );

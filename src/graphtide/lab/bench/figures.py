@@ -6,6 +6,7 @@ counted over the whole run, warm-up and recovery included.
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping
 from itertools import pairwise
 
 import msgspec
@@ -19,6 +20,7 @@ from graphtide.lab.bench.records import NOT_SAVED, Recording, Table
 from graphtide.lab.bench.roles import WORKER
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import Tally, total
+from graphtide.node.worker.status import WorkerStatus
 
 MIB = 2**20
 AFTERMATH_SECONDS = 10.0  # a fault's reads include those so long after the node is back
@@ -47,7 +49,8 @@ class Cost(msgspec.Struct):
     cores_lost: float  # of the servers', to other programs
     busiest_worker_over_mean: float
     busiest_worker_over_mean_at_worst: float  # in any three seconds
-    peak_worker_mib: float
+    peak_worker_mib: float  # of the largest
+    peak_all_workers_mib: float  # the sum of their peaks, whenever each came
     memory_growth: float  # all servers' peak in the last third, over their peak until then
 
 
@@ -104,7 +107,7 @@ def traffic(scenario: Scenario, tallies: list[Tally]) -> Traffic:
     )
 
 
-def cost(scenario: Scenario, readings: list[Reading], peak_worker_bytes: int) -> Cost:
+def cost(scenario: Scenario, readings: list[Reading], peak_bytes: Mapping[str, int]) -> Cost:
     """There is a reading for each whole second of the run."""
     measured = readings[round(scenario.warm_up_seconds) : round(scenario.measured_until) + 1]
     first, last = measured[0], measured[-1]
@@ -121,9 +124,20 @@ def cost(scenario: Scenario, readings: list[Reading], peak_worker_bytes: int) ->
         cores_lost=round(max(0.0, busy - sum(by_role.values())) / elapsed, 2),
         busiest_worker_over_mean=skews[0],
         busiest_worker_over_mean_at_worst=max(skews),
-        peak_worker_mib=round(peak_worker_bytes / MIB),
+        peak_worker_mib=round(max(peak_bytes.values(), default=0) / MIB),
+        peak_all_workers_mib=round(sum(peak_bytes.values()) / MIB),
         memory_growth=round(max(memory[last_third:]) / max(memory[:last_third]), 3),
     )
+
+
+def busiest_thread_over_mean(workers: list[tuple[WorkerStatus, WorkerStatus]]) -> float:
+    """Between two statuses of each worker. The mean is over their cores, so idle ones count."""
+    used = [
+        after - before
+        for old, new in workers
+        for before, after in zip(old.thread_cpu_s, new.thread_cpu_s, strict=True)
+    ]
+    return round(max(used) * sum(new.cores for _, new in workers) / sum(used), 3)
 
 
 def served(second: int, tally: Tally) -> Served:

@@ -35,7 +35,8 @@ class Meter:
 
     def __init__(self, folder: Path, nodes: list[str], cpus: tuple[int, ...]) -> None:
         self.readings: list[Reading] = []
-        self.peak_worker_bytes = 0  # the kernel's high-water mark, so nothing between is missed
+        # Of each worker's node: the kernel's high-water mark, so nothing between is missed.
+        self.peak_bytes: Counter[str] = Counter()
         self._cpus = cpus
         self._runs = [ClusterFolder.at(folder).run(name) for name in nodes]
         self._disks = {name: ClusterFolder.at(folder).data(name) for name in nodes}
@@ -69,7 +70,7 @@ class Meter:
         reading.descriptors[program] += process.num_fds()
         reading.threads[program] += process.num_threads()
         if program.role == WORKER:
-            self.peak_worker_bytes = max(self.peak_worker_bytes, _peak_bytes(process))
+            self.peak_bytes[program.node] = max(self.peak_bytes[program.node], _peak_bytes(process))
 
 
 def _bytes_in(folder: Path) -> int:

@@ -46,6 +46,7 @@ class Measurements(msgspec.Struct):
     traffic: Traffic
     cost: Cost
     exchange: Exchange | None  # unknown if a worker was restarted
+    busiest_thread_over_mean: float | None  # of the dataflow, by CPU time; likewise
     outage: Outage | None
     recovery: Recovery | None
     live_check: Checked

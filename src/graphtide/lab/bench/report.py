@@ -77,8 +77,8 @@ def describe(scenario: Scenario, rig: Rig) -> str:
     """One line that says what is run, and on what."""
     apart = "of their own" if rig.server_cpus != rig.load_cpus else "shared with the load"
     return (
-        f"{describe_load(scenario)}; {rig.replicas} x {scenario.workers} workers and the log on "
-        f"{len(rig.server_cpus)} cores {apart}"
+        f"{describe_load(scenario)}; {rig.replicas} x {scenario.workers} workers of {rig.cores} "
+        f"cores and the log, on {len(rig.server_cpus)} cores {apart}"
     )
 
 
@@ -167,7 +167,10 @@ def _details(found: Measurements) -> Iterator[tuple[str, str]]:
     yield "cores lost to others", f"{cost.cores_lost:.2f}"
     mean, worst = cost.busiest_worker_over_mean, cost.busiest_worker_over_mean_at_worst
     yield "busiest worker over mean", f"{mean:.2f}, and {worst:.2f} in the worst 3 s"
-    yield "peak memory per worker", f"{cost.peak_worker_mib:,.0f} MiB"
+    if found.busiest_thread_over_mean:
+        yield "busiest thread over mean", f"{found.busiest_thread_over_mean:.2f}"
+    together, largest = cost.peak_all_workers_mib, cost.peak_worker_mib
+    yield "workers' peak memory", f"{together:,.0f} MiB together, {largest:,.0f} the largest"
     yield "loading until fresh", f"{found.load_seconds} s"
     yield from lateness_figures(found.traffic)
     if outage := found.outage:

@@ -7,9 +7,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from graphtide import InvalidInput
+from graphtide.cluster.allowance import allowed_cores
+from graphtide.cluster.cores import LOG_CORES, divide_cores
 from graphtide.lab.bench.scenario import Scenario
 
-LOG_CORES = 2  # for the log, the sequencer and the stores, on top of one for each worker
 FEWEST_LOAD_CORES = 2
 IDS_PER_READER_SECOND = 100_000  # keeps a reader's process well under half busy
 
@@ -17,23 +18,34 @@ IDS_PER_READER_SECOND = 100_000  # keeps a reader's process well under half busy
 @dataclass(frozen=True)
 class Rig:
     replicas: int
+    cores: int  # of each worker
     readers: int  # processes
     server_cpus: tuple[int, ...]
     load_cpus: tuple[int, ...]  # the same, on a machine too small to keep them apart
     tls: bool = False
 
 
-def plan_rig(scenario: Scenario, replicas: int = 1, cpus: tuple[int, ...] | None = None) -> Rig:
-    """Unless `cpus` are chosen, the servers get the first of this process's cores."""
+def plan_rig(
+    scenario: Scenario,
+    replicas: int = 1,
+    cpus: tuple[int, ...] | None = None,
+    cores: int | None = None,
+) -> Rig:
+    """Unless `cpus` are chosen, the servers get the first of this process's cores.
+
+    Unless `cores` are chosen, a replica has one for each share, or as many as there is room for.
+    """
+    workers = scenario.workers * replicas
     available = tuple(sorted(os.sched_getaffinity(0)))
     if cpus is None:
-        wanted = scenario.workers * replicas + LOG_CORES
+        wanted = workers * (cores or max(1, scenario.market.shares // scenario.workers)) + LOG_CORES
         cpus = available[:wanted] if wanted + FEWEST_LOAD_CORES <= len(available) else available
     elif missing := set(cpus) - set(available):
         raise InvalidInput(f"CPU {min(missing)} is not available to this process")
     others = tuple(cpu for cpu in available if cpu not in cpus)
     readers = math.ceil(scenario.reads_per_second / IDS_PER_READER_SECOND)
-    return Rig(replicas, max(scenario.market.shares, readers), cpus, others or cpus)
+    cores = cores or divide_cores(allowed_cores(len(cpus)), workers, has_log=True)
+    return Rig(replicas, cores, max(scenario.market.shares, readers), cpus, others or cpus)
 
 
 @contextmanager

@@ -27,6 +27,7 @@ from graphtide.lab.bench.rig import Rig, pinned
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import tally
 from graphtide.model.files import stand_in
+from graphtide.node.worker.status import WorkerStatus
 
 CATCH_UP_TIMEOUT_S = 120.0
 IDS_PER_FINAL_READ = 50_000
@@ -50,6 +51,7 @@ class Evidence(NamedTuple):
     meter: Meter
     outages: list[Outage]
     exchange: Exchange | None
+    busiest_thread_over_mean: float | None
     every_vertex: Rows
     status: ClusterStatus
 
@@ -84,6 +86,7 @@ def gather_evidence(
         model.write_bytes(stand_in(scenario.market.width))
         options = local.Options(
             workers=scenario.workers,
+            cores=rig.cores,
             replicas=rig.replicas,
             tls=rig.tls,
             model=model,
@@ -139,8 +142,10 @@ def _exercise(
     watcher.doing("reading every vertex")
     every_vertex = _read_every_vertex(folder, scenario, recording)
     after = local.status(folder)
-    exchange = _exchange(before, after, recording)
-    return Evidence(load_seconds, recording, meter, outages, exchange, every_vertex, after)
+    workers = _same_workers(before, after)
+    exchange = _exchange(workers, recording) if workers else None
+    skew = figures.busiest_thread_over_mean(workers) if workers else None
+    return Evidence(load_seconds, recording, meter, outages, exchange, skew, every_vertex, after)
 
 
 def _read_every_vertex(folder: Path, scenario: Scenario, recording: Recording) -> Rows:
@@ -157,14 +162,22 @@ def _read_every_vertex(folder: Path, scenario: Scenario, recording: Recording) -
     return join_rows(parts)
 
 
-def _exchange(before: ClusterStatus, after: ClusterStatus, recording: Recording) -> Exchange | None:
-    rows = sent_bytes = 0
+def _same_workers(
+    before: ClusterStatus, after: ClusterStatus
+) -> list[tuple[WorkerStatus, WorkerStatus]] | None:
+    """What each worker said both times, unless one was silent or has been restarted."""
+    pairs = []
     for old, new in zip(before.nodes, after.nodes, strict=True):
         if "worker" in old.roles:
             if old.worker is None or new.worker is None or old.pids != new.pids:
                 return None
-            rows += new.worker.counters.rows_sent - old.worker.counters.rows_sent
-            sent_bytes += new.worker.traffic.sent_bytes - old.worker.traffic.sent_bytes
+            pairs.append((old.worker, new.worker))
+    return pairs
+
+
+def _exchange(workers: list[tuple[WorkerStatus, WorkerStatus]], recording: Recording) -> Exchange:
+    rows = sum(new.counters.rows_sent - old.counters.rows_sent for old, new in workers)
+    sent_bytes = sum(new.traffic.sent_bytes - old.traffic.sent_bytes for old, new in workers)
     updates = max(1, int(saved(recording.writes)["updates"].sum()))
     return Exchange(round(rows / updates, 2), round(sent_bytes / updates, 1))
 
@@ -192,8 +205,9 @@ def _conclude(
     found = Measurements(
         load_seconds=evidence.load_seconds,
         traffic=figures.traffic(scenario, tallies),
-        cost=figures.cost(scenario, meter.readings, meter.peak_worker_bytes),
+        cost=figures.cost(scenario, meter.readings, meter.peak_bytes),
         exchange=evidence.exchange,
+        busiest_thread_over_mean=evidence.busiest_thread_over_mean,
         outage=outage,
         recovery=figures.recovery(scenario, recording, outage) if was_upset else None,
         live_check=checks[0],

@@ -9,7 +9,6 @@ from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
 MOST_BUSY = 0.7  # of each core: runs held up to about this on their busiest machine
-MOST_CORES_USED = 0.9  # by one worker: the most that held on machines with two
 MOST_MEMORY = 0.9
 MOST_WORKERS = 4096
 MOST_WORKERS_HELD = 250  # in a run that was measured
@@ -35,14 +34,6 @@ class Estimate(NamedTuple):
     received_mb_s: float
 
 
-class Plan(NamedTuple):
-    """For one replica."""
-
-    machines: int
-    workers_per_machine: int
-    each_worker: Estimate
-
-
 def estimate(demand: Demand, workers: int, speed: float = 1.0) -> Estimate:
     each = work(demand, workers, WINDOW_S)
     cpu = prices.cpu_terms(each, demand.width)
@@ -53,17 +44,13 @@ def estimate(demand: Demand, workers: int, speed: float = 1.0) -> Estimate:
     return Estimate(workers, busy_cores, memory / _GIB, megabytes)
 
 
-def plan(demand: Demand, machine: Machine) -> Plan:
-    """Raises `InvalidInput` if no number of such machines is enough."""
-    plans = []
+def plan(demand: Demand, machine: Machine) -> Estimate:
+    """Each machine has one worker. Raises `InvalidInput` if no number of them is enough."""
     for each in (estimate(demand, workers, machine.speed) for workers in _worker_counts()):
-        by_memory = machine.memory_gib * MOST_MEMORY / each.memory_gib
-        fit = int(min(machine.cores, machine.cores * MOST_BUSY / each.busy_cores, by_memory))
-        if fit and each.busy_cores <= MOST_CORES_USED:
-            plans.append(Plan(math.ceil(each.workers / fit), min(fit, each.workers), each))
-    if not plans:
-        raise InvalidInput(f"not even {MOST_WORKERS:,} workers on such machines would keep up")
-    return min(plans)
+        has_time = each.busy_cores <= machine.cores * MOST_BUSY
+        if has_time and each.memory_gib <= machine.memory_gib * MOST_MEMORY:
+            return each
+    raise InvalidInput(f"not even {MOST_WORKERS:,} workers on such machines would keep up")
 
 
 def relays(demand: Demand, workers: int) -> int:

@@ -21,6 +21,7 @@ OVERLAP_CHANCE = 0.35
 RELAY_CHANCE = 0.3  # where there are relays, that one takes a fault that any node could
 # Short, so that faults meet snapshots and trimming; long, so that damage is not soon trimmed away.
 SNAPSHOT_INTERVALS_S = (30.0, 2.0, 2.0)
+CORES = (2, 3)  # of each worker, so that faults meet threads
 
 
 class Role(Enum):
@@ -102,6 +103,7 @@ def draw(seed: int, count: int, kinds: list[str], relays: int = 0) -> Plan:
         replicas=rng.choice([1, 2]),
         spares=rng.choice([0, 1]),
         relays=relays,
+        cores=CORES[seed % len(CORES)],
     )
     interval_s = SNAPSHOT_INTERVALS_S[seed % len(SNAPSHOT_INTERVALS_S)]
     return Plan(seed, shape, list(islice(_steps(rng, kinds, relays), count)), interval_s)

@@ -26,6 +26,9 @@ from graphtide.lab.fleet.checking import Checker
 from graphtide.lab.fleet.oracle import SlicedOracle
 from graphtide.lab.fleet.summary import Checks, Summary
 from graphtide.lab.fleet.team import PATIENCE_S, Team, assembled
+from graphtide.log.connection import connected
+from graphtide.log.lineup import read_lineup
+from graphtide.log.registry import Registry
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.arrays import Int32s
@@ -58,6 +61,19 @@ class _History(msgspec.Struct):
 def part_of(count: int, index: int, parts: int) -> range:
     """The `index`-th of `parts` runs of nearly equal length that make up `range(count)`."""
     return range(count * index // parts, count * (index + 1) // parts)
+
+
+def serving_workers(cluster: Access) -> int:
+    """How many a replica has. Waits until the graph has been loaded."""
+
+    async def ask() -> int:
+        async with asyncio.timeout(PATIENCE_S), connected(cluster) as log:
+            return (await read_lineup(Registry(log))).serving[0].workers
+
+    try:
+        return asyncio.run(ask())
+    except TimeoutError:
+        raise graphtide.Unavailable("the cluster is down, or has loaded no graph") from None
 
 
 def run(
@@ -113,6 +129,7 @@ def _send_load(
 ) -> tuple[float, Recording]:
     """Also returns when the load began, as Unix time."""
     shares = part_of(scenario.market.shares, team.index, team.size)
+    probed = part_of(scenario.workers, team.index, team.size)
     duty = Duty(
         target=post.cluster.urls,
         token=post.cluster.token,
@@ -120,7 +137,7 @@ def _send_load(
         writers_per_client=post.writers_per_client,
         readers=shares,
         readers_in_all=scenario.market.shares,
-        probed=part_of(scenario.workers, team.index, team.size),
+        probed=probed or range(probed.start, probed.start + 1),  # if machines outnumber workers
         probe_every_s=PROBE_EVERY_S,
     )
     watcher.doing("starting the clients")

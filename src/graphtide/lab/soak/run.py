@@ -53,7 +53,7 @@ def run(
         rig=rig,
         conditions=judged,
         traffic=traffic,
-        cost=figures.cost(scenario, meter.readings, meter.peak_worker_bytes),
+        cost=figures.cost(scenario, meter.readings, meter.peak_bytes),
         live_check=live,
         final_check=final,
         periods=record,

@@ -22,6 +22,7 @@ class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     log_urls: list[str]
     token: str
     seat: Seat | None  # where it serves unless a spare has taken over; None for any that is free
+    cores: int = 1  # that its dataflow may use
     is_spare: bool = False  # it leaves free seats for a while to the nodes that they are meant for
     replica: int | None = None  # the only one in which it may take a seat, if given
     host: str = "127.0.0.1"  # bound, and advertised to peers and clients

@@ -115,7 +115,6 @@ class Driver:
         _run_rounds(islice(rounds, 1 + self.worker.grid.has_carriers), mesh)
         cost_s = _run_rounds(rounds, mesh)
         self.timings.window_s += cost_s
-        self.timings.cpu_s = self._thread.cpu_s
         if self.worker.counters.windows == windows:
             return None
         self._on_published()

@@ -47,14 +47,10 @@ class DataflowThread:
         self._niced = ThreadPoolExecutor(1, "dataflow", tuning.lower_thread_priority)
         self._normal = ThreadPoolExecutor(1, "dataflow-insisting")
         # A thread starts with its first task, and takes the niceness of whoever submits that.
-        threads = [each.submit(threading.get_ident) for each in (self._niced, self._normal)]
-        self._cpu_clocks = [time.pthread_getcpuclockid(thread.result()) for thread in threads]
+        threads = [each.submit(threading.get_native_id) for each in (self._niced, self._normal)]
+        self.native_ids = [thread.result() for thread in threads]  # of all that run the dataflow
         self._last = Usage(time.monotonic(), 0.0, 0.0, time.process_time())
         self._insist_until_s = 0.0
-
-    @property
-    def cpu_s(self) -> float:
-        return sum(map(time.clock_gettime, self._cpu_clocks))
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self._niced.submit(work)

@@ -42,6 +42,7 @@ from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.logs import log_as_json
 from graphtide.node.reads.serving import ReadServer
 from graphtide.node.startup import crash, crash_on_failed_callbacks, read_config
+from graphtide.node.worker import threads
 from graphtide.node.worker.auditing import AuditWatch
 from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.driver import Driver
@@ -169,10 +170,12 @@ class WorkerProcess:
             pid=os.getpid(),
             incarnation=self._incarnation,
             host=self._config.host,
+            cores=self._config.cores,
             seat=self._seat,
         )
         if self._running is not None:
             self._running.describe(status, self._view)
+            status.thread_cpu_s = list(map(threads.cpu_s, self._thread.native_ids))
         return msgspec.msgpack.encode(status)
 
 

@@ -25,19 +25,19 @@ class Timings:
     """Where the dataflow thread's time has gone."""
 
     window_s: float = 0.0  # in all windows, from when their end was agreed
-    cpu_s: float = 0.0
     recent_windows_s: list[float] = field(default_factory=list)  # the last is the newest
     audit_s: float = 0.0
     image_s: float = 0.0  # copying the graph for snapshots
 
 
 class WorkerStatus(msgspec.Struct, kw_only=True):
-    """Totals count from the start of the process. A spare has only the first four fields."""
+    """Totals count from the start of the process. A spare has only the first five fields."""
 
     node: str
     pid: int
     incarnation: str
     host: str = ""
+    cores: int = 1
     seat: Seat | None = None
     generation: int | None = None  # None while it is not connected to its peers
     position: int | None = None  # of its graph, once that is loaded
@@ -51,6 +51,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     timings: Timings = msgspec.field(default_factory=Timings)
     reads: ReadCounters = msgspec.field(default_factory=ReadCounters)
     cpu_s: float = 0.0  # of the whole process
+    thread_cpu_s: list[float] = []  # of each dataflow thread
     resident_bytes: int = 0
     largest_hubs: dict[int, int] = {}  # degrees, by id
     snapshots_saved: int = 0

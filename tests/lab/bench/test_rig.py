@@ -1,0 +1,39 @@
+"""How the benchmark divides a machine, and how it judges the threads' balance."""
+
+import os
+
+import pytest
+
+from graphtide.lab.bench import rig
+from graphtide.lab.bench.choices import Workload
+from graphtide.lab.bench.figures import busiest_thread_over_mean
+from graphtide.lab.bench.marketplace import Marketplace
+from graphtide.lab.bench.scenario import Scenario
+from graphtide.node.worker.status import WorkerStatus
+
+
+@pytest.mark.parametrize(
+    ("machine", "workers", "asked", "cores", "cpus"),
+    [
+        (32, 1, None, 8, 10),
+        (32, 2, None, 4, 10),
+        (32, 8, 1, 1, 10),
+        (32, 1, 24, 24, 26),
+        (4, 1, None, 2, 4),
+    ],
+)
+def test_eight_shares_get_ten_cores_in_any_number_of_workers(
+    monkeypatch, machine, workers, asked, cores, cpus
+):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(machine)))
+    monkeypatch.setattr(rig, "allowed_cores", lambda cpus: cpus)
+    found = rig.plan_rig(Scenario(Workload.STEADY, Marketplace(8, 0), workers, 1, 1), cores=asked)
+    assert (found.cores, len(found.server_cpus)) == (cores, cpus)
+
+
+def test_the_busiest_thread_is_held_against_the_cores_of_all_workers():
+    def status(*seconds):
+        return WorkerStatus(node="", pid=1, incarnation="", cores=2, thread_cpu_s=list(seconds))
+
+    workers = [(status(9, 0, 0), status(12, 2, 0)), (status(1, 1, 0), status(3, 2, 0))]
+    assert busiest_thread_over_mean(workers) == 1.5
