@@ -15,6 +15,14 @@ def test_bad_cpus(text: str) -> None:
         parsing.cpus(text)
 
 
+def test_sizes() -> None:
+    sizes = [parsing.size_bytes(text) for text in ("800MiB", "1.5Gi", "2 gb")]
+    assert sizes == [800 << 20, 3 << 29, 2 * 10**9]
+    for text in ("800", "0MiB", "GiB", "1KiB"):
+        with pytest.raises(typer.BadParameter):
+            parsing.size_bytes(text)
+
+
 def test_hosts_and_prefixes_combine_by_node() -> None:
     assert parsing.placements(["log-0=a", "log-1=b"], ["log-1=env X='1 2'"]) == {
         "log-0": Placement("a"),

@@ -141,7 +141,7 @@ class Ingester:
             try:
                 position = await self._writer.write(record, writer, sequence, ATTEMPT_S)
             except (Overloaded, OutcomeUnknown) as error:
-                logger.warning("repeating the batch at row %d: %s", sequence, type(error).__name__)
+                logger.warning("repeating the batch at row %d: %s", sequence, error)
                 await asyncio.sleep(RETRY_PAUSE_S)
             else:
                 self.tally.position = max(position, self.tally.position)

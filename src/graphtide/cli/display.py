@@ -11,6 +11,7 @@ from rich.console import Console, Group
 from rich.live import Live
 from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeElapsedColumn
 from rich.table import Column, Table
+from rich.text import Text
 
 from graphtide.cluster.bootstrap import Report
 from graphtide.cluster.status import ClusterStatus, NodeStatus
@@ -54,6 +55,8 @@ def print_status(status: ClusterStatus) -> None:
         table.add_row(node.name, _state(node), pids, _doing(node, status), _cores(node))
     console = Console(highlight=False)
     console.print(_headline(status))
+    for warning in _warnings(status):
+        console.print(warning, soft_wrap=True)
     console.print(table)
 
 
@@ -67,7 +70,11 @@ def watch_status(look: Callable[[], ClusterStatus]) -> NoReturn:
             asked_s, status = time.monotonic(), look()
             workers = [node.worker for node in status.nodes if node.worker]
             rates = rates_by_node(earlier, workers, asked_s - earlier_s)
-            frame = Group(_headline(status) + _totals(workers, rates), _busy(status, rates))
+            frame = Group(
+                _headline(status) + _totals(workers, rates),
+                *_warnings(status),
+                _busy(status, rates),
+            )
             if console.is_terminal:
                 live.update(frame, refresh=True)
             else:
@@ -84,6 +91,10 @@ def _headline(status: ClusterStatus) -> str:
     if shared := ", ".join(status.shared_machines):
         health += f"; [yellow]losing {shared} would stop more than one replica[/]"
     return f"position {status.position}, {health}"
+
+
+def _warnings(status: ClusterStatus) -> list[Text]:
+    return [Text(f"warning: {warning}", style="yellow") for warning in status.warnings]
 
 
 def _totals(workers: list[WorkerStatus], rates: dict[str, Rates]) -> str:
@@ -129,6 +140,8 @@ def _doing(node: NodeStatus, status: ClusterStatus) -> str:
         return f"serves {status.gateway_url}" if node.state == "running" else ""
     if "relay" in node.roles:
         return "relays reads"
+    if status.sequencer and node.name in status.sequencer.crash_looping:
+        return "[red]crash loop[/]: its output.log says why"
     worker = node.worker
     if worker is None:
         return f"leads {', '.join(node.leads)}" if node.leads else ""

@@ -73,6 +73,7 @@ def node(
     ] = 1,
     s3: shared.S3 = None,
     snapshot_interval: shared.SnapshotInterval = None,
+    memory_limit: shared.MemoryLimit = None,
     certificate: shared.CertificateFile = None,
     certificate_key: shared.KeyFile = None,
     config: shared.ConfigFile = None,
@@ -95,6 +96,7 @@ def node(
         relays=relays,
         has_store=s3 is None,
         snapshot_interval_s=snapshot_interval,
+        memory_limit_bytes=parsing.size_bytes(memory_limit),
     )
     if role is NodeRole.GATEWAY:  # other machines may share the options, but not have the files
         settings = replace(settings, certificate=parsing.certificate(certificate, certificate_key))

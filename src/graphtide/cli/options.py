@@ -94,6 +94,14 @@ SnapshotInterval = Annotated[
         min=0.1,
     ),
 ]
+MemoryLimit = Annotated[
+    str | None,
+    setting(
+        "memory-limit",
+        "The memory that each worker has (default: what its machine and cgroup leave it).",
+        metavar="12GiB",
+    ),
+]
 Tls = Annotated[bool | None, setting("tls", "Make a cluster that encrypts its traffic.")]
 CertificateFile = Annotated[
     Path | None, setting("certificate", "A PEM certificate of yours, for the gateway's HTTPS.")

@@ -26,6 +26,16 @@ def cpus(text: str | None) -> tuple[int, ...] | None:
     return tuple(sorted(chosen))
 
 
+def size_bytes(text: str | None) -> int | None:
+    """A size such as `800MiB`, `1.5Gi` or `12GB`. With an `i` the unit is a power of 1,024."""
+    if text is None:
+        return None
+    size = re.fullmatch(r"(\d+(?:\.\d+)?) ?([MGT])(I?)B?", text.upper())
+    if size is None or not float(size[1]):
+        raise typer.BadParameter(f"{text!r} is not a size such as 800MiB or 12GB")
+    return round(float(size[1]) * (1024.0 if size[3] else 1000.0) ** (2 + "MGT".index(size[2])))
+
+
 def seat(text: str | None) -> tuple[int, int] | None:
     """A replica and a partition, such as `0.17`."""
     if text is None:

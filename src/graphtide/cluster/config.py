@@ -1,7 +1,7 @@
 """What a cluster that `up` starts is made of: its nodes, where they listen, and their token.
 
-Only new replicas, new tokens or a new certificate change it. It holds credentials, so only its
-owner can read it.
+Only new replicas, tokens, certificates or memory limits change it. It holds credentials, so only
+its owner can read it.
 """
 
 import hashlib
@@ -83,6 +83,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     feature_limit: float = DEFAULT_FEATURE_LIMIT
     bucket: Bucket | None = None  # for snapshots, instead of the nodes' stores
     snapshot_interval_s: float | None = None
+    memory_limit_bytes: int | None = None  # of each worker
     cpus: tuple[int, ...] | None = None  # that every server process is pinned to
     keeper: bool = True
     ray: str | None = None  # the address of the Ray cluster that the nodes run on, if any
@@ -137,6 +138,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
             is_spare=node.seat is None,
             has_store=self.bucket is None and node.has_store,
             snapshot_interval_s=self.snapshot_interval_s,
+            memory_limit_bytes=self.memory_limit_bytes,
             certificate=self.certificate,
         )
 

@@ -153,6 +153,8 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         expected_model = read_model_file(options.model) if options.model else None
         if options.certificate:
             _change_certificate(folder, options.certificate)
+        if options.memory_limit_bytes:
+            _change_memory_limit(folder, options.memory_limit_bytes)
     else:
         if origin is not None:
             options = options.over(_existing_options(folder, origin))
@@ -179,6 +181,14 @@ def _change_certificate(folder: ClusterFolder, certificate: Certificate) -> None
     config = load_config(folder.config_file)
     save_config(msgspec.structs.replace(config, certificate=certificate), folder.config_file)
     _stop(folder, [GATEWAY])
+
+
+def _change_memory_limit(folder: ClusterFolder, limit_bytes: int) -> None:
+    config = load_config(folder.config_file)
+    if limit_bytes != config.memory_limit_bytes:
+        changed = msgspec.structs.replace(config, memory_limit_bytes=limit_bytes)
+        save_config(changed, folder.config_file)
+        _stop(folder, [node.name for node in config.worker_nodes])
 
 
 def _create(folder: ClusterFolder, options: Options) -> Origin:

@@ -31,6 +31,7 @@ class Options:
     feature_limit: float | None = None
     bucket: Bucket | None = None
     snapshot_interval_s: float | None = None
+    memory_limit_bytes: int | None = None  # of each worker
     cpus: tuple[int, ...] | None = None
     keeper: bool | None = None
     placements: dict[str, Placement] | None = None  # by node name; by default, loopback
@@ -67,7 +68,7 @@ class Options:
         return replace(earlier, **self._chosen(_ALL))
 
     def check_agrees_with(self, existing: "Options") -> None:
-        """All but the model, which only the log knows, and the certificate, which may change."""
+        """All but the model, which only the log knows, and what `up` may change."""
         for name, value in self._chosen(_FIXED).items():
             has = getattr(existing, name)
             if _essence(name, value) != _essence(name, has):
@@ -109,7 +110,7 @@ class Options:
 
 
 _ALL = [field.name for field in fields(Options)]
-_FIXED = [name for name in _ALL if name not in ("model", "certificate")]
+_FIXED = [name for name in _ALL if name not in ("model", "certificate", "memory_limit_bytes")]
 _RESIZED = ["workers", "cores", "replicas"]
 _COUNTS = ["workers", "replicas", "spares", "relays"]
 _SHAPE = [*_COUNTS, "cores"]
@@ -117,6 +118,7 @@ _SETTINGS = [
     "feature_limit",
     "bucket",
     "snapshot_interval_s",
+    "memory_limit_bytes",
     "cpus",
     "keeper",
     "ray",

@@ -148,4 +148,5 @@ def _worker(node: NodeSettings) -> WorkerConfig:
         read_port=node.port,
         exchange_port=node.port_at(EXCHANGE_OFFSET),
         snapshot_interval_s=node.snapshot_interval_s,
+        memory_limit_bytes=node.memory_limit_bytes,
     )

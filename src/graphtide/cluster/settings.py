@@ -47,6 +47,7 @@ class NodeSettings:
     relays: int = 1  # how many processes a relay node runs
     has_store: bool = True
     snapshot_interval_s: float | None = None  # by default, what suits where it runs
+    memory_limit_bytes: int | None = None  # of a worker; by default, what it finds
     certificate: Certificate | None = None  # that a gateway shows, instead of the cluster's own
 
     def port_at(self, offset: int) -> int:

@@ -24,7 +24,7 @@ from graphtide.log.snapshots.copies import SnapshotStatus, survey_snapshots
 from graphtide.log.storage.config import Stores
 from graphtide.log.streams import STREAMS, StreamHealth
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
-from graphtide.node.worker.status import WorkerStatus, gather_status
+from graphtide.node.worker.status import WorkerStatus, gather_status, warnings_of
 from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
@@ -47,6 +47,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
 class ClusterStatus(msgspec.Struct, kw_only=True):
     position: int  # the newest that any node reported; 0 if none answered
     amiss: str | None  # the first thing that keeps the cluster from being healthy
+    warnings: list[str] = []  # what keeps writes out, or soon will
     log_has_copies: bool  # all three of every stream: only then may another log node be lost
     shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     urls: list[str]
@@ -97,6 +98,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     return ClusterStatus(
         position=max(positions),
         amiss=_amiss(answers, roster),
+        warnings=warnings_of(answers.sequencer, answers.workers),
         log_has_copies=_amiss_in_log(answers, excused=frozenset()) is None,
         shared_machines=_shared_machines(answers),
         urls=access.urls,
@@ -121,6 +123,8 @@ def _amiss(answers: Answers, roster: Roster) -> str | None:
         return amiss
     if answers.sequencer is None:
         return "an active sequencer"
+    if looping := set(answers.sequencer.crash_looping) - roster.excused:
+        return f"{min(looping)}, which is in a crash loop"
     if answers.lineup is None:
         return "a loaded graph"
     for partition, snapshot in enumerate(answers.snapshots):

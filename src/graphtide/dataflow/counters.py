@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 @dataclass
 class Counters:
-    """Totals that only rise, except for the last four, which say what is held now."""
+    """Totals that only rise, except for the last five, which say what is held now."""
 
     windows: int = 0
     updates: int = 0  # that this worker took from the log and routed
@@ -20,6 +20,7 @@ class Counters:
     rebuilds: int = 0  # windows that sent every row
     resumptions: int = 0  # windows after an interruption that sent only what peers might lack
     vertices: int = 0
+    arcs: int = 0
     mirrors: int = 0
     hubs: int = 0
     spread: int = 0  # hubs whose edges are spread over all workers

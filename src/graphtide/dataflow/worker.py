@@ -246,6 +246,7 @@ class Worker:
         graph, counters = self.graph, self.counters
         counters.vertices, counters.mirrors = len(graph.homes), len(graph.mirrors)
         counters.hubs = int(np.count_nonzero(graph.is_hub.array)) - len(graph.seniority)
+        counters.arcs = graph.sources.copies
         counters.spread = len(graph.spread_homes)
 
     def _build_layers(self, model: Model, tuning: Tuning) -> list[Layer]:

@@ -15,7 +15,7 @@ from prometheus_client.registry import Collector
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, overview
 from graphtide.log.streams import REGISTRY
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.node.worker.status import WorkerStatus, highest_fullness
 
 UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, and that are gone
 
@@ -42,9 +42,11 @@ _COUNTERS = (
 _GAUGES = (
     _Measure("cores", "cores", "Cores that it may use."),
     _Measure("vertices", "counters.vertices", "Vertices held."),
+    _Measure("arcs", "counters.arcs", "Arcs held: one for each end of an edge."),
     _Measure("mirrors", "counters.mirrors", "Mirrors held."),
     _Measure("hubs", "counters.hubs", "Hubs held."),
     _Measure("resident_bytes", "resident_bytes", "Memory in use."),
+    _Measure("memory_limit_bytes", "memory_limit_bytes", "Memory that it could have."),
 )
 
 _OF_SEQUENCER = (
@@ -103,6 +105,10 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
     yield _gauge("sequencer_up", "Whether a sequencer answered.", sequencer is not None)
     if sequencer:
         yield _gauge("accepting_writes", "0 while writes are held back.", sequencer.accepts_writes)
+        about = "How many more edges or rows of features would be accepted at once."
+        yield _gauge("room_for_additions", about, sequencer.room)
+        about = "Workers that keep dying before they have caught up."
+        yield _gauge("crash_looping_workers", about, len(sequencer.crash_looping))
         yield _gauge("position", "The newest position.", sequencer.position)
         yield _gauge("trimmed_position", "Up to which the log is gone.", sequencer.trimmed_position)
     if sequencer and sequencer.usage:
@@ -125,6 +131,9 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     yield _gauge("audit_failures", "Wrong state found by workers that are running.", findings)
     largest = max((each.resident_bytes for each in sample.workers), default=0)
     yield _gauge("largest_worker_bytes", "The most memory that any worker uses.", largest)
+    used = [((limit,), at) for limit, (at, _) in highest_fullness(sample.workers).items()]
+    about = "The fraction of a limit that the fullest worker uses. The graph stops growing at 0.8."
+    yield _family(GaugeMetricFamily, "fullness_ratio", about, ("limit",), used)
     yield _gauge("vertices", "Vertices held by one replica.", seen.vertices)
     yield _gauge("hubs", "Hubs among them.", seen.hubs)
     lags = [((each.number, each.state, each.model), _lag(each.lag_s)) for each in seen.replicas]

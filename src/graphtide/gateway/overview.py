@@ -9,7 +9,7 @@ from graphtide.gateway.monitor import Sample
 from graphtide.log.lineup import Replica, State
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.node.relay.status import RelayStatus
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.node.worker.status import WorkerStatus, warnings_of
 from graphtide.protocol.json_updates import Decimal
 
 HUBS_SHOWN = 8
@@ -184,8 +184,7 @@ def _problems(
     problems = [] if serving else ["no replica is known to serve"]
     if sample.sequencer is None:
         problems.append("no sequencer answers, so nothing can be written")
-    elif not sample.sequencer.accepts_writes:
-        problems.append("writes are being held back")
+    problems += warnings_of(sample.sequencer, sample.workers)
     problems += [
         f"{each.node} has failed an audit, or disagreed with another replica"
         for each in sample.workers

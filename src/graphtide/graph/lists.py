@@ -43,6 +43,11 @@ class Lists:
         """The lists as kernels see them, until the next change."""
         return Blocks(self.heads, self._pool.array, self._free, self._short_order)
 
+    @property
+    def fullness(self) -> float:
+        """How much has been handed out of the largest pool that heads can address."""
+        return int(self._free[TOP]) / (1 << (63 - START_SHIFT))
+
     def extend_to(self, count: int) -> None:
         """Make sure that there are `count` lists."""
         self._heads.extend_to(count)

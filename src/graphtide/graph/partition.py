@@ -30,6 +30,9 @@ from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Op
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
+MAX_VERTICES = 1 << (63 - NUMBER_SHIFT)  # homes, and mirrors
+MAX_NEIGHBOURS = 100_000_000  # entries of one list
+MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
 
 _ARCS_AT_ONCE = 1 << 16  # bounds temporary arrays, and keeps them in the cache
 _TARGETS_ORDER = 5
@@ -128,6 +131,17 @@ class Partition:
         hubs = hubs[np.argsort(-self.degrees.array[hubs])[:count]]
         return {int(self.homes.ids[home]): int(self.degrees.array[home]) for home in hubs}
 
+    def fullness(self) -> dict[str, float]:
+        """The fraction that is used of each limit that no amount of memory would lift."""
+        hubs = np.flatnonzero(self.is_hub.array)
+        pools = (self.sources, self.plain_targets, self.hub_targets)
+        return {
+            "vertices": max(len(self.homes), len(self.mirrors)) / MAX_VERTICES,
+            "arcs": max(lists.fullness for lists in pools),
+            "neighbours": int(self.sources.lengths(hubs).max(initial=0)) / MAX_NEIGHBOURS,
+            "degree": int(self.degrees.array[hubs].max(initial=0)) / MAX_DEGREE,
+        }
+
     def image(self, position: int) -> Image:
         """A copy of all that cannot be derived."""
         plain, spread = np.flatnonzero(self._is_live() & ~self.is_spread.array), self.spread_homes
@@ -223,7 +237,9 @@ class Partition:
     def _remove_vertices(self, ids: Int64s, changes: Changes) -> Int64s:
         """Drop every arc into or out of these vertices. Returns those that are owned here."""
         ids, _ = np.unique(ids, return_counts=True)  # which sorts. NumPy's hash has no key
-        self._take_out(ids, changes)
+        arcs_before = np.cumsum(self.degrees.array[self.homes.find(ids)]) // _ARCS_AT_ONCE
+        for some in np.split(ids, np.flatnonzero(np.diff(arcs_before)) + 1):
+            self._take_out(some, changes)
         return ids[np.flatnonzero(self.homes.find(ids))]
 
     def _take_out(self, ids: Int64s, changes: Changes) -> Edges:

@@ -11,6 +11,7 @@ import msgspec
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.cuts import read_horizon
 from graphtide.log.messages import (
+    ANY_ROOM,
     Answer,
     Enquiry,
     Probe,
@@ -67,6 +68,9 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     trimmed_position: int
     accepts_writes: bool
     usage: Usage | None = None
+    room: int = ANY_ROOM  # for additions
+    reason: str = ""  # what holds writes back, or else what limits the room
+    crash_looping: tuple[str, ...] = ()  # nodes
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -75,5 +79,12 @@ async def sequencer_status(log: Log) -> SequencerStatus:
     [outcome] = answer.outcomes
     trimmed = (await read_horizon(log)).position
     return SequencerStatus(
-        answer.sequencer, outcome.position, trimmed, outcome.verdict is Verdict.DONE, answer.usage
+        answer.sequencer,
+        outcome.position,
+        trimmed,
+        outcome.verdict is Verdict.DONE,
+        answer.usage,
+        answer.room,
+        answer.reason,
+        answer.crash_looping,
     )

@@ -4,6 +4,7 @@ The log has a clock of its own: milliseconds that some sequencer has been active
 cuts. Everything that expires does so by that clock, so no two machines' clocks are ever compared.
 """
 
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Annotated
 
@@ -16,6 +17,7 @@ HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
 MAX_PARCEL_BATCHES = 256
 MAX_WRITER_LENGTH = 200
 MAX_SEQUENCE = 2**63 - 1
+ANY_ROOM = 2**62  # additions, while no worker has said how many it can take
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 WriterName = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_WRITER_LENGTH)]
@@ -42,6 +44,14 @@ class Location(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size_bytes: Count
 
 
+class Room(msgspec.Struct, frozen=True, array_like=True):
+    """How many additions a worker can take after `position`: updates that add edges or features."""
+
+    position: Count
+    additions: Count
+    reason: str  # the limit that it is nearest to, in words
+
+
 class Progress(msgspec.Struct, frozen=True, array_like=True):
     """The position at which a worker answers reads, and so do those that it speaks for."""
 
@@ -49,6 +59,16 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     partition: Count
     position: Count
     workers: Count = 1  # itself included
+    room: Room | None = None  # None until all of them have caught up
+
+
+def least_room(reports: Sequence[Progress]) -> Room | None:
+    """What all these workers have room for, if each has said."""
+    rooms = [each.room for each in reports if each.room]
+    if not rooms or len(rooms) < len(reports):
+        return None
+    least = min(rooms, key=lambda room: room.additions)
+    return Room(min(room.position for room in rooms), least.additions, least.reason)
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -108,7 +128,7 @@ class Verdict(IntEnum):
     """What became of a request."""
 
     DONE = 0
-    WAIT = 1  # the workers lag, or the log is full
+    WAIT = 1  # the workers lag or have no room for it, or the log is full
     AGAIN = 2  # the commit is too old to be sure that its writer still wants it
     MISSING = 3  # the sequencer does not know that the batch is stored, intact and unused
     FORGOTTEN = 4  # the identity is too old to tell whether it was applied
@@ -142,6 +162,9 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     sequencer: str
     hold_s: float  # for how long a stream of writes should fill a parcel; 0 if the log is quiet
     usage: Usage | None = None  # for an enquiry
+    room: int = ANY_ROOM  # a write with more additions than this has to wait
+    reason: str = ""  # why writes have to wait, or else what limits the room
+    crash_looping: tuple[str, ...] = ()  # nodes
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
@@ -177,6 +200,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     term_id: bytes = b""  # random, and new at each takeover, so no two terms make equal cuts
     forgotten: list[Forget] = []  # after the runs
     sessions_from_ms: int = 0  # after the runs, sessions last used before this expire early
+    room: int = ANY_ROOM  # for additions after `end`
 
     @property
     def first_batch(self) -> int:

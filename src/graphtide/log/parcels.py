@@ -19,6 +19,7 @@ from graphtide.log.groups import Group
 from graphtide.log.link import Message
 from graphtide.log.messages import MAX_PARCEL_BATCHES, Location, checksum
 from graphtide.log.streams import PATIENCE_S, READ_PATIENCE_S, SHARDS, as_record
+from graphtide.protocol.updates import count_additions
 
 MAX_QUEUED_S = 5.0
 FULL_PARCEL_BYTES = 256 << 10  # beyond this, sharing saves next to nothing
@@ -131,6 +132,11 @@ def announced_location(shard: int, announcement: Message) -> Location:
     """The record that a shard's leader has announced, with the checksum of what it stored."""
     body = announcement.body
     return Location(shard, as_record(announcement).sequence, checksum(body), len(body))
+
+
+def additions_in(record: bytes) -> list[int]:
+    """For each slot of a parcel, how many of its updates may grow the graph."""
+    return [count_additions(batch) for batch in unpack(record)]
 
 
 def unpack(record: bytes) -> list[bytes]:

@@ -21,6 +21,7 @@ from graphtide.log.cadence import Cadence
 from graphtide.log.connection import Log, NoAnswer, Patience, happens_within
 from graphtide.log.groups import Group
 from graphtide.log.messages import (
+    ANY_ROOM,
     MAX_SEQUENCE,
     MAX_WRITER_LENGTH,
     Answer,
@@ -39,6 +40,7 @@ from graphtide.log.parcels import Uploader
 from graphtide.log.sequencing.ledger import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.streams import PATIENCE_S
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
+from graphtide.protocol.updates import count_additions
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
 MAX_PENDING_BYTES = 256 << 20
@@ -48,7 +50,6 @@ TOO_MANY_NAMES = (
     "writes, or make room with `graphtide writers forget`"
 )
 
-_BEHIND = "the cluster is behind, and the write was not applied: try later"
 _ENQUIRY_INTERVAL_S = 0.05
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
@@ -56,12 +57,17 @@ logger = logging.getLogger(__name__)
 
 
 class _Gate:
-    """The way to the sequencer. While it is silent or says to wait, one caller asks for all."""
+    """The way to the sequencer. While it is silent or says to wait, one caller asks for all.
+
+    A write that the workers have no room for waits here too, so it is not stored in vain.
+    """
 
     def __init__(self, log: Log) -> None:
         self.clock_ms = 0  # the log's, as last heard
         self.heard_s = -math.inf  # when that was, by the event loop's
         self.hold_s = 0.0
+        self._room = ANY_ROOM
+        self._reason = ""
         self._log = log
         self._commits: dict[Location, Group[Claim, Answer | None]] = {}  # not yet sent
         self._open = asyncio.Event()
@@ -84,6 +90,7 @@ class _Gate:
         self._patience.note_answer(loop.time() - asked_s)
         self.hold_s = answer.hold_s
         self.clock_ms, self.heard_s = max(self.clock_ms, answer.clock_ms), loop.time()
+        self._room, self._reason = answer.room, answer.reason or self._reason
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait = True
             self._open.clear()
@@ -107,21 +114,35 @@ class _Gate:
     async def opens(self, write: "_Write") -> bool:
         """Wait until writes are accepted. False if `write` has been held back for too long."""
         loop = asyncio.get_running_loop()
-        while not self._open.is_set():
-            if self._is_enquiring:
-                await happens_within(self._open, 2 * _ENQUIRY_INTERVAL_S)
-            else:
+        while not self._open.is_set() or self._lacks_room(write):
+            if not self._is_enquiring:
                 await self._enquire()
-            if self._told_to_wait:
+            elif self._open.is_set():
+                await asyncio.sleep(_ENQUIRY_INTERVAL_S)
+            else:
+                await happens_within(self._open, 2 * _ENQUIRY_INTERVAL_S)
+            if self._told_to_wait or self._lacks_room(write):
                 write.refuse_at_s = min(write.refuse_at_s, loop.time() + MAX_HELD_S)
                 if loop.time() >= write.refuse_at_s:
+                    write.reason = self._why_held(write)
                     return False
         return True
+
+    def _lacks_room(self, write: "_Write") -> bool:
+        return self._open.is_set() and write.additions > self._room
+
+    def _why_held(self, write: "_Write") -> str:
+        if write.additions <= self._room:
+            return self._reason
+        return (
+            f"{self._reason}, so there is room to add {self._room:,} edges or rows of features, "
+            f"and this write adds {write.additions:,}"
+        )
 
     async def _enquire(self) -> None:
         self._is_enquiring = True
         try:
-            if self._told_to_wait:
+            if self._told_to_wait or self._open.is_set():
                 await asyncio.sleep(_ENQUIRY_INTERVAL_S)
             await self.ask(Enquiry())
         finally:
@@ -159,6 +180,11 @@ class _Write:
     identity: Identity | None  # an automatic one is chosen just before the first commit
     refuse_at_s: float  # if it is still being held back
     may_be_applied: bool = False  # by this call
+    reason: str = "the cluster is behind"  # if it is refused
+
+    @functools.cached_property
+    def additions(self) -> int:
+        return count_additions(self.record)
 
 
 class LogWriter:
@@ -230,7 +256,7 @@ class LogWriter:
                 return await self._withdraw(write, TOO_MANY_NAMES)
         return await self._withdraw(write)
 
-    async def _withdraw(self, write: _Write, reason: str = _BEHIND) -> int:
+    async def _withdraw(self, write: _Write, reason: str | None = None) -> int:
         """Refuse the write, unless it turns out to have been applied."""
         if write.identity:
             outcome = await self._insist(Withdraw(write.identity))
@@ -238,7 +264,7 @@ class LogWriter:
                 return outcome.position
             if outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, write.identity)
-        raise Overloaded(reason)
+        raise Overloaded(reason or f"{write.reason}; the write was not applied: try later")
 
     async def _insist(self, request: Withdraw | Mark) -> Outcome:
         while True:

@@ -137,6 +137,23 @@ def decode(record: bytes, schema: Schema) -> Batch:
     return Batch(op, src, dst, kind, features)
 
 
+def count_additions(record: bytes) -> int:
+    """How many updates of an encoded batch may grow the graph: all but the removals.
+
+    It checks nothing. What is not a batch changes nothing, so any count will do for that.
+    """
+    if len(record) < _HEADER.size:
+        return 0
+    count = min(_HEADER.unpack_from(record)[1], len(record) // _UPDATE_BYTES)
+    ops = record[len(record) - 2 * count : len(record) - count]
+    return ops.count(Op.ADD_EDGE) + ops.count(Op.SET_FEATURES)
+
+
+def most_additions(size_bytes: int) -> int:
+    """How many there can be in batches of this size."""
+    return size_bytes // _UPDATE_BYTES
+
+
 def most_updates(schema: Schema) -> int:
     """How many updates fit in a batch, whatever their ops."""
     return (MAX_BATCH_BYTES - _HEADER.size) // (_UPDATE_BYTES + 4 * schema.width)

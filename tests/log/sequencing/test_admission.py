@@ -21,7 +21,7 @@ def simulate(offered, window_s, seconds=60, reporting=(0, 1)):
         for partition in reporting:
             admission.note_progress(Progress(0, partition, published), now_s)
             admission.note_progress(Progress(1, partition, 0), now_s)  # a replica that is stuck
-        if admission.is_open(written, now_s):
+        if admission.is_open(written, now_s) and admission.room(now_s):
             open_ticks += 1
             written += int(offered * TICK_S)  # one position for each byte
             admission.note_cut(written, int(offered * TICK_S), now_s)

@@ -150,9 +150,9 @@ def commit_of(location, now_s):
     return Commit(location, [Claim(0, Identity("w", location.offset))], int(now_s * 1000))
 
 
-def commit_one(term, offset, now_s, size_bytes=100):
+def commit_one(term, offset, now_s, size_bytes=100, additions=1):
     location = Location(0, offset, 1, size_bytes)
-    term.note_stored(location, now_s)
+    term.note_stored(location, now_s, [additions])
     term.receive("r", commit_of(location, now_s), now_s)
 
 

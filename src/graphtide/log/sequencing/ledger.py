@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from graphtide.log.messages import Cut, Forget, Identity, Run
+from graphtide.log.messages import ANY_ROOM, Cut, Forget, Identity, Run
 from graphtide.log.sequencing.tombstones import Tombstones
 
 SESSION_PREFIX = "~"
@@ -116,6 +116,7 @@ class Ledger(msgspec.Struct):
     clock_ms: int = 0
     stored_bytes: int = 0
     backlog_bytes: int = 0
+    room: int = ANY_ROOM
     cut_bytes: int = 0  # roughly how much room all cuts have taken
     marks: int = 0
     active_writers: dict[str, Writer] = {}  # in order of `active_ms`, so a sweep can stop early
@@ -207,7 +208,7 @@ class Ledger(msgspec.Struct):
         sweep_is_due = cut.clock_ms // _SWEEP_MS > self.clock_ms // _SWEEP_MS
         self.position, self.clock_ms = cut.end, cut.clock_ms
         self.floors, self.stored_bytes = cut.floors, cut.stored_bytes
-        self.backlog_bytes = cut.backlog_bytes
+        self.backlog_bytes, self.room = cut.backlog_bytes, cut.room
         self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_RUN * len(cut.runs)
         self.marks += cut.mark is not None
         if cut.forgotten:

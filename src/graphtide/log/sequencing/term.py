@@ -9,8 +9,10 @@ writer gave, and each at most once, across all terms. It names each batch of a p
 So what workers have to replay is never more than what admission has counted.
 """
 
+import functools
 import secrets
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -57,24 +59,34 @@ class Proposal(NamedTuple):
     answers: list[tuple[str, Answer]]
 
 
+class _Stored(NamedTuple):
+    location: Location
+    stored_s: float
+    additions: Sequence[int]  # by slot
+
+
 class _Uncommitted:
     """The parcels of one shard that may yet be committed."""
 
     def __init__(self, floor: int) -> None:
         self._next_offset = floor
-        self._parcels: dict[int, tuple[Location, float]] = {}  # by offset, in rising order
+        self._parcels: dict[int, _Stored] = {}  # by offset, in rising order
 
-    def add(self, location: Location, now_s: float) -> None:
+    def add(self, location: Location, now_s: float, additions: Sequence[int]) -> None:
         if location.offset >= self._next_offset:
-            self._parcels[location.offset] = location, now_s
+            self._parcels[location.offset] = _Stored(location, now_s, additions)
             self._next_offset = location.offset + 1
 
     def may_yet_come(self, location: Location) -> bool:
         return location.offset >= self._next_offset
 
+    def additions(self, location: Location) -> Sequence[int]:
+        known = self._parcels.get(location.offset)
+        return known.additions if known else ()
+
     def take(self, location: Location) -> bool:
         known = self._parcels.get(location.offset)
-        if known is None or known[0] != location:
+        if known is None or known.location != location:
             return False
         del self._parcels[location.offset]
         return True
@@ -82,8 +94,8 @@ class _Uncommitted:
     def floor(self, now_s: float) -> int:
         """Give up on old parcels, and return the lowest offset that `take` may still accept."""
         while self._parcels:
-            offset, (_, stored_s) = next(iter(self._parcels.items()))
-            if now_s - stored_s < STORED_LIFE_S:
+            offset, oldest = next(iter(self._parcels.items()))
+            if now_s - oldest.stored_s < STORED_LIFE_S:
                 return offset
             del self._parcels[offset]
         return self._next_offset
@@ -110,6 +122,8 @@ class _Draft:
 
     is_open: bool
     end: int
+    room: int  # for additions
+    additions: int = 0
     positions: dict[Identity, int] = field(default_factory=dict)
     runs: list[Run] = field(default_factory=list)
     placements: list[Placement] = field(default_factory=list)
@@ -155,12 +169,12 @@ class Term:
         self._audited_s = now_s
         self._proposed_s = now_s - HEARTBEAT_S
         self._pause_s = 0.0
-        if ledger.backlog_bytes:
-            admission.note_cut(ledger.position, ledger.backlog_bytes, now_s)
+        self._proposed_additions = 0
+        admission.inherit(ledger.position, ledger.backlog_bytes, ledger.room, now_s)
 
-    def note_stored(self, location: Location, now_s: float) -> None:
-        """A shard's leader has announced a record."""
-        self._shards[location.shard].add(location, now_s)
+    def note_stored(self, location: Location, now_s: float, additions: Sequence[int] = ()) -> None:
+        """A shard's leader has announced a record, whose batches have so many additions."""
+        self._shards[location.shard].add(location, now_s, additions)
         self._stored_bytes += location.size_bytes
 
     def receive(self, reply: str, request: Request, now_s: float) -> None:
@@ -193,7 +207,8 @@ class Term:
         floors = [shard.floor(now_s) for shard in self._shards]
         mark_reply, mark = self._next_mark(now_s)
         is_open = self._admission.is_open(self._stored_bytes, now_s)
-        draft = _Draft(is_open, ledger.position + (mark is not None))
+        room = self._admission.room(now_s) if is_open else 0
+        draft = _Draft(is_open, ledger.position + (mark is not None), room)
         decided = self._decide_queued(draft, now_s)
         if mark_reply:
             decided.append(_Decision(mark_reply, [Outcome(Verdict.DONE, ledger.position + 1)]))
@@ -214,12 +229,22 @@ class Term:
             term_id=self._id,
             forgotten=draft.forgotten,
             sessions_from_ms=ledger.early_expiry_ms(),
+            room=self._admission.last_room - draft.additions,
         )
-        self._proposed_s = now_s
+        self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
         hold_s = self._crowd.hold_s({run.writer for run in cut.runs}, len(draft.positions), now_s)
+        answer = functools.partial(
+            Answer,
+            clock_ms=cut.clock_ms,
+            sequencer=self._name,
+            hold_s=hold_s,
+            room=room - draft.additions,
+            reason=self._admission.reason,
+            crash_looping=self._admission.crash_looping,
+        )
         answers = [
-            (reply, Answer(outcomes, cut.clock_ms, self._name, hold_s, usage if enquires else None))
+            (reply, answer(outcomes, usage=usage if enquires else None))
             for reply, outcomes, enquires in decided
         ]
         return Proposal(cut, answers)
@@ -230,7 +255,7 @@ class Term:
         self._crowd.note_append(now_s - self._proposed_s, now_s)
         if cut.placements:
             size_bytes = sum(each.location.size_bytes for each in cut.placements)
-            self._admission.note_cut(cut.end, size_bytes, now_s)
+            self._admission.note_cut(cut.end, size_bytes, now_s, self._proposed_additions)
 
     def _usage(self) -> Usage:
         return Usage(
@@ -294,18 +319,20 @@ class Term:
 
     def _commit(self, commit: Commit, draft: _Draft) -> list[Outcome]:
         outcomes, slots = [], list[int]()
+        additions_by_slot = dict(enumerate(self._additions_in(commit.location)))
         for claim in commit.claims:
-            identity = claim.identity
+            identity, additions = claim.identity, additions_by_slot.get(claim.slot, 0)
             if outcome := self._recall(identity, draft):
                 outcomes.append(outcome)
             elif identity in draft.withdrawn or self._ledger.is_outdated(identity, commit.seen_ms):
                 outcomes.append(Outcome(Verdict.AGAIN))
             elif not self._has_room_for(identity.writer, draft):
                 outcomes.append(Outcome(Verdict.NO_ROOM))
-            elif not draft.is_open:
+            elif not draft.is_open or draft.additions + additions > draft.room:
                 outcomes.append(Outcome(Verdict.WAIT))
             elif claim.slot not in slots and (slots or self._take(commit.location)):
                 slots.append(claim.slot)
+                draft.additions += additions
                 self._note_name(identity.writer, draft)
                 outcomes.append(Outcome(Verdict.DONE, draft.place(identity)))
             else:
@@ -327,6 +354,10 @@ class Term:
             return Outcome(Verdict.NO_ROOM)
         draft.forgotten.append(request)
         return Outcome(Verdict.DONE)
+
+    def _additions_in(self, location: Location) -> Sequence[int]:
+        is_known = location.shard < len(self._shards)
+        return self._shards[location.shard].additions(location) if is_known else ()
 
     def _take(self, location: Location) -> bool:
         return location.shard < len(self._shards) and self._shards[location.shard].take(location)

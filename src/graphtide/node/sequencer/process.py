@@ -20,8 +20,8 @@ from graphtide.log.garbage import GarbageCollector
 from graphtide.log.lineup import read_lineup, watch_lineup
 from graphtide.log.link import Message
 from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Cut, decode_request, encode_cut
-from graphtide.log.parcels import announced_location
-from graphtide.log.registry import Registry, check_format
+from graphtide.log.parcels import additions_in, announced_location
+from graphtide.log.registry import Registry, check_format, watch_membership
 from graphtide.log.sequencing.admission import Admission
 from graphtide.log.sequencing.checkpoints import load_ledger
 from graphtide.log.sequencing.ledger import Ledger
@@ -85,6 +85,7 @@ class Sequencer:
                 tasks.create_task(self._keep_trimmed(admission)),
                 tasks.create_task(self._count_workers(admission)),
                 tasks.create_task(GarbageCollector(Registry(self._log)).run()),
+                tasks.create_task(self._count_restarts(admission)),
             ]
             await self._serve(term)
             for chore in chores:
@@ -107,7 +108,8 @@ class Sequencer:
                     return
 
     def _on_stored(self, term: Term, shard: int, announcement: Message) -> None:
-        term.note_stored(announced_location(shard, announcement), self._now())
+        location = announced_location(shard, announcement)
+        term.note_stored(location, self._now(), additions_in(announcement.body))
 
     def _on_request(self, term: Term, message: Message) -> None:
         request = decode_request(message.subject, message.body)
@@ -170,7 +172,11 @@ class Sequencer:
 
     async def _count_workers(self, admission: Admission) -> None:
         async for lineup in watch_lineup(Registry(self._log)):
-            admission.workers = {replica.number: replica.workers for replica in lineup.serving}
+            admission.note_serving({replica.number: replica.workers for replica in lineup.serving})
+
+    async def _count_restarts(self, admission: Admission) -> None:
+        async for membership in watch_membership(Registry(self._log)):
+            admission.note_members(membership.members)
 
 
 async def _run(config: SequencerConfig) -> None:

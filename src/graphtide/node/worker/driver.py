@@ -47,6 +47,7 @@ class Driver:
         self.feed = feed
         self.timings = Timings()
         self.largest_hubs: dict[int, int] = {}
+        self.fullness: dict[str, float] = {}
         self._hubs_due_s = 0.0
         self._thread = thread
         self._has_memory = False
@@ -90,6 +91,7 @@ class Driver:
         if ended_s >= self._hubs_due_s:
             self._hubs_due_s = ended_s + HUBS_INTERVAL_S
             self.largest_hubs = self.worker.graph.largest_hubs(HUBS_LISTED)
+            self.fullness = self.worker.graph.fullness()
         # Feeders set the pace. The others wait for them in the next window's first round.
         if isinstance(self.feed, LogFeed) and not self.feed.offer().behind:
             time.sleep(max(0.0, ended_s + pacing.rest_s(cost_s) - time.monotonic()))

@@ -11,7 +11,7 @@ import time
 from graphtide.dataflow.ports import Garbled
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, read_horizon
-from graphtide.log.messages import Progress
+from graphtide.log.messages import Progress, Room
 from graphtide.node.exchange.link import LinkBroken
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.exchange.rendezvous import Rendezvous
@@ -51,14 +51,14 @@ class Generations:
                 await self._tenure.end(generation)
                 await self._start_over_if_trimmed()
 
-    def progress(self, replica: int, lag_s: float) -> Progress | None:
+    def progress(self, replica: int, lag_s: float, room: Room | None) -> Progress | None:
         """What writers should be paced by: nothing during a fault that they need not feel."""
         if self.joined is None:
             return None
         if lag_s > PROMISE_S and time.monotonic() - self._joined_s < PATIENT_RECOVERY_S:
             return None
         position = self._worker.position if self._worker.recovering else self._worker.published
-        return Progress(replica, self._worker.index, position or 0)
+        return Progress(replica, self._worker.index, position or 0, room=room)
 
     async def _meet(
         self, generation: Generation, over: asyncio.Task[bool]

@@ -37,13 +37,16 @@ from graphtide.log.registry import (
 )
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.model.files import load_model
+from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.logs import log_as_json
+from graphtide.node.memory import MemoryGauge, resident_bytes
 from graphtide.node.reads.serving import ReadServer
 from graphtide.node.startup import crash, crash_on_failed_callbacks, read_config
 from graphtide.node.worker import threads
 from graphtide.node.worker.auditing import AuditWatch
+from graphtide.node.worker.capacity import Capacity, keep_measuring
 from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
@@ -55,7 +58,7 @@ from graphtide.node.worker.proving import Duties, Prover, parent_of
 from graphtide.node.worker.restoring import fetch_start
 from graphtide.node.worker.snapshotting import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.spreading import keep_listing
-from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, resident_bytes
+from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus
 from graphtide.node.worker.vacancies import answering_roll_calls, find_seat
 from graphtide.node.worker.view import ServedView
 
@@ -113,7 +116,9 @@ class WorkerProcess:
         snapshots = Snapshots(
             self._registry, replica.layout, self._storage, partitioner, config.node
         )
-        worker = self._view.worker = await self._load(replica, seat.partition)
+        model_file = await read_model(self._registry, replica.model)
+        model = load_model(model_file, self._description.schema.feature_limit)
+        worker = self._view.worker = await self._load(model, replica, seat.partition)
         feed = self._open_feed(seat.partition, workers, tasks)
         dumps = Dumps(self._log, seat, self._view.lag_s)
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
@@ -121,14 +126,17 @@ class WorkerProcess:
         schedule = Schedule(Pace.of(config), seat, workers, time_of_day_s())
         snapshotter = Snapshotter(driver, snapshots, schedule, self._view.lag_s)
         audits = AuditWatch(self._log, replica, seat, worker.audits)
-        self._running = _Running(server, driver, generations, snapshotter, audits)
+        capacity = Capacity(config.node, model, workers)
+        self._running = _Running(server, driver, generations, snapshotter, audits, capacity)
         for part in (generations, snapshotter, audits, dumps):
             tasks.create_task(part.run())
         tasks.create_task(keep_listing(self._registry, worker.spreading))
+        gauge = MemoryGauge(config.memory_limit_bytes)
+        tasks.create_task(keep_measuring(capacity, gauge, driver, self._view))
         duties = Duties(
             probe=partial(probe, self._log),
             parent=partial(tenure.proof_address, parent_of(seat.partition, workers)),
-            progress=lambda: generations.progress(seat.replica, self._view.lag_s()),
+            progress=lambda: generations.progress(seat.replica, self._view.lag_s(), capacity.room),
             record=self._view.record_proof,
         )
         await prover.run(duties)
@@ -147,9 +155,7 @@ class WorkerProcess:
             if lineup.has_retired(replica.number):
                 raise StartOver(f"replica {replica.number} has been retired")
 
-    async def _load(self, replica: Replica, partition: int) -> Worker:
-        model_file = await read_model(self._registry, replica.model)
-        model = load_model(model_file, self._description.schema.feature_limit)
+    async def _load(self, model: Model, replica: Replica, partition: int) -> Worker:
         await self._on_thread(partial(compile_for, model))
         partitioner = self._description.partitioner
         start = await fetch_start(
@@ -187,6 +193,7 @@ class _Running(NamedTuple):
     generations: Generations
     snapshotter: Snapshotter
     audits: AuditWatch
+    capacity: Capacity
 
     def describe(self, status: WorkerStatus, view: ServedView) -> None:
         worker, lag_s = self.driver.worker, view.lag_s()
@@ -202,6 +209,8 @@ class _Running(NamedTuple):
         status.timings = self.driver.timings
         status.reads = self.server.counters
         status.cpu_s, status.resident_bytes = time.process_time(), resident_bytes()
+        status.memory_limit_bytes = self.capacity.limit_bytes
+        status.fullness = self.capacity.fullness
         status.largest_hubs = self.driver.largest_hubs
         status.snapshots_saved = self.snapshotter.saved
         status.audits = list(worker.audits)

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, NoReturn
 import msgspec
 
 from graphtide.log.connection import NoAnswer
-from graphtide.log.messages import Progress
+from graphtide.log.messages import Progress, least_room
 from graphtide.log.sequencing.admission import REPORT_LIFE_S
 from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.worker.freshness import boot_time_s
@@ -120,12 +120,13 @@ class Prover:
         }
         if own is None:
             return None
-        reports = (child.question.progress for child in self._children.values())
+        reports = [own, *filter(None, (each.question.progress for each in self._children.values()))]
         positions = (each.progress.position for each in questions if each.progress)
         return msgspec.structs.replace(
             own,
             position=min([own.position, *positions]),
-            workers=own.workers + sum(report.workers for report in reports if report),
+            workers=sum(report.workers for report in reports),
+            room=least_room(reports),
         )
 
     async def _ask(self, parent: Address, progress: Progress | None) -> _Proof | None:

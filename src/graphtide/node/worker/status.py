@@ -3,14 +3,14 @@
 A worker answers from its event loop, whatever its dataflow is doing.
 """
 
-import mmap
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 
 import msgspec
 
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.ports import AuditReport
+from graphtide.log.asking import SequencerStatus
 from graphtide.log.connection import Log
 from graphtide.log.questions import canvass
 from graphtide.node.exchange.mesh import Traffic
@@ -18,6 +18,9 @@ from graphtide.node.reads.serving import ReadCounters
 from graphtide.node.worker.config import Seat
 
 STATUS_SUBJECT = "workers.status"
+WARNING_AT = 0.7  # of any limit
+REFUSING_AT = 0.8
+MEMORY = "memory"  # the other limits are those of `Partition.fullness`
 
 
 @dataclass
@@ -53,6 +56,8 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     cpu_s: float = 0.0  # of the whole process
     thread_cpu_s: list[float] = []  # of each dataflow thread
     resident_bytes: int = 0
+    memory_limit_bytes: int = 0
+    fullness: dict[str, float] = {}  # the fraction used of each limit
     largest_hubs: dict[int, int] = {}  # degrees, by id
     snapshots_saved: int = 0
     audits: list[AuditReport] = []  # the most recent
@@ -64,9 +69,30 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
         return self.audit_findings + self.disagreements
 
 
-def resident_bytes() -> int:
-    """The memory of this process."""
-    return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+def describe_fullness(node: str, limit: str, fraction: float) -> str:
+    return f"{node} is at {fraction:.0%} of its limit on {limit}"
+
+
+def highest_fullness(workers: Sequence[WorkerStatus]) -> dict[str, tuple[float, str]]:
+    """For each limit, the largest fraction that a worker has used, and that worker's node."""
+    used = sorted((at, each.node, limit) for each in workers for limit, at in each.fullness.items())
+    return {limit: (at, node) for at, node, limit in used}
+
+
+def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatus]) -> list[str]:
+    """What keeps writes out, or soon will. The gravest comes first."""
+    found = []
+    if sequencer:
+        found += [f"{node} is in a crash loop" for node in sequencer.crash_looping]
+        if not sequencer.accepts_writes:
+            found.append(f"writes are being held back: {sequencer.reason}")
+        elif sequencer.room == 0:
+            found.append(f"writes that grow the graph are refused: {sequencer.reason}")
+    return found + [
+        f"{describe_fullness(node, limit, at)}, and the graph stops growing at {REFUSING_AT:.0%}"
+        for limit, (at, node) in highest_fullness(workers).items()
+        if at >= WARNING_AT
+    ]
 
 
 async def gather_status(log: Log, expected: int | None, timeout_s: float) -> list[WorkerStatus]:

@@ -1,0 +1,93 @@
+"""A cluster that is written to until it is full, and a worker that keeps being killed."""
+
+import re
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import graphtide
+from graphtide.cluster import local
+from graphtide.cluster.replacing import Wish
+from graphtide.log.sequencing.admission import CRASH_LOOP_RESTARTS
+from tests.cluster.waiting import eventually
+from tests.e2e.rig import PATIENCE_S, Rig, open_rig, send
+
+LIMIT_BYTES = 500 << 20
+RANDOM = np.random.default_rng(0)
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory):
+    options = {"workers": 1, "memory_limit_bytes": LIMIT_BYTES, "snapshot_interval_s": 2}
+    with open_rig(tmp_path_factory.mktemp("memory"), **options) as rig:
+        yield rig
+
+
+def add(rig: Rig, count: int) -> np.ndarray:
+    """Edges between new vertices, which cost most. They touch none that the oracle knows."""
+    edges = RANDOM.integers(1 << 20, 1 << 40, (2, count))
+    rig.position = rig.client.add_edges(*edges, timeout=PATIENCE_S)
+    return edges
+
+
+def peak_bytes(pid: int) -> int:
+    return int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) << 10
+
+
+def test_a_crash_loop_is_named_and_stops_growth_but_not_removals(rig: Rig) -> None:
+    rig.check_all_is_there()
+    stores = [node.pids for node in local.status(rig.folder).nodes if "store" in node.roles]
+    stores = [pid for pids in stores for pid in pids if b"node.store" in _command(pid)]
+    stores += [pid for pid in rig.node("worker-0").pids if b"node.store" in _command(pid)]
+    send(stores, signal.SIGSTOP)  # so that no restart gets its snapshot, and catches up
+    try:
+        for _ in range(CRASH_LOOP_RESTARTS):
+            _kill_and_await_successor(rig)
+        eventually(lambda: "worker-0 is in a crash loop" in local.status(rig.folder).warnings)
+        with pytest.raises(graphtide.Overloaded, match="worker-0 is in a crash loop"):
+            add(rig, 1)
+        rig.write(graphtide.Updates([3], [0]))
+    finally:
+        send(stores, signal.SIGCONT)
+    eventually(lambda: not local.status(rig.folder).warnings)
+    rig.write()
+    rig.check_all_is_there()
+
+
+def test_growth_is_refused_in_time_and_removals_recovery_and_resizing_go_on(rig: Rig) -> None:
+    added = []
+
+    def is_full() -> bool:
+        try:
+            for _ in range(100):  # as fast as they are acknowledged: 3 GB, were all applied
+                added.append(add(rig, 5000))
+        except graphtide.Overloaded as error:
+            return (
+                "worker-0 is at" in str(error) and rig.worker("worker-0").fullness["memory"] > 0.7
+            )
+        raise AssertionError("no write was refused")
+
+    eventually(is_full)
+    assert "limit on memory" in local.status(rig.folder).warnings[-1]
+    rig.position = rig.client.remove_edges(*added[0], timeout=PATIENCE_S)
+    rig.check_all_is_there()
+    assert peak_bytes(rig.worker("worker-0").pid) < LIMIT_BYTES
+    _kill_and_await_successor(rig)
+    rig.read(at_least=rig.position)
+    assert peak_bytes(rig.worker("worker-0").pid) < LIMIT_BYTES
+
+    local.replace(rig.folder, Wish(workers=2))
+    add(rig, 20_000)
+    rig.check_all_is_there()
+
+
+def _kill_and_await_successor(rig: Rig) -> None:
+    old = rig.worker("worker-0").pid
+    send([old], signal.SIGKILL)
+    eventually(lambda: (new := rig.worker("worker-0")).pid != old and new.seat)
+
+
+def _command(pid: int) -> bytes:
+    return Path(f"/proc/{pid}/cmdline").read_bytes()

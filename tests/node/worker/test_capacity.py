@@ -1,0 +1,61 @@
+"""What a worker makes of its memory and of its partition's hard limits."""
+
+import numpy as np
+import pytest
+
+from graphtide.dataflow.routing import route
+from graphtide.graph import lists, partition
+from graphtide.graph.partition import Partition
+from graphtide.model.files import load_model, stand_in
+from graphtide.node.memory import Memory
+from graphtide.node.worker.capacity import Capacity
+from graphtide.protocol.updates import Schema, Updates, check
+
+
+def noted(capacity, resident_mib, arcs=1000, position=7, **hard):
+    capacity.note(position, Memory(resident_mib << 20, 1000 << 20, "a cgroup"), arcs, hard)
+    return capacity.room
+
+
+@pytest.fixture
+def capacity():
+    return Capacity("w", load_model(stand_in()), workers=2)
+
+
+def test_room_ends_at_four_fifths_of_the_memory(capacity):
+    assert 50_000 < noted(capacity, 700).additions < 100_000  # each was measured at over 1 KiB
+    room = noted(capacity, 801)
+    assert (room.position, room.additions) == (7, 0)
+    assert room.reason == "w is at 80% of its limit on memory (1,000 MiB, set by a cgroup)"
+    assert noted(capacity, 100, position=None) is None
+
+
+def test_removals_make_room_but_only_so_much_of_it_on_trust(capacity):
+    assert not noted(capacity, 810).additions
+    assert noted(capacity, 810, arcs=900).additions
+    assert not noted(capacity, 851, arcs=0).additions
+
+
+def test_memory_is_given_back_once_after_a_run_of_removals_and_only_near_the_limit(capacity):
+    noted(capacity, 300)
+    assert not any(capacity.should_trim(arcs) for arcs in (1000, 900, 900))
+    noted(capacity, 790)
+    assert [capacity.should_trim(arcs) for arcs in (800, 700, 700, 700)] == [0, 0, 1, 0]
+
+
+def test_a_hard_limit_ends_the_room_however_much_memory_there_is(capacity):
+    assert noted(capacity, 200, arcs=0, degree=0.79).additions
+    room = noted(capacity, 200, arcs=0, degree=0.8)
+    assert (room.additions, room.reason) == (0, "w is at 80% of its limit on degree")
+
+
+def test_a_partition_says_how_near_it_is_to_each_hard_limit(monkeypatch):
+    for name in ("MAX_VERTICES", "MAX_NEIGHBOURS", "MAX_DEGREE"):
+        monkeypatch.setattr(partition, name, 2000)
+    graph, followers = Partition(4), np.tile(np.arange(1, 1001), 2)
+    updates = Updates(followers * 0, followers, followers * 0)
+    graph.apply(*route(check(updates, Schema(4)), 1)[0])
+    used = graph.fullness()
+    assert (used["vertices"], used["degree"]) == (1001 / 2000, 1.0)
+    assert 0.5 <= used["neighbours"] < 1.0
+    assert 3000 < used["arcs"] * (1 << 63 - lists.START_SHIFT) < 20_000
