@@ -64,6 +64,7 @@ def sequencer_request() -> Target:
         if request is None:
             return False
         term = Term("s", Ledger([0, 0]), Admission(1 << 30), 5.0, 0.0)
+        term.has_all_bookmarks = True
         term.note_stored(stored, 0.0)
         term.receive("reply", request, 0.0)
         cut, answers = term.propose(1.0)
@@ -80,6 +81,7 @@ def sequencer_request() -> Target:
         Commit(stored, claims[:1], 0),
         Withdraw(identity),
         Enquiry(),
+        messages.MoveBookmark("a", b"", b"new"),
     ]
     return Target([msgspec.msgpack.encode(each) for each in valid], attempt)
 

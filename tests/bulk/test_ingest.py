@@ -151,6 +151,30 @@ def test_an_overtaken_process_stops(rig: Rig) -> None:
         ingest(rig, "-", "--writer", "twice", given=b"".join(lines))
 
 
+def writers(rig: Rig, *words: str) -> str:
+    command = [sys.executable, "-m", "graphtide", "writers", *words, "--dir", str(rig.folder)]
+    return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+
+def names(rig: Rig) -> set[str]:
+    return {line.split()[0] for line in writers(rig, "list").splitlines()}
+
+
+def test_an_unnamed_pipe_leaves_no_name_and_a_forgotten_file_is_not_applied_again(
+    rig: Rig, tmp_path: Path
+) -> None:
+    piped, filed, path = rig.batch(30), rig.batch(30), tmp_path / "updates.parquet"
+    pq.write_table(as_table(filed), path)
+    with applying_once(rig, piped, filed):
+        before = names(rig)
+        ingest(rig, "-", "--batch-rows", 10, given=b"".join(as_lines(piped)))
+        ingest(rig, path, "--batch-rows", 10)
+        [name] = names(rig) - before
+        writers(rig, "forget", name)
+        for _ in range(2):
+            assert "too old to tell" in ingest(rig, path)
+
+
 def test_a_bad_line_is_named_and_can_be_mended(rig: Rig, tmp_path: Path) -> None:
     updates, path = rig.batch(100), tmp_path / "updates.jsonl"
     lines = as_lines(updates)

@@ -1,7 +1,7 @@
 """Writing an input's rows in order, each exactly once, however often this is killed and repeated.
 
 Batches go one at a time, under a writer of the input's own, with their first row as the sequence.
-Where a batch ends depends on timing, so that is recorded in the registry, as a *bookmark*, before
+Where a batch ends depends on timing, so that is recorded in the log, as a *bookmark*, before
 the batch is sent. Whoever finds a bookmark knows that all rows before it are applied, and repeats
 exactly the batch that it names, once it has checked that its input is the same up to there. A
 bookmark moves only by compare-and-set, so two processes can never send different rows under one
@@ -20,9 +20,9 @@ import numpy as np
 import xxhash
 
 from graphtide.bulk.inputs import Input
+from graphtide.log.bookmarks import move_bookmark, read_bookmark
 from graphtide.log.connection import Log
 from graphtide.log.messages import checksum
-from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Overloaded
 from graphtide.protocol.updates import Batch, Schema, encode, most_updates
@@ -86,27 +86,34 @@ class Ingester:
 
     def __init__(self, log: Log, schema: Schema, batch_rows: int, rows_per_s: float | None) -> None:
         self.tally = Tally()
-        self._registry = Registry(log)
+        self._log = log
         self._writer = LogWriter(log)
         self._schema = schema
         self._rows_per_s = rows_per_s
         paced_rows = int(rows_per_s * PACED_BATCH_S) + 1 if rows_per_s else batch_rows
         self._batch_rows = min(batch_rows, paced_rows, most_updates(schema))
 
-    async def ingest(self, source: Input, name: str, on_progress: Callable[[], None]) -> None:
-        """Apply those of the rows that have not yet been applied under this name."""
-        writer = f"ingest.{xxhash.xxh3_128_hexdigest(name.encode(errors='backslashreplace'))}"
+    async def ingest(
+        self, source: Input, name: str | None, on_progress: Callable[[], None]
+    ) -> None:
+        """Apply those of the rows that have not yet been applied under this name.
+
+        An input with no name cannot be resumed, so it takes no writer's name and no bookmark.
+        """
+        writer = None if name is None else _writer_name(name)
         reading = _Reading(source, self._schema)
-        row, revision = await self._resume(reading, writer, on_progress)
+        row, bookmark = await self._resume(reading, writer, on_progress) if writer else (0, b"")
         while rows := await reading.gather(1, self._batch_rows):
             began_s = time.monotonic()
             record = encode(await reading.take(rows))
-            bookmark = msgspec.json.encode(Bookmark(1, row, rows, reading.checksum()))
-            moved = await self._registry.compare_and_set(writer, bookmark, revision)
-            if moved is None:
+            old, bookmark = (
+                bookmark,
+                msgspec.json.encode(Bookmark(1, row, rows, reading.checksum())),
+            )
+            if writer and await move_bookmark(self._log, writer, old, bookmark) != bookmark:
                 raise Overtaken(f"another process is ingesting {source.name} too")
             await self._write(record, writer, row)
-            row, revision = row + rows, moved
+            row += rows
             self.tally.rows += rows
             on_progress()
             if self._rows_per_s:
@@ -114,12 +121,11 @@ class Ingester:
 
     async def _resume(
         self, reading: _Reading, writer: str, on_progress: Callable[[], None]
-    ) -> tuple[int, int]:
-        """Finish an earlier process's batch. Returns the next row, and the bookmark's revision."""
-        entry = await self._registry.get(writer)
-        if entry is None:
-            return 0, 0
-        bookmark = msgspec.json.decode(entry.value, type=Bookmark)
+    ) -> tuple[int, bytes]:
+        """Finish an earlier process's batch. Returns the next row, and the encoded bookmark."""
+        if not (encoded := await read_bookmark(self._log, writer)):
+            return 0, b""
+        bookmark = msgspec.json.decode(encoded, type=Bookmark)
         to_skip = bookmark.first_row
         while to_skip and (rows := await reading.gather(1, min(to_skip, self._batch_rows))):
             await reading.take(rows)
@@ -134,15 +140,22 @@ class Ingester:
             )
         await self._write(record, writer, bookmark.first_row)
         self.tally.earlier_rows += bookmark.rows
-        return bookmark.first_row + bookmark.rows, entry.revision
+        return bookmark.first_row + bookmark.rows, encoded
 
-    async def _write(self, record: bytes, writer: str, sequence: int) -> None:
+    async def _write(self, record: bytes, writer: str | None, row: int) -> None:
+        sequence = row if writer else None
         while True:
             try:
                 position = await self._writer.write(record, writer, sequence, ATTEMPT_S)
             except (Overloaded, OutcomeUnknown) as error:
-                logger.warning("repeating the batch at row %d: %s", sequence, error)
+                logger.warning("repeating the batch at row %d: %s", row, error)
+                if isinstance(error, OutcomeUnknown):
+                    writer, sequence = error.writer, error.sequence
                 await asyncio.sleep(RETRY_PAUSE_S)
             else:
                 self.tally.position = max(position, self.tally.position)
                 return
+
+
+def _writer_name(input_name: str) -> str:
+    return f"ingest.{xxhash.xxh3_128_hexdigest(input_name.encode(errors='backslashreplace'))}"

@@ -1,7 +1,6 @@
 """The commands that stream updates into a cluster, and write its embeddings or its graph out."""
 
 import asyncio
-import secrets
 import time
 from functools import partial
 from pathlib import Path
@@ -107,11 +106,11 @@ def backup(
     typer.echo(f"Wrote the graph at position {manifest.position} to {target}.")
 
 
-def _input_name(path: Path, writer: str | None) -> str:
+def _input_name(path: Path, writer: str | None) -> str | None:
     """What the cluster knows an input by. Nothing tells one unnamed pipe from another."""
     if writer is not None:
         return f"{writer}\0{path}"
-    return str(path.resolve()) if path.is_file() else secrets.token_hex(16)
+    return str(path.resolve()) if path.is_file() else None
 
 
 async def _ingest_all(

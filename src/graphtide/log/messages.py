@@ -16,11 +16,14 @@ NODES_SUBJECT = "sequencer.nodes"  # apart, so that a writer can be denied it
 HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
 MAX_PARCEL_BATCHES = 256
 MAX_WRITER_LENGTH = 200
+MAX_BOOKMARK_BYTES = 128
 MAX_SEQUENCE = 2**63 - 1
 ANY_ROOM = 2**62  # additions, while no worker has said how many it can take
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 WriterName = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_WRITER_LENGTH)]
+
+BookmarkBytes = Annotated[bytes, msgspec.Meta(max_length=MAX_BOOKMARK_BYTES)]
 
 
 def checksum(data: bytes) -> int:
@@ -121,7 +124,16 @@ class Forget(msgspec.Struct, frozen=True, array_like=True, tag=5):
     erase: bool  # leave no tombstone
 
 
-Request = Commit | Withdraw | Enquiry | Probe | Mark | Forget
+class MoveBookmark(msgspec.Struct, frozen=True, array_like=True, tag=6):
+    """Set a named writer's bookmark to `new` if it is `old`. It is empty at first."""
+
+    writer: WriterName
+    old: BookmarkBytes
+    new: BookmarkBytes
+    is_import: bool = False  # from the registry; other moves wait until that is done
+
+
+Request = Commit | Withdraw | Enquiry | Probe | Mark | Forget | MoveBookmark
 
 
 class Verdict(IntEnum):
@@ -141,6 +153,7 @@ class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     verdict: Verdict
     position: int = 0  # of the write or the mark; for an enquiry or a probe, the newest
+    bookmark: bytes = b""  # after a request to move it
 
 
 class Usage(msgspec.Struct, frozen=True):
@@ -201,6 +214,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     forgotten: list[Forget] = []  # after the runs
     sessions_from_ms: int = 0  # after the runs, sessions last used before this expire early
     room: int = ANY_ROOM  # for additions after `end`
+    bookmarks: dict[str, bytes] = {}  # by writer; before any is forgotten
 
     @property
     def first_batch(self) -> int:
@@ -230,6 +244,8 @@ def decode_cut(record: bytes, index: int) -> Cut | None:
 
 def subject_for(request: Request) -> str:
     """Where to send the request."""
+    if isinstance(request, MoveBookmark) and request.is_import:
+        return NODES_SUBJECT
     return NODES_SUBJECT if isinstance(request, Probe | Mark | Forget) else WRITERS_SUBJECT
 
 

@@ -122,6 +122,13 @@ def test_withdrawals_beyond_their_limit_are_dropped_and_still_hold(monkeypatch):
         assert not ledger.is_outdated(identity, ledger.clock_ms)
 
 
+def test_withdrawals_count_towards_the_next_checkpoint():
+    """Or a flood of refused writes would all have to be replayed at a start."""
+    ledger = Ledger([0])
+    extend(ledger, withdrawn=[Identity(f"writer-{n}", 0) for n in range(1000)])
+    assert ledger.cut_bytes > len(encode_ledger(ledger))
+
+
 def test_a_gap_in_the_positions_is_fatal():
     ledger = Ledger([0])
     with pytest.raises(RuntimeError):

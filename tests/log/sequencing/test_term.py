@@ -2,10 +2,15 @@
 
 import random
 
+import msgspec
 import pytest
 
 from graphtide.log.messages import (
     HEARTBEAT_S,
+    MAX_BOOKMARK_BYTES,
+    MAX_PARCEL_BATCHES,
+    MAX_WRITER_LENGTH,
+    WRITERS_SUBJECT,
     Claim,
     Commit,
     Enquiry,
@@ -13,10 +18,13 @@ from graphtide.log.messages import (
     Identity,
     Location,
     Mark,
+    MoveBookmark,
     Probe,
     Progress,
     Verdict,
     Withdraw,
+    decode_request,
+    encode_cut,
 )
 from graphtide.log.sequencing import ledger as ledger_limits
 from graphtide.log.sequencing import term as term_limits
@@ -288,3 +296,32 @@ def test_requests_beyond_the_queue_are_dropped(monkeypatch):
         answers = [answer for _, answer in step(term, 0).answers]
         assert [len(answer.outcomes) for answer in answers] == [2, 2, 1]
         assert answers[-1].usage.queued_requests == 3
+
+
+def test_a_bookmark_moves_by_compare_and_set_once_the_old_ones_are_imported():
+    term = new_term([])
+    term.receive("r", MoveBookmark("w", b"", b"too early"), 0)
+    term.receive("r", MoveBookmark("w", b"", b"1", is_import=True), 0)
+    term.has_all_bookmarks = True
+    for old, new in (b"1", b"2"), (b"1", b"rival"), (b"", b""):
+        term.receive("r", MoveBookmark("w", old, new), 0)
+    answers = step(term, 0).answers
+    assert [answer.outcomes[0].bookmark for _, answer in answers] == [b"1", b"2", b"2", b"2"]
+
+
+def test_a_writer_can_neither_import_nor_forget_nor_store_a_large_bookmark():
+    large = MoveBookmark("w", b"", bytes(MAX_BOOKMARK_BYTES + 1))
+    for request in large, MoveBookmark("w", b"", b"1", is_import=True), Forget("w", erase=True):
+        assert decode_request(WRITERS_SUBJECT, msgspec.msgpack.encode(request)) is None
+
+
+def test_the_largest_cut_that_writers_can_cause_fits_in_a_record():
+    """Otherwise the sequencer would try to append it for ever."""
+    term, count = new_term([]), term_limits.MAX_PER_CUT - 1
+    names = [f"{chr(0x10000 + n)}" * MAX_WRITER_LENGTH for n in range(count + MAX_PARCEL_BATCHES)]
+    term.has_all_bookmarks = True
+    for name in names[:count]:
+        term.receive("r", MoveBookmark(name, b"", bytes(MAX_BOOKMARK_BYTES)), 0)
+    for offset in 1, 2:
+        commit_as(term, offset, names[count:])
+    assert 7_000_000 < len(encode_cut(step(term, 0).cut)) < 8_000_000

@@ -20,6 +20,8 @@ INTERNAL = [
     f"{CHECKPOINTS.name}.part",
     f"{REGISTRY.name}.members.0.0",
     f"{REGISTRY.name}.lineup.current",
+    f"{REGISTRY.name}.ingest.x",
+    f"{REGISTRY.name}.barrier",
     f"stored.{ORDER.name}.cut",
     f"$JS.API.STREAM.PURGE.{REGISTRY.name}",
     f"$JS.API.STREAM.DELETE.{ORDER.name}",
@@ -27,7 +29,7 @@ INTERNAL = [
     NODES_SUBJECT,
     "workers.status",
 ]
-OF_WRITERS = [f"{SHARDS[0].name}.parcel", WRITERS_SUBJECT, f"{REGISTRY.name}.ingest.x"]
+OF_WRITERS = [f"{SHARDS[0].name}.parcel", WRITERS_SUBJECT]
 
 
 @pytest.fixture(scope="module")

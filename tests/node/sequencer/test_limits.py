@@ -8,6 +8,8 @@ from typer.testing import CliRunner
 from graphtide import InvalidInput, OutcomeUnknown, Overloaded
 from graphtide.cli.main import app
 from graphtide.log.asking import sequencer_status
+from graphtide.log.bookmarks import move_bookmark, read_bookmark
+from graphtide.log.registry import Registry
 from graphtide.log.sequencing import ledger
 from graphtide.log.sequencing.checkpoints import load_ledger
 from graphtide.log.writer import LogWriter
@@ -49,6 +51,8 @@ def test_a_name_past_the_limit_is_refused_until_an_admin_forgets_another(cluster
         await write(record(2), "kept", 0, 60)
         with pytest.raises(Overloaded, match="graphtide writers forget"):
             await write(record(3), "new", 0, 60)
+        with pytest.raises(Overloaded, match="graphtide writers forget"):
+            await move_bookmark(log, "new", b"", b"1")
         assert "old\t7\t0.0\n" in await command(cluster, "list")
         assert "no writer named 'typo'" in await command(cluster, "forget", "old", "typo")
         assert "Forgot 0 names" in await command(cluster, "forget", "--idle-hours", "1")
@@ -88,3 +92,18 @@ def test_writes_that_time_out_early_do_not_each_take_a_name(cluster, has_heard_t
         assert (await sequencer_status(log)).usage.names - before == (not has_heard_the_log)
 
     run(cluster, scenario)
+
+
+def test_bookmarks_in_the_registry_are_moved_to_the_sequencer(cluster):
+    async def as_the_last_release_did():
+        async with asyncio.timeout(60), cluster.connected() as log:
+            await Registry(log).put("ingest.a", b"row 7")
+            await Registry(log).put("ingest.abused", bytes(1_000_000))
+
+    async def scenario(log):
+        assert await read_bookmark(log, "ingest.a") == b"row 7"
+        assert await Registry(log).entries("ingest.") == {}
+
+    asyncio.run(as_the_last_release_did())
+    for _takeover in range(2):
+        run(cluster, scenario)

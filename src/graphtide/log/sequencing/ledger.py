@@ -33,7 +33,7 @@ IDLE_WRITES = 64  # remembered of a named writer that has been idle for `SESSION
 
 _SWEEP_MS = 10_000
 _BYTES_PER_CUT = 200  # in the order stream, roughly
-_BYTES_PER_RUN = 60
+_BYTES_PER_ENTRY = 60
 
 if TYPE_CHECKING:
     _Numbers = array[int]
@@ -70,15 +70,18 @@ class Writer(msgspec.Struct, array_like=True):
     sequences: _Numbers = msgspec.field(default_factory=_numbers)  # the first of each run
     positions: _Numbers = msgspec.field(default_factory=_numbers)  # likewise
     counts: _Numbers = msgspec.field(default_factory=_numbers)
+    bookmark: bytes = b""  # a writer that has one may have no runs yet
 
     @property
     def highest_sequence(self) -> int:
         """That has been applied, or may have been."""
-        last = self.sequences[-1] + self.counts[-1] - 1 if self.sequences else -1
+        last = self.sequences[-1] + self.counts[-1] - 1 if self.sequences else 0
         return max(last, self.forgotten)
 
     def position_of(self, sequence: int) -> int | None:
         """None if the sequence is in no run."""
+        if not self.sequences:
+            return None
         run = len(self.sequences) - 1
         if sequence < self.sequences[run]:
             run = bisect_right(self.sequences, sequence) - 1
@@ -185,6 +188,10 @@ class Ledger(msgspec.Struct):
         oldest_ms = max(self.clock_ms - SESSION_MS, self.sessions_from_ms)
         return not oldest_ms <= start_ms <= self.clock_ms
 
+    def bookmark_of(self, name: str) -> bytes:
+        writer = self._writer(name)
+        return writer.bookmark if writer else b""
+
     def is_outdated(self, identity: Identity, seen_ms: int) -> bool:
         """Whether a commit, sent knowing of the time `seen_ms`, may predate a withdrawal."""
         withdrawn_ms = self.withdrawn_ms.get(identity.writer, {}).get(identity.sequence, 0)
@@ -204,12 +211,15 @@ class Ledger(msgspec.Struct):
         for placement in cut.placements:
             shard, offset = placement.location.shard, placement.location.offset
             self.last_offsets[shard] = max(offset, self.last_offsets.get(shard, 0))
+        for name, bookmark in cut.bookmarks.items():
+            self._activate(name, cut.clock_ms).bookmark = bookmark
         self._note_withdrawals(cut)
         sweep_is_due = cut.clock_ms // _SWEEP_MS > self.clock_ms // _SWEEP_MS
         self.position, self.clock_ms = cut.end, cut.clock_ms
         self.floors, self.stored_bytes = cut.floors, cut.stored_bytes
         self.backlog_bytes, self.room = cut.backlog_bytes, cut.room
-        self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_RUN * len(cut.runs)
+        entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)
+        self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_ENTRY * entries
         self.marks += cut.mark is not None
         if cut.forgotten:
             self._forget(cut.forgotten)

@@ -27,6 +27,7 @@ from graphtide.log.messages import (
     Identity,
     Location,
     Mark,
+    MoveBookmark,
     Outcome,
     Placement,
     Probe,
@@ -37,7 +38,7 @@ from graphtide.log.messages import (
     Withdraw,
 )
 from graphtide.log.sequencing.admission import Admission
-from graphtide.log.sequencing.ledger import Ledger
+from graphtide.log.sequencing.ledger import Ledger, is_session
 from graphtide.log.sequencing.tombstones import MAX_TOMBSTONES
 
 AUDIT_STRIPES = 256
@@ -101,7 +102,7 @@ class _Uncommitted:
         return self._next_offset
 
 
-_Decidable = Commit | Withdraw | Enquiry | Probe | Forget
+_Decidable = Commit | Withdraw | Enquiry | Probe | Forget | MoveBookmark
 
 
 class _Queued(NamedTuple):
@@ -129,6 +130,7 @@ class _Draft:
     placements: list[Placement] = field(default_factory=list)
     withdrawn: dict[Identity, None] = field(default_factory=dict)  # a set that keeps its order
     new_names: set[str] = field(default_factory=set)
+    bookmarks: dict[str, bytes] = field(default_factory=dict)
     forgotten: list[Forget] = field(default_factory=list)
 
     def place(self, identity: Identity) -> int:
@@ -152,6 +154,7 @@ class Term:
     def __init__(
         self, name: str, ledger: Ledger, admission: Admission, audit_interval_s: float, now_s: float
     ) -> None:
+        self.has_all_bookmarks = False  # once any that the registry had have been imported
         self._name = name
         self._id = secrets.token_bytes(16)
         self._ledger = ledger
@@ -180,6 +183,8 @@ class Term:
     def receive(self, reply: str, request: Request, now_s: float) -> None:
         """Queue a request. If too many wait it is dropped, and its sender will repeat it."""
         if len(self._requests) + len(self._marks) >= MAX_QUEUED:
+            return
+        if isinstance(request, MoveBookmark) and not (self.has_all_bookmarks or request.is_import):
             return
         if self._claims + _claims_of(request) > MAX_QUEUED_CLAIMS:
             return
@@ -230,6 +235,7 @@ class Term:
             forgotten=draft.forgotten,
             sessions_from_ms=ledger.early_expiry_ms(),
             room=self._admission.last_room - draft.additions,
+            bookmarks=draft.bookmarks,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
@@ -301,6 +307,8 @@ class Term:
     def _decide(self, request: _Decidable, draft: _Draft) -> list[Outcome]:
         if isinstance(request, Commit):
             return self._commit(request, draft)
+        if isinstance(request, MoveBookmark):
+            return [self._move_bookmark(request, draft)]
         if isinstance(request, Forget):
             return [self._forget(request, draft)]
         if isinstance(request, Withdraw):
@@ -347,6 +355,16 @@ class Term:
     def _note_name(self, writer: str, draft: _Draft) -> None:
         if self._ledger.is_new_name(writer):
             draft.new_names.add(writer)
+
+    def _move_bookmark(self, move: MoveBookmark, draft: _Draft) -> Outcome:
+        current = draft.bookmarks.get(move.writer, self._ledger.bookmark_of(move.writer))
+        if current != move.old or current == move.new or is_session(move.writer):
+            return Outcome(Verdict.DONE, bookmark=current)
+        if not self._has_room_for(move.writer, draft):
+            return Outcome(Verdict.NO_ROOM)
+        self._note_name(move.writer, draft)
+        draft.bookmarks[move.writer] = move.new
+        return Outcome(Verdict.DONE, bookmark=move.new)
 
     def _forget(self, request: Forget, draft: _Draft) -> Outcome:
         tombstones = len(self._ledger.tombstones) + len(draft.forgotten)

@@ -16,13 +16,7 @@ from graphtide.protocol.tokens import Role, narrow, password
 ACCOUNT = "GRAPHTIDE"
 
 _FOR_READERS = [REGISTRY.direct]
-_FOR_WRITERS = [
-    *_FOR_READERS,
-    *(f"{shard.name}.parcel" for shard in SHARDS),
-    WRITERS_SUBJECT,
-    f"{REGISTRY.name}.barrier",
-    f"{REGISTRY.name}.ingest.*",
-]
+_FOR_WRITERS = [*_FOR_READERS, *(f"{shard.name}.parcel" for shard in SHARDS), WRITERS_SUBJECT]
 _ANSWERS_WITHIN = "10s"  # for so long a server remembers where to send the answers to a request
 
 

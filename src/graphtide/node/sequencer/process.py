@@ -14,6 +14,7 @@ import random
 import msgspec
 import uvloop
 
+from graphtide.log.bookmarks import import_bookmarks
 from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
 from graphtide.log.cuts import CUT_KEY, CutReader, Trimmed, read_cuts, read_horizon
 from graphtide.log.garbage import GarbageCollector
@@ -84,6 +85,7 @@ class Sequencer:
             chores = [
                 tasks.create_task(self._keep_trimmed(admission)),
                 tasks.create_task(self._count_workers(admission)),
+                tasks.create_task(self._import_bookmarks(term)),
                 tasks.create_task(GarbageCollector(Registry(self._log)).run()),
                 tasks.create_task(self._count_restarts(admission)),
             ]
@@ -169,6 +171,10 @@ class Sequencer:
                 logger.info("trimming is put off: %s", error)
             else:
                 admission.trimmed_bytes = horizon.stored_bytes
+
+    async def _import_bookmarks(self, term: Term) -> None:
+        await import_bookmarks(self._log)
+        term.has_all_bookmarks = True
 
     async def _count_workers(self, admission: Admission) -> None:
         async for lineup in watch_lineup(Registry(self._log)):
