@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from graphtide import Op
+from graphtide.dataflow import spreading
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, save_chain
@@ -56,6 +57,15 @@ def test_a_giant_is_asked_for_and_then_costs_its_owner_no_more_than_others():
     assert records.max() < 1.15 * records.mean()
     assert len(owner.image().entries) < 1.15 * len(followers) / 8
     assert not len(owner.spreading.wanted)
+
+
+def test_a_giant_that_the_full_list_has_no_room_for_stays_with_its_owner(monkeypatch):
+    monkeypatch.setattr(spreading, "LONGEST_LIST", 1)
+    replica = Replica(MODEL, 2, 0, Tuning(giant_length=1000))
+    spread(replica, [5000])
+    write(replica, Op.ADD_EDGE, IDS[1:], 0)
+    assert not len(owner_of(replica, 0).spreading.wanted)
+    assert owner_of(replica, 0).graph.fullness()["neighbours"] > 0
 
 
 def test_a_small_hub_is_asked_for_when_it_is_busy():

@@ -46,7 +46,7 @@ def test_a_crash_loop_is_named_and_stops_growth_but_not_removals(rig: Rig) -> No
         for _ in range(CRASH_LOOP_RESTARTS):
             _kill_and_await_successor(rig)
         eventually(lambda: "worker-0 is in a crash loop" in local.status(rig.folder).warnings)
-        with pytest.raises(graphtide.Overloaded, match="worker-0 is in a crash loop"):
+        with pytest.raises(graphtide.Overloaded, match="worker-0 is in a crash loop; the write"):
             add(rig, 1)
         rig.write(graphtide.Updates([3], [0]))
     finally:
@@ -80,6 +80,8 @@ def test_growth_is_refused_in_time_and_removals_recovery_and_resizing_go_on(rig:
 
     local.replace(rig.folder, Wish(workers=2))
     add(rig, 20_000)
+    local.up(rig.folder, local.Options(memory_limit_bytes=2 * LIMIT_BYTES))
+    eventually(lambda: rig.worker("worker-1-0").memory_limit_bytes == 2 * LIMIT_BYTES)
     rig.check_all_is_there()
 
 

@@ -1,13 +1,16 @@
 """What the page and the metrics make of a sample."""
 
 import math
+from dataclasses import replace
 
+import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphtide.gateway.metrics import Totals, cluster_metrics, worker_metrics
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import overview
+from graphtide.log.lineup import Design
 from graphtide.node.relay.status import RelayStatus
 from tests.gateway.samples import healthy_sample
 
@@ -74,6 +77,29 @@ def test_counters_never_fall() -> None:
 
 def test_what_the_sequencer_holds_is_reported() -> None:
     assert scrape(healthy_sample(2, 1, 1.0), Totals())["writer_names",] == 12
+
+
+def test_the_totals_of_a_retired_replica_are_dropped() -> None:
+    totals, sample = Totals(), healthy_sample(2, 1, 1.0)
+    totals.add(sample)
+    lineup = sample.lineup.with_successors(Design(1, 2, "new", 16))
+    totals.add(replace(sample, lineup=lineup.handed_over(lineup.newest).without("retiring")))
+    assert totals.by_replica == {}
+
+
+def test_a_worker_near_a_limit_or_in_a_crash_loop_is_shown_before_writes_are_refused() -> None:
+    sample = healthy_sample(2, 1, 1.0)
+    sample.workers[0].fullness = {"memory": 0.5, "arcs": 0.25}
+    sample.workers[1].fullness = {"memory": 0.75, "arcs": 0.125}
+    sequencer = msgspec.structs.replace(sample.sequencer, crash_looping=("worker-7",))
+    sample = replace(sample, sequencer=sequencer)
+    found = scrape(sample, Totals())
+    assert (found["fullness_ratio", "memory"], found["fullness_ratio", "arcs"]) == (0.75, 0.25)
+    assert found["crash_looping_workers",] == 1
+    assert overview(sample, None).problems == [
+        "worker-7 is in a crash loop",
+        "worker-0-1 is at 75% of its limit on memory, and the graph stops growing at 80%",
+    ]
 
 
 def test_the_clusters_series_do_not_grow_with_its_workers() -> None:

@@ -2,12 +2,20 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
-from graphtide.log import garbage
-from graphtide.log.garbage import STORE_ABSENCE_S, UNUSED_MODELS_KEPT, GarbageCollector
+from graphtide.log import garbage, spread
+from graphtide.log.garbage import (
+    RELAY_ABSENCE_S,
+    STORE_ABSENCE_S,
+    UNUSED_MODELS_KEPT,
+    GarbageCollector,
+)
 from graphtide.log.lineup import Design, change_lineup, read_model, store_model
+from graphtide.log.questions import answering
 from graphtide.log.registry import Registry
+from graphtide.log.relays import keep_listed, set_relay, status_subject, watch_relays
 from graphtide.log.storage.directory import Store, StoreDirectory
 from graphtide.log.streams import REGISTRY
 from tests.log.helpers import SCHEMA, found_cluster
@@ -68,6 +76,43 @@ def test_rollouts_leave_no_keys_in_the_registry_or_in_a_watcher(cluster):
         assert counts[-1] == counts[-7] > len(serving)
         models = [entry.value for entry in (await registry.entries("models.")).values()]
         assert models == [b"%d" % rollout for rollout in range(11 - UNUSED_MODELS_KEPT, 12)]
+
+    run(cluster, scenario)
+
+
+def test_relays_that_left_or_died_are_deleted_and_one_that_was_cut_off_returns(cluster):
+    async def scenario(registry):
+        async def listed():
+            return {key.removeprefix("relays.") for key in await registry.entries("relays.")}
+
+        collector, address = GarbageCollector(registry), ("host", 1)
+        for name in ("left", "dead", "alive", "cut-off"):
+            await set_relay(registry, name, None if name == "left" else address)
+        with answering(registry.log, status_subject("alive"), lambda: b"here"):
+            for now_s in (0, RELAY_ABSENCE_S):
+                await collector.collect(now_s)
+            assert await listed() == {"dead", "alive", "cut-off"}
+            listing = asyncio.create_task(keep_listed(registry, "cut-off", address))
+            await collector.collect(RELAY_ABSENCE_S + 1)
+            with answering(registry.log, status_subject("cut-off"), lambda: b"here"):
+                while await listed() != {"alive", "cut-off"}:
+                    await collector.collect(RELAY_ABSENCE_S + 2)
+                async for relays in watch_relays(registry):
+                    if "cut-off" in relays:
+                        break
+            listing.cancel()
+
+    run(cluster, scenario)
+
+
+def test_the_spread_list_stops_at_its_bound(cluster):
+    async def scenario(registry):
+        ids = np.arange(spread.LONGEST_LIST + 1)
+        await spread.extend_spread_list(registry, ids[:-2])
+        for _ in range(2):
+            assert (await spread.extend_spread_list(registry, ids[-3:])).tolist() == ids[
+                :-1
+            ].tolist()
 
     run(cluster, scenario)
 

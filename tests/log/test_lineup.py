@@ -28,6 +28,7 @@ def test_whatever_operators_do_one_design_serves_and_nothing_dropped_returns(fir
 
     for now, lineup in list(enumerate(history))[2:]:
         assert len({(each.layout, each.model) for each in lineup.serving}) == 1
+        assert len({each.state for each in lineup.replicas}) <= 2
         for stale in history[: now + 1]:
             assert not any(stale.has_dropped(layout.number) for layout in lineup.layouts)
             assert not any(stale.has_retired(replica.number) for replica in lineup.replicas)

@@ -154,6 +154,7 @@ def test_a_feed_that_nobody_takes_from_stops_at_its_bound(cluster, monkeypatch):
         async with running_feed(log, start) as feed:
             assert await asyncio.to_thread(feed.wait, positions[3], 30)
             assert not await asyncio.to_thread(feed.wait, positions[6], 0.5)
+            assert 500_000 < feed.held_bytes <= 1_000_000
             assert list(await drain(feed, positions[-1])) == positions
 
     run(cluster, scenario)

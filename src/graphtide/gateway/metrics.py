@@ -45,6 +45,7 @@ _GAUGES = (
     _Measure("arcs", "counters.arcs", "Arcs held: one for each end of an edge."),
     _Measure("mirrors", "counters.mirrors", "Mirrors held."),
     _Measure("hubs", "counters.hubs", "Hubs held."),
+    _Measure("log_buffer_bytes", "log_buffer_bytes", "Batches fetched and not yet applied."),
     _Measure("resident_bytes", "resident_bytes", "Memory in use."),
     _Measure("memory_limit_bytes", "memory_limit_bytes", "Memory that it could have."),
 )
@@ -59,23 +60,34 @@ _OF_SEQUENCER = (
 )
 
 
+class _Reading(NamedTuple):
+    incarnation: str
+    counters: list[float]
+
+
 class Totals:
     """What each replica has done since its first sample. Plain sums would fall at a restart."""
 
     def __init__(self) -> None:
         self.by_replica: dict[int, list[float]] = {}
-        self._last: dict[str, tuple[str, list[float]]] = {}  # by node: incarnation, and counters
+        self._last: dict[int, dict[str, _Reading]] = {}  # by replica and node
 
     def add(self, sample: Sample) -> None:
         for worker in sample.workers:
             if worker.seat is None:
                 continue
             now = [attrgetter(each.path)(worker) for each in _COUNTERS]
-            incarnation, before = self._last.get(worker.node, (worker.incarnation, now))
+            last, reading = (
+                self._last.setdefault(worker.seat.replica, {}),
+                _Reading(worker.incarnation, now),
+            )
+            incarnation, before = last.get(worker.node, reading)
             totals = self.by_replica.setdefault(worker.seat.replica, [0.0] * len(now))
             for at, value in enumerate(now):
                 totals[at] += value - (before[at] if incarnation == worker.incarnation else 0)
-            self._last[worker.node] = worker.incarnation, now
+            last[worker.node] = reading
+        for replica in list(filter(sample.lineup.has_retired, self.by_replica)):
+            del self.by_replica[replica], self._last[replica]
 
 
 def cluster_metrics(sample: Sample, totals: Totals) -> bytes:
@@ -136,6 +148,7 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     yield _family(GaugeMetricFamily, "fullness_ratio", about, ("limit",), used)
     yield _gauge("vertices", "Vertices held by one replica.", seen.vertices)
     yield _gauge("hubs", "Hubs among them.", seen.hubs)
+    yield _gauge("spread_vertices", "Hubs among them that are spread.", seen.spread_vertices)
     lags = [((each.number, each.state, each.model), _lag(each.lag_s)) for each in seen.replicas]
     labels = ("replica", "phase", "model")
     yield _family(GaugeMetricFamily, "replica_lag_seconds", "Its worst worker's.", labels, lags)

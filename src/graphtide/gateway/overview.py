@@ -79,6 +79,7 @@ class Overview(msgspec.Struct, kw_only=True):
     stale_ids_per_s: float | None
     vertices: int
     hubs: int
+    spread_vertices: int
     largest_hubs: list[Hub]
     replicas: list[ReplicaOverview]
     spares: list[str]
@@ -111,6 +112,7 @@ def overview(sample: Sample, earlier: Sample | None) -> Overview:
         stale_ids_per_s=sum(each.stale_ids for each in rates.values()) if rates else None,
         vertices=sum(each.counters.vertices for each in speakers),
         hubs=sum(each.counters.hubs for each in speakers),
+        spread_vertices=sum(each.counters.spread for each in speakers),
         largest_hubs=[Hub(str(vertex), degree) for vertex, degree in largest],
         replicas=replicas,
         spares=[each.node for each in sample.workers if each.seat is None],

@@ -89,6 +89,11 @@ class LogFeed:
         self._changed = threading.Condition()
         self._stretch = _Stretch(0)
 
+    @property
+    def held_bytes(self) -> int:
+        """Of the batches that are held or on their way."""
+        return self._stretch.holding.used_bytes
+
     def seek(self, position: int) -> None:
         """Drop what is held, and go on with the batches after `position`."""
         self._stretch = _Stretch(position)

@@ -1,4 +1,4 @@
-"""Deleting the registry keys that resizes and rollouts leave behind. The active sequencer does it.
+"""Deleting the registry keys that resizes, rollouts and relays leave. The active sequencer does it.
 
 Numbers of replicas and layouts are never reused, so their keys are garbage for good once they have
 left the lineup. Models and stores can come back, so a deletion spares whatever was written after it
@@ -12,11 +12,14 @@ from typing import NoReturn
 
 from graphtide.log.connection import happens_within
 from graphtide.log.lineup import LINEUP_KEY, MODELS_PREFIX, Lineup, as_lineup, watch_lineup
+from graphtide.log.questions import if_answered
 from graphtide.log.registry import Registry
+from graphtide.log.relays import RELAYS_PREFIX, set_relay, status_subject
 from graphtide.log.storage.directory import StoreDirectory
 
 UNUSED_MODELS_KEPT = 3  # since a rollout stores its model before any replica names it
 STORE_ABSENCE_S = 600.0  # after which a retired store is taken to be gone for good
+RELAY_ABSENCE_S = 3600.0  # after which a silent relay is withdrawn; its alert has fired by then
 
 _INTERVAL_S = 60.0
 _OF_REPLICAS = {"members", "reservations", "takeovers", "applicants", "plans"}
@@ -32,6 +35,8 @@ class GarbageCollector:
         self._registry = registry
         self._stores = StoreDirectory(registry)
         self._absent_since_s: dict[str, float] = {}  # by retired store
+        self._silent_since_s: dict[str, float] = {}  # by relay
+        self._last_revision = 0  # as the last collection began
 
     async def run(self) -> NoReturn:
         """Collect when the lineup changes, and now and then for what was written late."""
@@ -59,6 +64,26 @@ class GarbageCollector:
             await self._registry.delete(garbage, revision)
         if entry and lineup.serving == list(lineup.replicas):  # no snapshots are being moved
             await self._drop_stores(retired, entry.revision, now_s)
+        await self._drop_relays(revision, now_s)
+
+    async def _drop_relays(self, revision: int, now_s: float) -> None:
+        """A key is deleted only a collection after its withdrawal, which watchers have to see."""
+        entries = await self._registry.entries(RELAYS_PREFIX)
+        withdrawn = [key for key, entry in entries.items() if entry.value == b"null"]
+        if old := [key for key in withdrawn if entries[key].revision < self._last_revision]:
+            await self._registry.delete(old, self._last_revision)
+        self._last_revision = revision
+        names = [key.removeprefix(RELAYS_PREFIX) for key in entries.keys() - withdrawn]
+        asking = (self._registry.log.request(status_subject(name), b"", 1.0) for name in names)
+        answers = await asyncio.gather(*map(if_answered, asking))
+        self._silent_since_s = {
+            name: self._silent_since_s.get(name, now_s)
+            for name, answer in zip(names, answers, strict=True)
+            if answer is None
+        }
+        for name, since_s in self._silent_since_s.items():
+            if now_s - since_s > RELAY_ABSENCE_S:
+                await set_relay(self._registry, name, None)
 
     async def _old_models(self, keys: list[str], lineup: Lineup) -> list[str]:
         used = {MODELS_PREFIX + replica.model for replica in lineup.replicas}

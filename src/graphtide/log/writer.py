@@ -132,7 +132,7 @@ class _Gate:
         return self._open.is_set() and write.additions > self._room
 
     def _why_held(self, write: "_Write") -> str:
-        if write.additions <= self._room:
+        if not 0 < self._room < write.additions:
             return self._reason
         return (
             f"{self._reason}, so there is room to add {self._room:,} edges or rows of features, "

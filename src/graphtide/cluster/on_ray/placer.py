@@ -107,7 +107,8 @@ class Placer:
     def _fill(self, machines: list[Machine]) -> None:
         log_hosts = [node.placement.host for node in self._config.log_nodes]
         now_s = time.monotonic()
-        trusted = [each for each in machines if self._shunned_until.get(each.host, 0) < now_s]
+        self._shunned_until = {host: at for host, at in self._shunned_until.items() if at >= now_s}
+        trusted = [each for each in machines if each.host not in self._shunned_until]
         self._crew.fill(self._sizes, trusted, log_hosts)
         if without_room := self._crew.fill(self._sizes, machines, log_hosts):
             logger.warning("Ray has no room for %d workers", without_room)

@@ -15,12 +15,12 @@ from graphtide.client.directory import Directory
 from graphtide.log.connection import connect
 from graphtide.log.questions import answering
 from graphtide.log.registry import Registry, read_description
-from graphtide.log.relays import set_relay
+from graphtide.log.relays import keep_listed, set_relay, status_subject
 from graphtide.node import tuning
 from graphtide.node.logs import log_as_json
 from graphtide.node.relay.config import RelayConfig
 from graphtide.node.relay.relaying import RelayServer
-from graphtide.node.relay.status import RelayStatus, relay_name, status_subject
+from graphtide.node.relay.status import RelayStatus, relay_name
 from graphtide.node.startup import crash_on_failed_callbacks, read_config
 
 WITHDRAWAL_TIMEOUT_S = 0.5
@@ -51,7 +51,9 @@ async def _run(config: RelayConfig) -> None:
     with answering(log, status_subject(name), encoded_status):
         async with asyncio.TaskGroup() as tasks:
             following = tasks.create_task(_follow(directory, server))
+            listing = tasks.create_task(keep_listed(registry, name, (config.host, port)))
             await stopping.wait()
+            listing.cancel()
             following.cancel()
     await _withdraw(registry, name)
     server.close()

@@ -8,7 +8,7 @@ import msgspec
 from graphtide.client.lookup import Counters
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
-from graphtide.log.relays import watch_relays
+from graphtide.log.relays import status_subject, watch_relays
 
 
 class RelayStatus(msgspec.Struct, kw_only=True):
@@ -26,10 +26,6 @@ class RelayStatus(msgspec.Struct, kw_only=True):
 
 def relay_name(node: str, number: int) -> str:
     return f"{node}/{number}"
-
-
-def status_subject(name: str) -> str:
-    return f"relays.status.{name}"
 
 
 async def gather_relay_status(log: Log, timeout_s: float) -> list[RelayStatus]:

@@ -209,6 +209,8 @@ class _Running(NamedTuple):
         status.timings = self.driver.timings
         status.reads = self.server.counters
         status.cpu_s, status.resident_bytes = time.process_time(), resident_bytes()
+        if isinstance(self.driver.feed, LogFeed):
+            status.log_buffer_bytes = self.driver.feed.held_bytes
         status.memory_limit_bytes = self.capacity.limit_bytes
         status.fullness = self.capacity.fullness
         status.largest_hubs = self.driver.largest_hubs

@@ -56,6 +56,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     cpu_s: float = 0.0  # of the whole process
     thread_cpu_s: list[float] = []  # of each dataflow thread
     resident_bytes: int = 0
+    log_buffer_bytes: int = 0
     memory_limit_bytes: int = 0
     fullness: dict[str, float] = {}  # the fraction used of each limit
     largest_hubs: dict[int, int] = {}  # degrees, by id
