@@ -33,7 +33,7 @@ def test_room_ends_at_four_fifths_of_the_memory(capacity):
 def test_removals_make_room_but_only_so_much_of_it_on_trust(capacity):
     assert not noted(capacity, 810).additions
     assert noted(capacity, 810, arcs=900).additions
-    assert not noted(capacity, 851, arcs=0).additions
+    assert not noted(capacity, 901, arcs=0).additions
 
 
 def test_memory_is_given_back_once_after_a_run_of_removals_and_only_near_the_limit(capacity):

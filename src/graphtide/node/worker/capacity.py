@@ -21,7 +21,7 @@ from graphtide.node.worker.status import MEMORY, REFUSING_AT, WARNING_AT, descri
 from graphtide.node.worker.view import ServedView
 
 MEASURE_INTERVAL_S = 0.25
-MOST_REUSED = 0.05  # of the limit: the credit for removals, in case their memory is not reused
+MOST_REUSED = 0.1  # of the limit: the most that removals are trusted to have freed
 
 _TRIM_BELOW = 0.98
 _ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fewer ends of edges
