@@ -56,6 +56,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [supervising-nodes.md](supervising-nodes.md): starting, finding and stopping processes
 - [joining-a-fleet.md](joining-a-fleet.md): nodes that know only the log's address, and placing them with Ray
 - [keeping-replicas-apart.md](keeping-replicas-apart.md): several workers on one machine, all choosing seats at once
+- [strangers-on-a-port.md](strangers-on-a-port.md): one listener for every port, which callers without a token cannot use up
 - [security.md](security.md): tokens, a hole in NATS permissions, TLS and its cost, and what fuzzing found
 - [keyed-partitioning.md](keyed-partitioning.md): ids that outsiders cannot aim at one worker, and a hash table inside NumPy
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
@@ -122,12 +123,13 @@ class Transport(asyncio.Transport):
         pass
 
     abort = close
-    setsockopt = set_write_buffer_limits = _ignore
+    set_write_buffer_limits = _ignore
 
 
 def _converse(server: Server, greeting: bytes, data: bytes) -> bool:
     """Without the exact greeting, the only answer is a refusal."""
-    connection, transport = Connection(server), Transport()
+    caller = SimpleNamespace(admit=lambda: True)
+    connection, transport = Connection(server, caller), Transport()
     connection.connection_made(transport)
     for piece in (data[: len(data) // 2], data[len(data) // 2 :]):
         connection.data_received(piece)

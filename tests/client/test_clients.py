@@ -14,6 +14,7 @@ import pytest
 
 import graphtide
 from graphtide import InvalidInput, OutcomeUnknown, Unauthorized, Unavailable, Updates
+from graphtide.client.asynchronous import Backlog
 from graphtide.client.columns import edge_updates, vertex_updates
 from graphtide.log import registry
 from graphtide.log.writer import LogWriter
@@ -209,6 +210,19 @@ async def test_bad_input_fails_only_its_own_call_when_it_is_awaited(cluster):
         calls = client.read([-1]), client.add_edges(1, 2), client.add_edges([1], [2])
         outcomes = await asyncio.gather(*calls, return_exceptions=True)
         assert [isinstance(each, InvalidInput) for each in outcomes] == [True, True, False]
+
+
+@on_loop
+async def test_writes_in_flight_are_bounded_and_the_backlog_is_counted(cluster, monkeypatch):
+    monkeypatch.setattr("graphtide.log.writer.MAX_PENDING_BYTES", 100)
+    async with graphtide.connect_async(cluster.folder) as client:
+        calls = [client.remove_vertices([1]) for _ in range(3)]  # of 34 bytes
+        calls.append(client.read([1], at_least=2**60, timeout=0.2))
+        ending = asyncio.gather(*calls, return_exceptions=True)
+        await asyncio.sleep(0)
+        assert client.backlog == Backlog(write_bytes=68, reads=1)
+        assert list(map(type, await ending)) == [int, int, graphtide.Overloaded, Unavailable]
+        assert client.backlog == Backlog()
 
 
 @pytest.mark.parametrize("scenario", forks.SCENARIOS)

@@ -162,6 +162,20 @@ async def test_a_relay_holds_only_so_many_ids_and_then_takes_more(monkeypatch):
 
 
 @on_loop
+async def test_a_client_leaves_only_so_many_reads_open_at_a_relay(monkeypatch):
+    monkeypatch.setattr("graphtide.client.relay_link.MAX_OPEN", 2)
+    async with fake_cluster(1, relays=1) as cluster:
+        await cluster.read(np.array([1]))
+        before = cluster.counters.messages
+        cluster.relays[0].flowing.clear()
+        waiting = asyncio.gather(*(cluster.read(np.arange(MAX_IDS)) for _ in range(6)))
+        await asyncio.sleep(0)
+        assert cluster.counters.messages - before == 2
+        cluster.relays[0].flowing.set()
+        await waiting
+
+
+@on_loop
 async def test_a_negative_id_ends_its_own_connection_and_reaches_no_worker():
     async with fake_cluster(1, relays=1) as cluster:
         client = await raw_client(cluster.relays[0])

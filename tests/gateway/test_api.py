@@ -5,11 +5,13 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
+from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pytest
 
@@ -25,6 +27,7 @@ from tests.bulk.forms import as_lines, as_table
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
 from tests.gateway.curl import Curl
+from tests.gateway.test_overview import series
 from tests.keys import PARTITIONER
 
 PATIENTLY = f"timeout={PATIENCE_S}"
@@ -165,6 +168,54 @@ def test_bodies_and_headers_are_bounded(curl: Curl) -> None:
         stranger.sendall(b"GET / HTTP/1.1\r\nEndless: ")
         with pytest.raises(ConnectionError):
             stranger.sendall(b"x" * (64 << 20))
+
+
+@contextmanager
+def short_of_descriptors(rig: Rig, limit: int) -> Iterator[None]:
+    gateway = psutil.Process(rig.node("gateway").pids[-1])
+    limits = gateway.rlimit(psutil.RLIMIT_NOFILE)
+    gateway.rlimit(psutil.RLIMIT_NOFILE, (limit, limits[1]))
+    try:
+        yield
+    finally:
+        gateway.rlimit(psutil.RLIMIT_NOFILE, limits)
+
+
+def test_idle_strangers_keep_nobody_out_and_are_counted(rig: Rig, curl: Curl) -> None:
+    address = urlsplit(curl.url)
+    with short_of_descriptors(rig, 128), ExitStack() as strangers:
+        for number in range(200):
+            stranger = socket.create_connection((address.hostname, address.port), 60)
+            strangers.enter_context(stranger).sendall(b"GET / HTTP/1.1\r\n" * (number % 2))
+        assert curl.get("/healthz", "--max-time", "30", role=None).status == 200
+        assert "embeddings" in read(curl)
+        assert stranger.recv(1) == b""  # the newest, which only the deadline can drop
+    found = series(curl.get("/metrics").body)
+    assert found["dropped_strangers", "http"] >= 200
+    assert found["clients", "http"] >= 1 and found["clients", "reads"] >= 1
+
+
+def test_callers_with_a_token_are_bounded_too(rig: Rig, curl: Curl) -> None:
+    def call() -> int:
+        caller = HTTPConnection(urlsplit(curl.url).netloc, timeout=60)
+        callers.callback(caller.close)
+        caller.request("GET", "/page.css", headers={"Authorization": f"Bearer {token}"})
+        (answer := caller.getresponse()).read()
+        return answer.status
+
+    token = curl.tokens[Role.READ]
+    with short_of_descriptors(rig, 128), ExitStack() as callers:
+        assert [call() for _ in range(70)] == [200] * 64 + [503] * 6
+        assert curl.get("/healthz", role=None).status == 200
+    eventually(lambda: curl.get("/page.css").status == 200)
+
+
+def test_a_stores_connections_are_in_the_metrics(rig: Rig, curl: Curl) -> None:
+    processes = map(psutil.Process, rig.node("log-0").pids)
+    [store] = [each for each in processes if "graphtide.node.store" in each.cmdline()]
+    [address] = [each.laddr for each in store.net_connections("tcp") if each.status == "LISTEN"]
+    with socket.create_connection(tuple(address)):
+        eventually(lambda: series(curl.get("/metrics").body)["dropped_strangers", "store"] == 1)
 
 
 def test_large_bodies_take_turns_and_small_ones_pass_them(curl: Curl) -> None:

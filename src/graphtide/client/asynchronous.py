@@ -9,6 +9,7 @@ import functools
 import numbers
 from collections.abc import Callable, Coroutine, Generator
 from contextlib import AsyncExitStack
+from dataclasses import dataclass
 from typing import Any, NoReturn, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
@@ -49,6 +50,14 @@ class WriteOptions(TypedDict, total=False):
     timeout: float | None
 
 
+@dataclass
+class Backlog:
+    """A client's calls that have yet to end."""
+
+    write_bytes: int = 0
+    reads: int = 0
+
+
 def _raising_when_awaited(
     method: Callable[Arguments, Call[Result]],
 ) -> Callable[Arguments, Call[Result]]:
@@ -78,23 +87,30 @@ class _Session:
         self.process = this_process()
         self.loop = asyncio.get_running_loop()
         self.follower = follower
+        self.backlog = Backlog()
         self._log = log
         self._writer = LogWriter(log)
-        self._writes = 0  # in flight
         self._not_writing = asyncio.Event()
         self._not_writing.set()
 
     async def write(
         self, record: bytes, writer: str | None, sequence: int | None, timeout_s: float
     ) -> int:
-        self._writes += 1
+        self.backlog.write_bytes += len(record)  # which is never empty
         self._not_writing.clear()
         try:
             return await self._writer.write(record, writer, sequence, timeout_s)
         finally:
-            self._writes -= 1
-            if not self._writes:
+            self.backlog.write_bytes -= len(record)
+            if not self.backlog.write_bytes:
                 self._not_writing.set()
+
+    async def read(self, ids: Int64s, at_least: int, timeout_s: float) -> ReadResult:
+        self.backlog.reads += 1
+        try:
+            return await self.follower.read(ids, at_least, timeout_s)
+        finally:
+            self.backlog.reads -= 1
 
     async def close(self) -> None:
         self.follower.close()
@@ -129,6 +145,11 @@ class AsyncClient:
     def read_counters(self) -> Counters:
         """What reading has cost since connecting."""
         return self._session.follower.counters
+
+    @property
+    def backlog(self) -> Backlog:
+        """What is in flight now."""
+        return self._session.backlog
 
     @_raising_when_awaited
     def write(
@@ -216,7 +237,7 @@ class AsyncClient:
         return await self._own_session().write(record, writer, sequence, timeout_s)
 
     async def _read(self, ids: Int64s, at_least: int, timeout_s: float) -> ReadResult:
-        return await self._own_session().follower.read(ids, at_least, timeout_s)
+        return await self._own_session().read(ids, at_least, timeout_s)
 
     def _own_session(self) -> _Session:
         """The session of this process. Making one waits for nothing, so calls cannot race to."""

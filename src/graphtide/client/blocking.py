@@ -13,7 +13,14 @@ from typing import Self, TypeVar, Unpack
 import uvloop
 from numpy.typing import ArrayLike
 
-from graphtide.client.asynchronous import AsyncClient, Call, Connecting, WriteOptions, connect_async
+from graphtide.client.asynchronous import (
+    AsyncClient,
+    Backlog,
+    Call,
+    Connecting,
+    WriteOptions,
+    connect_async,
+)
 from graphtide.client.bundle import ReadResult
 from graphtide.client.reader import CLOSED
 from graphtide.client.tables import Table
@@ -41,6 +48,11 @@ class Client:
     def embedding_width(self) -> int:
         """That of the model that is serving now."""
         return self._client.embedding_width
+
+    @property
+    def backlog(self) -> Backlog:
+        """What is in flight now."""
+        return self._client.backlog
 
     def write(self, updates: Updates | Table, **options: Unpack[WriteOptions]) -> int:
         """Save one batch, and return its position. It may be an Arrow table or a data frame.

@@ -28,7 +28,12 @@ _ERRORS: dict[type[Exception], tuple[int, ErrorName]] = {
     Unavailable: (503, "Unavailable"),
     OutcomeUnknown: (504, "OutcomeUnknown"),
 }
-_REFUSALS: dict[int, ErrorName] = {401: "Unauthorized", 403: "Unauthorized", 404: "NotFound"}
+_REFUSALS: dict[int, ErrorName] = {
+    401: "Unauthorized",
+    403: "Unauthorized",
+    404: "NotFound",
+    503: "Unavailable",
+}
 
 
 def make_app(backend: Backend, monitor: Monitor, token: str) -> Starlette:
@@ -43,7 +48,11 @@ def make_app(backend: Backend, monitor: Monitor, token: str) -> Starlette:
         async def guarded(request: Request) -> Response:
             if role is not None:
                 authorize(request, token, role)
-            return await endpoint(request)
+                return await endpoint(request)
+            response = await endpoint(request)
+            # A prober shows no token, so a connection that it kept would be dropped under it.
+            response.headers["Connection"] = "close"
+            return response
 
         return Route(path, guarded, methods=[method])
 

@@ -11,7 +11,7 @@ import time
 import numpy as np
 from numpy.typing import ArrayLike
 
-from graphtide.client.asynchronous import AsyncClient, connect_async
+from graphtide.client.asynchronous import AsyncClient, Backlog, connect_async
 from graphtide.client.bundle import ReadResult
 from graphtide.client.floors import Floors
 from graphtide.gateway.sharing import Shared
@@ -36,6 +36,10 @@ class Backend:
         self._client: AsyncClient
         self._connected = asyncio.Event()
         self._readiness = Shared(self._try_a_read, READY_WITHIN_S)
+
+    @property
+    def backlog(self) -> Backlog:
+        return self._client.backlog if self._connected.is_set() else Backlog()
 
     async def run(self) -> None:
         """Connect, whenever the cluster is there, and stay connected until cancelled."""

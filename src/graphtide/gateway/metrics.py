@@ -12,9 +12,11 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from graphtide.client.asynchronous import Backlog
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, overview
 from graphtide.log.streams import REGISTRY
+from graphtide.node.listener import Connections, Port
 from graphtide.node.worker.status import WorkerStatus, highest_fullness
 
 UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, and that are gone
@@ -22,7 +24,7 @@ UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, 
 
 class _Measure(NamedTuple):
     name: str
-    path: str  # of an attribute of `WorkerStatus`, or of the sequencer's `Usage`
+    path: str  # of an attribute of `WorkerStatus`, `Connections` or the sequencer's `Usage`
     about: str
 
 
@@ -57,6 +59,14 @@ _OF_SEQUENCER = (
     _Measure("writer_tombstones", "tombstones", "Names that an admin has forgotten."),
     _Measure("sequencer_withdrawals", "withdrawals", "Refused writes that are remembered."),
     _Measure("sequencer_queued_requests", "queued_requests", "Requests that wait for a cut."),
+)
+_OPEN_CONNECTIONS = (
+    _Measure("clients", "clients", "The most connections with a token that any process has."),
+    _Measure("strangers", "strangers", "The most that have yet to show one."),
+)
+_ENDED_CONNECTIONS = (
+    _Measure("refused_clients", "refused_clients", "For want of room, by running processes."),
+    _Measure("dropped_strangers", "dropped_strangers", "By running processes."),
 )
 
 
@@ -94,6 +104,36 @@ def cluster_metrics(sample: Sample, totals: Totals) -> bytes:
     seen = overview(sample, None)
     gauges = [*_of_log(sample), *_of_replicas(sample, seen), *_of_relays(seen.relays)]
     return _render([*gauges, *_of_totals(sample, totals)])
+
+
+def connection_metrics(sample: Sample, own: Connections, backlog: Backlog) -> bytes:
+    """`own` and `backlog` are this gateway's."""
+    ports: dict[Port, list[Connections]] = {
+        "http": [own],
+        "reads": [],
+        "exchange": [],
+        "relay": [each.connections for each in sample.relays if each.connections],
+        "store": sample.stores,
+    }
+    for worker in sample.workers:
+        for port, connections in worker.connections.items():
+            ports[port].append(connections)
+
+    def by_port(measure: _Measure, combine: Callable[[list[int]], int]) -> Metric:
+        value = attrgetter(measure.path)
+        series = [((port,), combine([0, *map(value, each)])) for port, each in ports.items()]
+        return _family(GaugeMetricFamily, measure.name, measure.about, ("port",), series)
+
+    open_ids = max((each.open_ids for each in sample.relays), default=0)
+    return _render(
+        [
+            *(by_port(measure, max) for measure in _OPEN_CONNECTIONS),
+            *(by_port(measure, sum) for measure in _ENDED_CONNECTIONS),
+            _gauge("relay_open_ids", "The most ids that any relay has yet to answer.", open_ids),
+            _gauge("gateway_write_bytes", "This gateway's writes in flight.", backlog.write_bytes),
+            _gauge("gateway_reads", "This gateway's reads in flight.", backlog.reads),
+        ]
+    )
 
 
 def worker_metrics(sample: Sample) -> bytes:

@@ -6,7 +6,7 @@ interval, which grows with their number so that the answers never exceed `ANSWER
 
 import asyncio
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from graphtide.gateway.sharing import Shared
 from graphtide.log.asking import SequencerStatus, sequencer_status
@@ -16,7 +16,9 @@ from graphtide.log.questions import if_answered
 from graphtide.log.registry import Registry
 from graphtide.log.servers.setup import stream_health
 from graphtide.log.streams import StreamHealth
+from graphtide.node.listener import Connections
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
+from graphtide.node.store.status import gather_store_connections
 from graphtide.node.worker.status import WorkerStatus, gather_status
 
 ANSWER_TIMEOUT_S = 1.0
@@ -34,6 +36,7 @@ class Sample:
     streams: dict[str, StreamHealth | None]
     workers: list[WorkerStatus]  # and spares
     relays: list[RelayStatus]  # all that are listed, even those that did not answer
+    stores: list[Connections] = field(default_factory=list)
 
 
 class Monitor:
@@ -48,14 +51,15 @@ class Monitor:
 
     async def _take_sample(self) -> tuple[Sample, Sample | None]:
         log, last, taken_s = self._log, self._last, time.monotonic()
-        lineup, sequencer, streams, workers, relays = await asyncio.gather(
+        lineup, sequencer, streams, workers, relays, stores = await asyncio.gather(
             if_answered(read_lineup(Registry(log))),
             if_answered(sequencer_status(log)),
             stream_health(log),
             gather_status(log, None, ANSWER_TIMEOUT_S),  # nobody knows how many spares to expect
             if_answered(gather_relay_status(log, ANSWER_TIMEOUT_S / 2)),
+            gather_store_connections(log, ANSWER_TIMEOUT_S),
         )
         lineup = lineup or (last.lineup if last else Lineup())
-        self._last = Sample(taken_s, lineup, sequencer, streams, workers, relays or [])
+        self._last = Sample(taken_s, lineup, sequencer, streams, workers, relays or [], stores)
         self._shared.interval_s = max(ANSWER_TIMEOUT_S, len(workers) / ANSWERS_PER_S)
         return self._last, last if last and taken_s - last.taken_s < RATES_OVER_AT_MOST_S else None

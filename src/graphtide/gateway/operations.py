@@ -9,9 +9,10 @@ from starlette.responses import PlainTextResponse, Response
 
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.data import json_response
-from graphtide.gateway.metrics import Totals, cluster_metrics, worker_metrics
+from graphtide.gateway.metrics import Totals, cluster_metrics, connection_metrics, worker_metrics
 from graphtide.gateway.monitor import Monitor
 from graphtide.gateway.overview import overview
+from graphtide.node.listener import CONNECTIONS
 
 PAGE_FILES = {
     "/": ("index.html", "text/html"),
@@ -40,7 +41,9 @@ class OperationsEndpoints:
     async def metrics(self, _: Request) -> Response:
         sample, _earlier = await self._monitor.samples()
         self._totals.add(sample)
-        return Response(cluster_metrics(sample, self._totals), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+        text = cluster_metrics(sample, self._totals)
+        text += connection_metrics(sample, CONNECTIONS["http"], self._backend.backlog)
+        return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
     async def worker_metrics(self, _: Request) -> Response:
         sample, _earlier = await self._monitor.samples()

@@ -35,6 +35,10 @@ def authorize(request: Request, own_token: str, needed: Role) -> None:
         challenge = {"WWW-Authenticate": 'Basic realm="Graphtide"'}  # makes a browser ask
         hint = "send one from the cluster's tokens/ as a bearer token, or as a browser's password"
         raise HTTPException(401, f"the token is missing or wrong: {hint}", challenge)
+    caller = getattr(request.state, "caller", None)
+    if caller and not caller.admit():
+        reason = "this gateway has too many connections, and did nothing"
+        raise HTTPException(503, reason, {"Connection": "close"})
     if granted < needed:
         raise HTTPException(403, f"this needs the {needed.label} token, as a bearer token")
 

@@ -5,15 +5,18 @@ so it may be killed at any moment.
 """
 
 import asyncio
+import socket
 
 import uvicorn
 import uvloop
+from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from graphtide.gateway.app import make_app
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.monitor import Monitor
 from graphtide.log.connection import Log
+from graphtide.node.listener import Caller, Listener
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import read_config
 from graphtide.protocol import tls
@@ -23,14 +26,39 @@ from graphtide.protocol.certificates import host_identity
 STOP_GRACE_S = 2
 
 
+class _Connection(H11Protocol):
+    """Uvicorn's faster parser puts no limit on the size of a stranger's headers."""
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.app_state["caller"].release()
+        super().connection_lost(exc)
+
+
+class _Server(uvicorn.Server):
+    """Takes its connections from our listener. Uvicorn's own keeps any number, for ever."""
+
+    def __init__(self, settings: uvicorn.Config, listener: Listener) -> None:
+        super().__init__(settings)
+        self._listener = listener
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup(sockets)
+        self._listener.start(self._attend)
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        self._listener.close()
+        await super().shutdown(sockets)
+
+    async def _attend(self, caller: Caller) -> None:
+        state = {"caller": caller}  # which each request gets
+        await caller.attach(_Connection(self.config, self.server_state, state), self.config.ssl)
+
+
 async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
     backend = Backend(Access(config.log_urls, config.token))
     monitor = Monitor(Log(config.log_urls, config.token))
     settings = uvicorn.Config(
         make_app(backend, monitor, config.token),
-        host=config.host,
-        port=config.port,
-        http="h11",  # the faster parser puts no limit on the size of a stranger's headers
         ws="none",
         lifespan="off",
         log_config=None,
@@ -43,7 +71,7 @@ async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
     )
     async with asyncio.TaskGroup() as tasks:
         connected = tasks.create_task(backend.run())
-        await uvicorn.Server(settings).serve()
+        await _Server(settings, Listener.at("http", config.host, config.port)).serve(sockets=[])
         connected.cancel()
 
 

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 import numpy as np
 import pytest
 
-from graphtide.node.reads.listening import MAX_STRANGERS
+from graphtide.node import listener
 from graphtide.protocol import reads
 from graphtide.protocol.reads import MAX_IDS, REQUEST, Answer
 from tests.client.fakes import TOKEN, FakeWorker, RawClient, ids_of, on_loop, until
@@ -129,9 +129,10 @@ async def test_a_watch_ends_at_the_next_heartbeat_if_nothing_is_published():
 
 
 @on_loop
-async def test_silent_strangers_cannot_keep_a_client_out():
+async def test_silent_strangers_cannot_keep_a_client_out(monkeypatch):
+    monkeypatch.setattr(listener, "MAX_STRANGERS", 256)
     async with serving() as (_, connect):
-        strangers = [await connect(greet=False) for _ in range(MAX_STRANGERS + 1)]
+        strangers = [await connect(greet=False) for _ in range(listener.MAX_STRANGERS + 1)]
         client = await connect()
         client.writer.write(reads.encode_read(OWNED[:1]))
         await client.expect_rows(OWNED[:1])

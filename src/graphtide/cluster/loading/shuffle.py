@@ -9,12 +9,12 @@ Every record crosses the network once. Those that a giant's owner would not keep
 they leave, so no giant is ever gathered. Sockets block, so all of this belongs in threads.
 """
 
-import errno
 import hmac
 import logging
 import math
 import random
 import socket
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -34,13 +34,12 @@ from graphtide.graph.spread import Seniority
 from graphtide.log.lineup import Layout
 from graphtide.log.storage import wire
 from graphtide.log.storage.blobs import StorageError
+from graphtide.node.listener import Caller, Listener
 from graphtide.protocol.access import Address
-from graphtide.protocol.tls import as_server
 from graphtide.protocol.updates import Op
 
 _FETCHES_AT_ONCE = 12  # so that a few loaders that are slow to answer hold up no others
 _ANSWERS_AT_ONCE = 16
-_REQUEST_PATIENCE_S = 5.0
 _TRANSFER_PATIENCE_S = 30.0
 _RETRY_PAUSE_S = 0.1
 _MAX_SEGMENT_BYTES = 1 << 30
@@ -82,34 +81,42 @@ class Source(NamedTuple):
     seniority: Seniority
 
     @contextmanager
-    def serving(self, listener: socket.socket) -> Iterator[None]:
+    def serving(self, listening: socket.socket) -> Iterator[None]:
         """Answer in the background. Answers that have begun are finished before the block ends."""
-        with ThreadPoolExecutor(_ANSWERS_AT_ONCE) as threads:
-            attendants = [threads.submit(self._attend, listener) for _ in range(_ANSWERS_AT_ONCE)]
+        listener, places = Listener("loader", listening), threading.Semaphore(_ANSWERS_AT_ONCE)
+        failures: list[Exception] = []
+
+        def attend(connection: socket.socket, caller: Caller) -> None:
+            try:
+                if request := self._admit(connection, caller):
+                    with places:
+                        self._answer(connection, request)
+            except (OSError, StorageError) as error:
+                logger.log(caller.log_level, "dropped a connection: %s", error)
+            except Exception as error:  # noqa: BLE001 (it is raised when the block ends)
+                failures.append(error)
+
+        with ThreadPoolExecutor(1) as background:
+            accepting = background.submit(listener.serve_in_threads, self.token, attend)
             try:
                 yield
             finally:
-                listener.shutdown(socket.SHUT_RDWR)
-        for attendant in attendants:
-            attendant.result()
+                listener.close()
+        accepting.result()
+        if failures:
+            raise failures[0]
 
-    def _attend(self, listener: socket.socket) -> None:
-        while connection := _accept(listener):
-            try:
-                connection.settimeout(_REQUEST_PATIENCE_S)
-                with as_server(connection, self.token) as secured:
-                    self._answer(secured)
-            except (OSError, StorageError) as error:
-                logger.warning("dropped a connection: %s", error)
-
-    def _answer(self, connection: socket.socket) -> None:
+    def _admit(self, connection: socket.socket, caller: Caller) -> Request | None:
         request = wire.receive(connection, Request)
         first, end = request.first_bucket, request.end_bucket
         exists = 0 <= first < end <= count_buckets(self.layout.workers)
         is_ours = exists and request.layout == self.layout.number
         if not (hmac.compare_digest(request.token.encode(), self.token.encode()) and is_ours):
             wire.send(connection, wire.Reply("the token or the load is another"))
-            return
+            return None
+        return request if caller.admit() else None
+
+    def _answer(self, connection: socket.socket, request: Request) -> None:
         connection.settimeout(_TRANSFER_PATIENCE_S)
         wire.send(connection, wire.Reply())
         for routed in self.spill.read(range(first, end)):
@@ -125,16 +132,6 @@ class Source(NamedTuple):
         is_edge = ops_of(records) == Op.ADD_EDGE
         outranks = self.seniority.outranks(records[:, VERTEX].copy(), records[:, NEIGHBOUR].copy())
         return routed._replace(records=records[~(is_edge & outranks)])
-
-
-def _accept(listener: socket.socket) -> socket.socket | None:
-    """The next connection, or None once the listener has been shut down."""
-    try:
-        return listener.accept()[0]
-    except OSError as error:
-        if error.errno != errno.EINVAL:
-            raise
-        return None
 
 
 def gather(

@@ -21,6 +21,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from graphtide.node.exchange.secure_socket import Connection, receive_exactly, secured, send_short
+from graphtide.node.listener import BACKLOG, Caller, Listener
 from graphtide.protocol.access import Address
 from graphtide.protocol.formats import PEER_FORMAT
 from graphtide.protocol.tls import client_context, server_context
@@ -30,8 +31,6 @@ logger = logging.getLogger(__name__)
 GREETING_BYTES = 32
 HANDSHAKE_TIMEOUT_S = 2.0
 REDIAL_S = 0.05
-BACKLOG = 1024
-MAX_HANDSHAKES = 128  # so that silent callers cannot use up the process's descriptors
 
 
 @dataclass
@@ -59,19 +58,22 @@ class Rendezvous:
         self._token = token.encode()
         self._as_client, self._as_server = client_context(token), server_context(token)
         self._meeting: _Meeting | None = None
-        self._handshakes = asyncio.Semaphore(MAX_HANDSHAKES)
-        self._local = socket.socket(socket.AF_UNIX)
-        self._remote = socket.create_server((host, port), backlog=BACKLOG)
-        self.port: int = self._remote.getsockname()[1]
-        self._local.bind(_local_name((host, self.port)))
-        self._local.listen(BACKLOG)
+        remote = Listener.at("exchange", host, port)
+        self.port: int = remote.address[1]
+        local = socket.socket(socket.AF_UNIX)
+        local.bind(_local_name((host, self.port)))
+        local.listen(BACKLOG)
+        self._listeners = remote, Listener("exchange", local)
 
     async def listen(self) -> None:
         """Answer callers until cancelled."""
-        with self._local, self._remote:
-            async with asyncio.TaskGroup() as tasks:
-                for listener in (self._local, self._remote):
-                    tasks.create_task(self._accept(listener, tasks))
+        try:
+            for listener in self._listeners:
+                listener.start(self._answer)
+            await asyncio.Event().wait()
+        finally:
+            for listener in self._listeners:
+                listener.close()
 
     async def meet(
         self, generation: int, index: int, addresses: Mapping[int, Address]
@@ -92,18 +94,6 @@ class Rendezvous:
         finally:
             self._meeting = None
         return meeting.connections
-
-    async def _accept(self, listener: socket.socket, tasks: asyncio.TaskGroup) -> None:
-        listener.setblocking(False)
-        while True:
-            try:
-                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-            except OSError as error:  # out of descriptors, until some callers time out
-                logger.warning("cannot accept on the exchange port: %s", error)
-                await asyncio.sleep(HANDSHAKE_TIMEOUT_S)
-            else:
-                await self._handshakes.acquire()
-                tasks.create_task(self._answer(connection))
 
     async def _dial(self, meeting: _Meeting, peer: int, address: Address) -> None:
         while True:
@@ -132,7 +122,9 @@ class Rendezvous:
             raise
         return connection
 
-    async def _answer(self, plain: socket.socket) -> None:
+    async def _answer(self, caller: Caller) -> None:
+        """A peer is released, not admitted: the meeting keeps one connection for each."""
+        plain = caller.socket
         connection: Connection = plain
         try:
             plain.setblocking(False)
@@ -144,7 +136,7 @@ class Rendezvous:
             logger.debug("turned a caller away: %r", error)
             connection.close()
         finally:
-            self._handshakes.release()
+            caller.release()
 
     def _welcome(self, greeting: bytes, connection: Connection) -> None:
         """Admit the caller to the meeting under way, or raise `ConnectionError`."""

@@ -1,6 +1,6 @@
 """What a worker's read server and a relay have in common: connections, greetings and the pause.
 
-Memory is bounded for each connection, and connections are bounded in number: a connection is not
+The listener bounds the number of connections. Memory is bounded for each: a connection is not
 read from while it has requests waiting, nor served while its answers are piling up unsent.
 Whatever a client gets wrong ends its own connection and nothing else.
 """
@@ -8,10 +8,10 @@ Whatever a client gets wrong ends its own connection and nothing else.
 import asyncio
 import hmac
 import logging
-import socket
 from abc import ABC, abstractmethod
 from typing import NamedTuple, cast
 
+from graphtide.node.listener import Caller, Listener, Port
 from graphtide.node.reads.pausing import Costs, next_pause_s, pause_to_ask_ms
 from graphtide.protocol import reads
 from graphtide.protocol.reads import (
@@ -26,12 +26,8 @@ from graphtide.protocol.reads import (
 from graphtide.protocol.tls import server_context
 
 BEAT_S = 0.2
-MAX_CLIENTS = 4096
-MAX_STRANGERS = 256  # connections that have yet to greet; the oldest makes way for a new one
 MAX_UNSERVED_BYTES = 2 * MAX_IDS * ID_BYTES
 MAX_UNSENT_BYTES = 256 * 1024
-HANDSHAKE_S = 5.0
-BACKLOG = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -47,32 +43,27 @@ class Request(NamedTuple):
 class Server(ABC):
     """Make it on the loop that is to run it."""
 
-    def __init__(self, token: str, costs: Costs) -> None:
+    def __init__(self, token: str, costs: Costs, port: Port) -> None:
         self.pause_ms = 0
+        self._port = port
         self._token_digest = reads.token_digest(token)
         self._tls = server_context(token)
         self._costs = costs
         self._loop = asyncio.get_running_loop()
-        self._listener: asyncio.Server | None = None
+        self._listener: Listener | None = None
         self._next_beat: asyncio.TimerHandle | None = None
         self._pause_s = 0.0
         self._refusals = 0
         self._clients: set[Connection] = set()
-        self._strangers: dict[Connection, None] = {}  # oldest first
+        self._strangers: set[Connection] = set()  # they have yet to greet
         self._recent_reads: dict[Connection, int] = {}  # since the last beat
 
     async def start(self, host: str, port: int = 0) -> int:
         """Listen, and return the port."""
-        self._listener = await self._loop.create_server(
-            lambda: Connection(self),
-            host,
-            port,
-            backlog=BACKLOG,
-            ssl=self._tls,
-            ssl_handshake_timeout=HANDSHAKE_S if self._tls else None,
-        )
+        self._listener = Listener.at(self._port, host, port)
+        self._listener.start(lambda caller: caller.attach(Connection(self, caller), self._tls))
         self._beat()
-        return int(self._listener.sockets[0].getsockname()[1])
+        return int(self._listener.address[1])
 
     def close(self) -> None:
         """Stop listening, and hang up on everyone."""
@@ -123,13 +114,11 @@ class Server(ABC):
         connection.send(ANSWER.pack(kind, stale, self.pause_ms, len(body), number) + body)
 
     def _opened(self, connection: "Connection") -> None:
-        if len(self._strangers) == MAX_STRANGERS:
-            self._hang_up(next(iter(self._strangers)))
-        self._strangers[connection] = None
+        self._strangers.add(connection)
 
     def _forget(self, connection: "Connection") -> None:
         self._clients.discard(connection)
-        self._strangers.pop(connection, None)
+        self._strangers.discard(connection)
 
     def _hang_up(self, connection: "Connection") -> None:
         self._forget(connection)
@@ -158,10 +147,10 @@ class Server(ABC):
             self._refuse(connection, "the token is wrong")
         elif objection := self._objection(replica, partition):
             self._refuse(connection, objection)
-        elif len(self._clients) == MAX_CLIENTS:
-            self._refuse(connection, f"it already has {MAX_CLIENTS} clients")
+        elif not connection.caller.admit():
+            self._refuse(connection, "it has too many clients")
         else:
-            del self._strangers[connection]
+            self._strangers.remove(connection)
             self._clients.add(connection)
             self._welcome(connection, replica)
 
@@ -171,7 +160,8 @@ class Connection(asyncio.Protocol):
 
     transport: asyncio.Transport
 
-    def __init__(self, server: Server) -> None:
+    def __init__(self, server: Server, caller: Caller) -> None:
+        self.caller = caller
         self.unserved = bytearray()
         self.congested = False
         self.is_remote = False
@@ -181,13 +171,12 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
-        # Or a client whose machine vanished would count against MAX_CLIENTS for ever.
-        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         here, there = (transport.get_extra_info(end) for end in ("sockname", "peername"))
         self.is_remote = not (here and there and here[0] == there[0])
         self._server._opened(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self.caller.release()
         self._server._forget(self)
 
     def data_received(self, data: bytes) -> None:

@@ -67,7 +67,7 @@ class ReadServer(Server):
         workers: int,
         partitioner: Partitioner,
     ) -> None:
-        super().__init__(token, WORKER_COSTS)
+        super().__init__(token, WORKER_COSTS, "reads")
         self.counters = ReadCounters()
         self._source = source
         self._replica, self._partition = seat

@@ -17,6 +17,7 @@ from graphtide.log.questions import answering
 from graphtide.log.registry import Registry, read_description
 from graphtide.log.relays import keep_listed, set_relay, status_subject
 from graphtide.node import tuning
+from graphtide.node.listener import CONNECTIONS
 from graphtide.node.logs import log_as_json
 from graphtide.node.relay.config import RelayConfig
 from graphtide.node.relay.relaying import RelayServer
@@ -42,7 +43,12 @@ async def _run(config: RelayConfig) -> None:
 
     def encoded_status() -> bytes:
         status = RelayStatus(
-            name=name, host=config.host, pause_ms=server.pause_ms, counters=server.counters
+            name=name,
+            host=config.host,
+            pause_ms=server.pause_ms,
+            counters=server.counters,
+            connections=CONNECTIONS["relay"],
+            open_ids=server.open_ids,
         )
         return msgspec.msgpack.encode(status)
 

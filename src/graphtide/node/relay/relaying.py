@@ -42,12 +42,12 @@ class RelayServer(Server):
     """Serves every cohort that it is told of, so that clients may change over when they like."""
 
     def __init__(self, token: str) -> None:
-        super().__init__(token, RELAY_COSTS)
+        super().__init__(token, RELAY_COSTS, "relay")
         self.counters = Counters()
         self._token = token
         self._desks: dict[int, _Desk] = {}  # by the cohort's first replica
         self._desk_of: dict[Connection, _Desk] = {}
-        self._open_ids = 0
+        self.open_ids = 0
         self._open_reads: Counter[Connection] = Counter()
         self._kept_waiting: dict[Connection, None] = {}  # for want of room; the longest first
 
@@ -90,7 +90,7 @@ class RelayServer(Server):
             self._answer(connection, Answer.STATUS, 0, False)
 
     def _serve(self, connection: Connection) -> None:
-        while self._open_ids < MAX_OPEN_IDS:
+        while self.open_ids < MAX_OPEN_IDS:
             if (request := self._next_request(connection)) is None:
                 return
             # A worker would hang up on the relay for a negative id, and so on all its clients.
@@ -98,7 +98,7 @@ class RelayServer(Server):
                 self._refuse(connection, "a read has no ids, or a negative one")
                 return
             self._open_reads[connection] += 1
-            self._open_ids += len(request.ids) // ID_BYTES
+            self.open_ids += len(request.ids) // ID_BYTES
             self._desk_of[connection].take(
                 _Read(connection, request.number, request.ids, request.eager)
             )
@@ -108,12 +108,12 @@ class RelayServer(Server):
         self._answer(read.connection, kind, read.ticket, False, body)
         if kind == Answer.LAST_ROWS:
             self._open_reads[read.connection] -= 1
-            self._open_ids -= len(read.ids) // ID_BYTES
+            self.open_ids -= len(read.ids) // ID_BYTES
             if self._kept_waiting:
                 self._loop.call_soon(self._serve_those_waiting)
 
     def _serve_those_waiting(self) -> None:
-        while self._kept_waiting and self._open_ids < MAX_OPEN_IDS:
+        while self._kept_waiting and self.open_ids < MAX_OPEN_IDS:
             connection = next(iter(self._kept_waiting))
             del self._kept_waiting[connection]
             self._serve(connection)

@@ -9,6 +9,7 @@ from graphtide.client.lookup import Counters
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
 from graphtide.log.relays import status_subject, watch_relays
+from graphtide.node.listener import Connections
 
 
 class RelayStatus(msgspec.Struct, kw_only=True):
@@ -18,6 +19,8 @@ class RelayStatus(msgspec.Struct, kw_only=True):
     host: str
     pause_ms: int = 0  # that it asks of its clients
     counters: Counters | None = None  # since it started
+    connections: Connections | None = None
+    open_ids: int = 0  # taken from clients, and not yet answered
 
     @property
     def node(self) -> str:

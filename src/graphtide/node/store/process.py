@@ -7,7 +7,6 @@ one, but cannot pass off a wrong one. It has nothing to flush, so any signal may
 
 import asyncio
 import logging
-import socket
 import threading
 from pathlib import Path
 
@@ -19,10 +18,12 @@ from graphtide.log.registry import Registry, check_format
 from graphtide.log.snapshots.copies import HOLDINGS_SUBJECT, Holdings
 from graphtide.log.storage.directory import Store
 from graphtide.log.storage.folder import Folder
+from graphtide.node.listener import CONNECTIONS, Listener
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import crash, read_config
 from graphtide.node.store.config import StoreConfig
 from graphtide.node.store.server import StoreServer
+from graphtide.node.store.status import CONNECTIONS_SUBJECT
 from graphtide.node.store.upkeep import Upkeep, scrub
 
 logger = logging.getLogger(__name__)
@@ -34,8 +35,8 @@ def main() -> None:
     # A store that had silently lost a thread would look healthy, and stop repairing itself.
     threading.excepthook = lambda failure: crash("a thread failed", failure.exc_value)
     folder = Folder(Path(config.folder), config.reserve_bytes)
-    listener = socket.create_server((config.host, config.port))
-    store = Store(config.node, (config.host, listener.getsockname()[1]), config.is_beside_log)
+    listener = Listener.at("store", config.host, config.port)
+    store = Store(config.node, (config.host, listener.address[1]), config.is_beside_log)
     server = StoreServer(folder, config.token)
     threading.Thread(target=server.serve, args=(listener,), daemon=True).start()
     threading.Thread(target=scrub, args=(folder, config.scrub_bytes_per_s), daemon=True).start()
@@ -49,6 +50,9 @@ async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
     def encoded_holdings() -> bytes:
         return msgspec.msgpack.encode(Holdings(store.name, folder.verified()))
 
-    with answering(log, HOLDINGS_SUBJECT, encoded_holdings):
+    with (
+        answering(log, HOLDINGS_SUBJECT, encoded_holdings),
+        answering(log, CONNECTIONS_SUBJECT, lambda: msgspec.msgpack.encode(CONNECTIONS["store"])),
+    ):
         await check_format(Registry(log))  # before anything is taken for garbage
         await Upkeep(store, folder, config, Registry(log)).run()

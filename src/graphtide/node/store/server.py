@@ -1,7 +1,7 @@
 """A store's listening socket: serves `graphtide.log.storage.wire` from a folder.
 
-Each connection has a thread, and one chunk of memory once it has shown the token. Connections are
-bounded in number, and dropped when they stall, so a paused or hostile client holds nothing long.
+Each connection has a thread, and one chunk of memory while it is being answered. Only so many are
+answered at once, and they are dropped when they stall, so a paused client holds nothing long.
 """
 
 import hmac
@@ -10,16 +10,15 @@ import socket
 import ssl
 import threading
 from functools import partial
-from typing import BinaryIO, NoReturn
+from typing import BinaryIO
 
 from graphtide.log.storage import wire
 from graphtide.log.storage.blobs import StorageError
 from graphtide.log.storage.folder import Folder
 from graphtide.log.storage.wire import Reply, Request
-from graphtide.protocol.tls import as_server
+from graphtide.node.listener import Caller, Listener
 
-_MAX_CONNECTIONS = 128
-_REQUEST_PATIENCE_S = 2.0
+_ANSWERS_AT_ONCE = 128
 _TRANSFER_PATIENCE_S = 10.0
 
 logger = logging.getLogger(__name__)
@@ -29,44 +28,33 @@ class StoreServer:
     def __init__(self, folder: Folder, token: str) -> None:
         self._folder = folder
         self._token = token
-        self._places = threading.Semaphore(_MAX_CONNECTIONS)
+        self._places = threading.Semaphore(_ANSWERS_AT_ONCE)
 
-    def serve(self, listener: socket.socket) -> NoReturn:
-        while True:
-            self._places.acquire()
-            connection, _ = listener.accept()
-            threading.Thread(target=self._attend, args=(connection,), daemon=True).start()
+    def serve(self, listener: Listener) -> None:
+        listener.serve_in_threads(self._token, self._answer_or_refuse)
 
-    def _attend(self, connection: socket.socket) -> None:
+    def _answer_or_refuse(self, connection: socket.socket, caller: Caller) -> None:
         try:
-            connection.settimeout(_REQUEST_PATIENCE_S)
-            with as_server(connection, self._token) as secured:
-                self._answer_or_refuse(secured)
-        except OSError as error:
-            logger.warning("dropped a connection: %s", error)
-        finally:
-            self._places.release()
-
-    def _answer_or_refuse(self, connection: socket.socket) -> None:
-        try:
-            request = self._admit(connection)
-            if request.verb == "put":
-                self._put(connection, request)
-            elif request.verb == "room":
-                self._folder.check_room(request.blob.size_bytes)
-                wire.send(connection, Reply())
-            else:
-                self._get(connection, request)
+            request = wire.receive(connection, Request)
+            if not hmac.compare_digest(request.token.encode(), self._token.encode()):
+                raise StorageError("the token is wrong")
+            if not caller.admit():
+                raise StorageError("it has too many clients")
+            connection.settimeout(_TRANSFER_PATIENCE_S)
+            with self._places:
+                self._answer(connection, request)
         except (OSError, StorageError) as error:
-            logger.warning("refused a request: %s", error)
+            logger.log(caller.log_level, "refused a request: %s", error)
             wire.send(connection, Reply(str(error)))
 
-    def _admit(self, connection: socket.socket) -> Request:
-        request = wire.receive(connection, Request)
-        if not hmac.compare_digest(request.token.encode(), self._token.encode()):
-            raise StorageError("the token is wrong")
-        connection.settimeout(_TRANSFER_PATIENCE_S)
-        return request
+    def _answer(self, connection: socket.socket, request: Request) -> None:
+        if request.verb == "put":
+            self._put(connection, request)
+        elif request.verb == "room":
+            self._folder.check_room(request.blob.size_bytes)
+            wire.send(connection, Reply())
+        else:
+            self._get(connection, request)
 
     def _put(self, connection: socket.socket, request: Request) -> None:
         fill = partial(wire.receive_into, connection)

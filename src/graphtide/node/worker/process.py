@@ -40,6 +40,7 @@ from graphtide.model.files import load_model
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
+from graphtide.node.listener import CONNECTIONS
 from graphtide.node.logs import log_as_json
 from graphtide.node.memory import MemoryGauge, resident_bytes
 from graphtide.node.reads.serving import ReadServer
@@ -178,6 +179,7 @@ class WorkerProcess:
             host=self._config.host,
             cores=self._config.cores,
             seat=self._seat,
+            connections=CONNECTIONS,
         )
         if self._running is not None:
             self._running.describe(status, self._view)

@@ -14,6 +14,7 @@ from graphtide.log.asking import SequencerStatus
 from graphtide.log.connection import Log
 from graphtide.log.questions import canvass
 from graphtide.node.exchange.mesh import Traffic
+from graphtide.node.listener import Connections, Port
 from graphtide.node.reads.serving import ReadCounters
 from graphtide.node.worker.config import Seat
 
@@ -53,6 +54,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     traffic: Traffic = msgspec.field(default_factory=Traffic)
     timings: Timings = msgspec.field(default_factory=Timings)
     reads: ReadCounters = msgspec.field(default_factory=ReadCounters)
+    connections: dict[Port, Connections] = {}
     cpu_s: float = 0.0  # of the whole process
     thread_cpu_s: list[float] = []  # of each dataflow thread
     resident_bytes: int = 0

@@ -1,0 +1,187 @@
+"""Strangers against every kind of server, in this process. The gateway's turn is in its tests."""
+
+import asyncio
+import resource
+import socket
+import threading
+from contextlib import ExitStack, asynccontextmanager, suppress
+
+import pytest
+
+from graphtide.cluster.loading import shuffle
+from graphtide.log.lineup import Layout
+from graphtide.log.storage import wire
+from graphtide.log.storage.blobs import Blob
+from graphtide.log.storage.folder import Folder
+from graphtide.node import listener
+from graphtide.node.exchange.rendezvous import Rendezvous
+from graphtide.node.listener import CONNECTIONS, Listener
+from graphtide.node.store.server import StoreServer
+from graphtide.protocol import reads
+from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol.tls import client_context
+from tests.client.fakes import FakeWorker, RawClient, on_loop, until
+
+HOST, OTHER_HOST = "127.0.0.1", "127.0.0.2"
+STRANGERS = 8
+BLOB = Blob(0, 0, 0, size_bytes=1, checksum=0)
+TOKENS = {"plain": "a token", "tls": new_admin_token(is_encrypted=True)}
+
+
+@pytest.fixture(autouse=True)
+def _few_patient_strangers(monkeypatch):
+    monkeypatch.setattr(listener, "MAX_STRANGERS", STRANGERS)
+    monkeypatch.setattr(listener, "AUTHENTICATE_WITHIN_S", 600)
+    monkeypatch.setattr("graphtide.node.exchange.rendezvous.HANDSHAKE_TIMEOUT_S", 600)
+    CONNECTIONS.clear()
+
+
+@pytest.fixture
+def connect():
+    with ExitStack() as sockets:
+        yield lambda port, host=HOST: sockets.enter_context(
+            socket.create_connection((HOST, port), source_address=(host, 0))
+        )
+
+
+def is_dropped(connection):
+    with suppress(BlockingIOError):
+        return connection.recv(1, socket.MSG_DONTWAIT) == b""
+    return False
+
+
+async def greet(connection, token):
+    context = client_context(token)
+    streams = asyncio.open_connection(sock=connection, ssl=context, server_hostname=context and "")
+    client = RawClient(await streams)
+    client.writer.write(reads.encode_greeting(token, 0, 0))
+    return client, await client.answer()
+
+
+# Each of these yields its port, and a call that succeeds if a holder of the token is served.
+
+
+@asynccontextmanager
+async def read_port(token, _):
+    async def use():
+        client, (kind, *_) = await greet(socket.create_connection((HOST, worker.port)), token)
+        client.writer.transport.abort()
+        assert kind == reads.Answer.STATUS
+
+    worker = await FakeWorker(token=token).start()
+    yield worker.port, use
+    worker.kill()
+
+
+@asynccontextmanager
+async def exchange_port(token, _):
+    async def use():
+        addresses = [(OTHER_HOST, each.port) for each in ports]  # a name with no Unix socket
+        meetings = (ports[i].meet(1, i, {1 - i: addresses[1 - i]}) for i in range(2))
+        for connections in await asyncio.gather(*meetings):
+            connections.popitem()[1].close()
+
+    ports = [Rendezvous("0.0.0.0", 0, token) for _ in range(2)]
+    listening = asyncio.gather(*(each.listen() for each in ports), return_exceptions=True)
+    yield ports[0].port, use
+    listening.cancel()
+    await asyncio.wait([listening])
+    listening.exception()
+
+
+@asynccontextmanager
+async def store_port(token, folder):
+    port, server = Listener.at("store", HOST, 0), StoreServer(Folder(folder, 0), token)
+    (thread := threading.Thread(target=server.serve, args=[port], daemon=True)).start()
+    request = wire.Request(token, "room", BLOB)
+    yield port.address[1], lambda: asyncio.to_thread(ask, port.address, request)
+    port.close()
+    thread.join()
+
+
+@asynccontextmanager
+async def loader_port(token, _):
+    class Empty:
+        def read(self, partition):
+            return []
+
+    listening = socket.create_server((HOST, 0))
+    address, request = listening.getsockname(), shuffle.Request(token, 0, 0)
+    with shuffle.Source(token, Layout(0, 1), Empty(), None).serving(listening):
+        yield address[1], lambda: asyncio.to_thread(ask, address, request)
+
+
+def ask(address, request):
+    wire.ask(address, request, 20).close()
+
+
+SERVERS = {
+    "reads": read_port,
+    "exchange": exchange_port,
+    "store": store_port,
+    "loader": loader_port,
+}
+
+
+@pytest.mark.parametrize("security", TOKENS)
+@pytest.mark.parametrize("name", SERVERS)
+@on_loop
+async def test_silent_strangers_are_bounded_and_keep_nobody_out(name, security, connect, tmp_path):
+    async with SERVERS[name](TOKENS[security], tmp_path) as (port, use), asyncio.timeout(20):
+        strangers = [connect(port) for _ in range(4 * STRANGERS)]
+        await until(lambda: all(map(is_dropped, strangers[:-STRANGERS])))
+        assert not any(map(is_dropped, strangers[-STRANGERS:]))
+        assert CONNECTIONS[name].strangers == STRANGERS
+        assert CONNECTIONS[name].dropped_strangers == 3 * STRANGERS
+        await use()
+    await until(lambda: CONNECTIONS[name].strangers == CONNECTIONS[name].clients == 0)
+
+
+@pytest.mark.parametrize("name", SERVERS)
+@on_loop
+async def test_a_stranger_has_a_deadline(name, connect, tmp_path, monkeypatch):
+    monkeypatch.setattr(listener, "AUTHENTICATE_WITHIN_S", 0.1)
+    async with SERVERS[name](TOKENS["plain"], tmp_path) as (port, _):
+        (stranger := connect(port)).sendall(b"G")
+        await until(lambda: is_dropped(stranger))
+
+
+@pytest.mark.parametrize("security", TOKENS)
+@on_loop
+async def test_a_flood_drops_no_client_and_no_slow_caller_from_another_host(security, connect):
+    token = TOKENS[security]
+    async with read_port(token, None) as (port, _):
+        client, _ = await greet(connect(port).dup(), token)
+        slow = connect(port, OTHER_HOST)
+        flood = [connect(port) for _ in range(4 * STRANGERS)]
+        await until(lambda: all(map(is_dropped, flood[:-STRANGERS])))
+        client.writer.write(reads.encode_watch(0))
+        assert (await client.answer())[0] == reads.Answer.STATUS
+        late, (kind, *_) = await greet(slow.dup(), token)
+        assert kind == reads.Answer.STATUS
+        for each in (client, late):
+            each.writer.transport.abort()
+
+
+@on_loop
+async def test_clients_are_bounded_and_one_that_leaves_makes_room(monkeypatch):
+    monkeypatch.setattr(listener, "MAX_CLIENTS", 1)
+    token = TOKENS["plain"]
+    async with read_port(token, None) as (port, use):
+        first, _ = await greet(socket.create_connection((HOST, port)), token)
+        second, (_, _, reason) = await greet(socket.create_connection((HOST, port)), token)
+        assert (reason, CONNECTIONS["reads"].refused_clients) == (b"it has too many clients", 1)
+        for each in (first, second):
+            each.writer.close()
+        await until(lambda: not CONNECTIONS["reads"].clients)
+        await use()
+
+
+def test_listening_raises_a_low_limit_on_descriptors():
+    limits = _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    try:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (512, hard))
+        Listener.at("store", HOST, 0).close()
+        assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] == min(hard, 65_536)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
