@@ -2,9 +2,10 @@
 
 import asyncio
 import resource
+import select
 import socket
 import threading
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager
 
 import pytest
 
@@ -38,16 +39,17 @@ def _few_patient_strangers(monkeypatch):
 
 @pytest.fixture
 def connect():
+    def connect(port, host=HOST, said=b""):
+        connection = socket.create_connection((HOST, port), source_address=(host, 0))
+        sockets.enter_context(connection).sendall(said)
+        return connection
+
     with ExitStack() as sockets:
-        yield lambda port, host=HOST: sockets.enter_context(
-            socket.create_connection((HOST, port), source_address=(host, 0))
-        )
+        yield connect
 
 
 def is_dropped(connection):
-    with suppress(BlockingIOError):
-        return connection.recv(1, socket.MSG_DONTWAIT) == b""
-    return False
+    return bool(select.select([connection], [], [], 0)[0])  # nobody has anything else to tell it
 
 
 async def greet(connection, token):
@@ -123,12 +125,13 @@ SERVERS = {
 }
 
 
+@pytest.mark.parametrize("said", [b"", b"\x16"], ids=["silent", "stalled"])
 @pytest.mark.parametrize("security", TOKENS)
 @pytest.mark.parametrize("name", SERVERS)
 @on_loop
-async def test_silent_strangers_are_bounded_and_keep_nobody_out(name, security, connect, tmp_path):
+async def test_strangers_are_bounded_and_keep_nobody_out(name, security, said, connect, tmp_path):
     async with SERVERS[name](TOKENS[security], tmp_path) as (port, use), asyncio.timeout(20):
-        strangers = [connect(port) for _ in range(4 * STRANGERS)]
+        strangers = [connect(port, HOST, said) for _ in range(4 * STRANGERS)]
         await until(lambda: all(map(is_dropped, strangers[:-STRANGERS])))
         assert not any(map(is_dropped, strangers[-STRANGERS:]))
         assert CONNECTIONS[name].strangers == STRANGERS
@@ -142,7 +145,7 @@ async def test_silent_strangers_are_bounded_and_keep_nobody_out(name, security, 
 async def test_a_stranger_has_a_deadline(name, connect, tmp_path, monkeypatch):
     monkeypatch.setattr(listener, "AUTHENTICATE_WITHIN_S", 0.1)
     async with SERVERS[name](TOKENS["plain"], tmp_path) as (port, _):
-        (stranger := connect(port)).sendall(b"G")
+        stranger = connect(port, HOST, b"G")
         await until(lambda: is_dropped(stranger))
 
 
@@ -164,6 +167,22 @@ async def test_a_flood_drops_no_client_and_no_slow_caller_from_another_host(secu
 
 
 @on_loop
+async def test_in_a_flood_a_quiet_host_is_attended_to_first(connect):
+    async def attend(caller):
+        hosts.append(caller.host)
+        caller.socket.close()
+        caller.release()
+
+    hosts, port = [], Listener.at("reads", HOST, 0)
+    for host in [HOST] * 4 * STRANGERS + [OTHER_HOST]:
+        connect(port.address[1], host, b"?")
+    port.start(attend)
+    await until(lambda: len(hosts) == STRANGERS)
+    port.close()
+    assert hosts[0] == OTHER_HOST
+
+
+@on_loop
 async def test_clients_are_bounded_and_one_that_leaves_makes_room(monkeypatch):
     monkeypatch.setattr(listener, "MAX_CLIENTS", 1)
     token = TOKENS["plain"]
@@ -181,7 +200,8 @@ def test_listening_raises_a_low_limit_on_descriptors():
     limits = _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     try:
         resource.setrlimit(resource.RLIMIT_NOFILE, (512, hard))
-        Listener.at("store", HOST, 0).close()
+        with socket.create_server((HOST, 0)) as listening:
+            Listener("store", listening)
         assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] == min(hard, 65_536)
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)

@@ -9,28 +9,29 @@ Accepting never waits for a stranger, or the kernel's queue would fill in front 
 
 import asyncio
 import contextlib
-import errno
 import logging
 import resource
+import select
 import socket
 import ssl
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Literal, Self
 
 from graphtide.protocol.tls import as_server
 
 MAX_CLIENTS = 4096  # or half of the descriptors that the process may have
-MAX_STRANGERS = 1024  # or a sixteenth of them, since each takes two and a worker has three ports
+MAX_STRANGERS = 1024  # or a sixteenth of them, since each may take two and a worker has three ports
 AUTHENTICATE_WITHIN_S = 5.0
 BACKLOG = 4096
 
 _WANTED_DESCRIPTORS = 1 << 16
 _SWEEP_S = 0.5
-_ACCEPTS_IN_A_TURN = 16
+_TURN = 64, 64  # the most callers that are attended to, and that are accepted
+_TURN_IN_A_FLOOD = 4, 256
 
 Port = Literal["http", "reads", "relay", "exchange", "store", "loader"]
 
@@ -90,11 +91,21 @@ class Listener:
     def __init__(self, port: Port, listening: socket.socket) -> None:
         _raise_descriptor_limit()
         self.address = listening.getsockname()
+        listening.setblocking(False)
+        if listening.family != socket.AF_UNIX:  # accepted sockets inherit these
+            listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # Or a client whose machine vanished would keep its place for ever.
+            listening.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         self._socket = listening
+        self._is_closed = False
+        self._flooded_until_s = 0.0
+        self._events = select.epoll()  # of the listening socket, and of the silent strangers
+        self._events.register(listening, select.EPOLLIN)
+        self._silent: dict[int, Caller] = {}  # by descriptor
         self._counts = CONNECTIONS[port]
         self._clients: set[Caller] = set()
-        # Oldest first, each with a duplicate of its socket. Shutting that down ends the connection,
-        # whether a thread, a TLS handshake or a transport has the original by then.
+        # Oldest first, each with its socket, or once it has spoken a duplicate. Shutting that down
+        # ends the connection, whether a thread, a TLS handshake or a transport has the original.
         self._strangers: dict[Caller, socket.socket] = {}
         self._strangers_by_host: Counter[str] = Counter()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -109,23 +120,20 @@ class Listener:
     def start(self, attend: Callable[[Caller], Coroutine[None, None, None]]) -> None:
         """Run `attend` in a task for each caller, until `close`."""
         loop = asyncio.get_running_loop()
-        self._socket.setblocking(False)
 
-        def accept_some() -> None:
+        def take_turn() -> None:
             try:
-                for _ in range(_ACCEPTS_IN_A_TURN):
-                    self._tasks.add(task := loop.create_task(attend(self._accept())))
+                for caller in self._poll(0):
+                    self._tasks.add(task := loop.create_task(attend(caller)))
                     task.add_done_callback(self._end_task)
-            except BlockingIOError:
-                return
             except OSError as error:
                 logger.warning("cannot accept at %s for now: %s", self.address, error)
-                loop.remove_reader(self._socket.fileno())
+                loop.remove_reader(self._events.fileno())
 
         def sweep() -> None:
             self._sweep = loop.call_later(_SWEEP_S, sweep)
             self._drop_overdue()
-            loop.add_reader(self._socket.fileno(), accept_some)
+            loop.add_reader(self._events.fileno(), take_turn)
 
         sweep()
 
@@ -134,7 +142,6 @@ class Listener:
 
         Returns once those threads have ended.
         """
-        self._socket.settimeout(_SWEEP_S)
         threads: set[threading.Thread] = set()
 
         def run(caller: Caller) -> None:
@@ -157,52 +164,89 @@ class Listener:
                 caller.release()
                 raise OSError(str(error)) from error
 
-        while True:
+        while not self._is_closed:
             self._drop_overdue()
             try:
-                start_thread(self._accept())
-            except TimeoutError:
-                continue
+                for caller in self._poll(_SWEEP_S):
+                    start_thread(caller)
             except OSError as error:
-                if error.errno in (errno.EINVAL, errno.EBADF):  # closed
-                    self._drop_strangers()
-                    break
-                logger.warning("cannot accept at %s for now: %s", self.address, error)
-                time.sleep(_SWEEP_S)
+                if not self._is_closed:
+                    logger.warning("cannot accept at %s for now: %s", self.address, error)
+                    time.sleep(_SWEEP_S)
+        self._clean_up()
         for thread in threads.copy():
             thread.join()
 
     def close(self) -> None:
         """Stop listening, and drop the strangers. The clients are their server's to hang up on."""
-        if self._socket.fileno() < 0:
-            return
+        self._is_closed = True
+        with contextlib.suppress(OSError):  # it may be closed already
+            self._socket.shutdown(socket.SHUT_RDWR)  # which wakes `serve_in_threads`
         if self._sweep is not None:
             self._sweep.cancel()
-            asyncio.get_running_loop().remove_reader(self._socket.fileno())
-        _shut_down(self._socket)  # which wakes a thread that is accepting
-        self._drop_strangers()
+            self._sweep = None
+            asyncio.get_running_loop().remove_reader(self._events.fileno())
+            self._clean_up()
 
-    def _accept(self) -> Caller:
-        connection, peer = self._socket.accept()
-        try:
-            if connection.family != socket.AF_UNIX:
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                # Or a client whose machine vanished would keep its place for ever.
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            duplicate = connection.dup()
-        except OSError:
-            connection.close()
-            raise
-        caller = Caller(self, connection, peer[0] if isinstance(peer, tuple) else "")
+    def _clean_up(self) -> None:
         with _lock:
-            self._strangers[caller] = duplicate
+            for caller in list(self._strangers):
+                self._drop(caller)
+        self._events.close()
+        self._socket.close()
+
+    def _poll(self, timeout_s: float) -> Iterator[Caller]:
+        """The callers that have just sent their first bytes. Raises `OSError` if it cannot accept.
+
+        In all our protocols the caller speaks first, so until then it costs only a descriptor.
+        Attending to one costs far more than accepting one. So in a flood few are attended to in a
+        turn, those of quiet hosts first, and accepting keeps up.
+        """
+        ready = [descriptor for descriptor, _ in self._events.poll(timeout_s, MAX_STRANGERS + 1)]
+        is_flood = time.monotonic() < self._flooded_until_s
+        attended, accepted = _TURN_IN_A_FLOOD if is_flood else _TURN
+        callers = [self._silent[each] for each in ready if each in self._silent]
+        callers.sort(key=lambda each: (self._strangers_by_host[each.host], each.deadline_s))
+        yield from filter(self._has_spoken, callers[:attended])
+        if self._socket.fileno() in ready:
+            with contextlib.suppress(BlockingIOError):
+                for _ in range(accepted):
+                    self._accept()
+
+    def _accept(self) -> None:
+        connection, peer = self._socket.accept()
+        caller = Caller(self, connection, peer[0] if isinstance(peer, tuple) else "")
+        self._events.register(connection, select.EPOLLIN)
+        self._silent[connection.fileno()] = caller
+        with _lock:
+            self._strangers[caller] = connection
             self._strangers_by_host[caller.host] += 1
             self._counts.strangers += 1
             while len(self._strangers) > min(MAX_STRANGERS, _descriptor_limit() // 16):
+                self._flooded_until_s = time.monotonic() + _SWEEP_S
                 hosts = self._strangers_by_host
                 most = max(hosts.values())
                 self._drop(next(each for each in self._strangers if hosts[each.host] == most))
-        return caller
+
+    def _has_spoken(self, caller: Caller) -> bool:
+        """Get a readable connection ready to be handed over, or close it if it has only hung up."""
+        try:
+            has_spoken = bool(caller.socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT))
+        except OSError:
+            has_spoken = False
+        with _lock:
+            if has_spoken:
+                self._strangers[caller] = caller.socket.dup()
+                self._end_silence(caller)
+            else:
+                self._end_silence(caller)
+                self._forget_stranger(caller).close()
+        return has_spoken
+
+    def _end_silence(self, caller: Caller) -> None:
+        if self._silent.get(descriptor := caller.socket.fileno()) is caller:
+            del self._silent[descriptor]
+            self._events.unregister(descriptor)
 
     def _admit(self, caller: Caller) -> bool:
         with _lock:
@@ -229,14 +273,11 @@ class Listener:
             while (oldest := next(iter(self._strangers), None)) and oldest.deadline_s <= now_s:
                 self._drop(oldest)
 
-    def _drop_strangers(self) -> None:
-        with _lock:
-            for caller in list(self._strangers):
-                self._drop(caller)
-
     def _drop(self, caller: Caller) -> None:
         self._counts.dropped_strangers += 1
-        _shut_down(self._forget_stranger(caller))
+        self._end_silence(caller)
+        with self._forget_stranger(caller) as connection, contextlib.suppress(OSError):
+            connection.shutdown(socket.SHUT_RDWR)  # which fails if its peer has reset it
 
     def _forget_stranger(self, caller: Caller) -> socket.socket:
         self._counts.strangers -= 1
@@ -250,11 +291,6 @@ class Listener:
         self._tasks.remove(task)
         if not task.cancelled():
             task.result()
-
-
-def _shut_down(connection: socket.socket) -> None:
-    with connection, contextlib.suppress(OSError):  # its peer may have reset it
-        connection.shutdown(socket.SHUT_RDWR)
 
 
 def _descriptor_limit() -> int:
