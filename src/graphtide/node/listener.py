@@ -31,7 +31,7 @@ BACKLOG = 4096
 _WANTED_DESCRIPTORS = 1 << 16
 _SWEEP_S = 0.5
 _TURN = 64, 64  # the most callers that are attended to, and that are accepted
-_TURN_IN_A_FLOOD = 4, 256
+_TURN_IN_A_FLOOD = 1, 256
 
 Port = Literal["http", "reads", "relay", "exchange", "store", "loader"]
 
