@@ -104,11 +104,11 @@ async def store_port(token, folder):
 @asynccontextmanager
 async def loader_port(token, _):
     class Empty:
-        def read(self, partition):
+        def read(self, buckets):
             return []
 
     listening = socket.create_server((HOST, 0))
-    address, request = listening.getsockname(), shuffle.Request(token, 0, 0)
+    address, request = listening.getsockname(), shuffle.Request(token, 0, 0, 1)
     with shuffle.Source(token, Layout(0, 1), Empty(), None).serving(listening):
         yield address[1], lambda: asyncio.to_thread(ask, address, request)
 

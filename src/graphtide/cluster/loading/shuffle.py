@@ -119,7 +119,7 @@ class Source(NamedTuple):
     def _answer(self, connection: socket.socket, request: Request) -> None:
         connection.settimeout(_TRANSFER_PATIENCE_S)
         wire.send(connection, wire.Reply())
-        for routed in self.spill.read(range(first, end)):
+        for routed in self.spill.read(range(request.first_bucket, request.end_bucket)):
             content = np.concatenate(pack(self._needed(routed)))
             wire.send(connection, _Segment(len(content)))
             connection.sendall(content.data)
