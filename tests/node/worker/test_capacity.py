@@ -1,5 +1,7 @@
 """What a worker makes of its memory and of its partition's hard limits."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -59,3 +61,19 @@ def test_a_partition_says_how_near_it_is_to_each_hard_limit(monkeypatch):
     assert (used["vertices"], used["degree"]) == (1001 / 2000, 1.0)
     assert 0.5 <= used["neighbours"] < 1.0
     assert 3000 < used["arcs"] * (1 << 63 - lists.START_SHIFT) < 20_000
+
+
+def test_removing_many_vertices_takes_little_more_memory_than_a_list_of_their_arcs():
+    graph, edges = Partition(4), np.random.default_rng(0).integers(0, 20_000, (2, 400_000))
+
+    def apply(*columns):
+        graph.apply(*route(check(Updates(*columns), Schema(4)), 1)[0])
+
+    apply(edges[0] * 0, *edges)
+    apply([3], [0])  # so that no kernel is compiled while memory is traced
+    tracemalloc.start()
+    apply(np.full(20_000, 3), np.arange(20_000))
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert graph.sources.copies == 0
+    assert peak_bytes / edges.size < 60
