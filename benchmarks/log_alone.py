@@ -45,20 +45,26 @@ from tests.log.rig import NODES, LogCluster, free_ports
 
 PROCESSES = 8  # for writers, and as many for workers; each of those has its own connection
 CALLS = "thousand reads and writes by nats-server"
+DISTINCT_BATCHES = 64  # the servers would compress a parcel that holds the same batch twice
 WARM_UP_S = 2
 FAULT_S = 5
 ROUND_S = 15
 
 
+def random_batch(kilobytes: float) -> bytes:
+    random, count = np.random.default_rng(), int(kilobytes * 1000 / 18)
+    (src, dst), kind = random.integers(2**63, size=(2, count)), random.integers(3, size=count)
+    return encode(check(Updates(random.integers(2, size=count), src, dst, kind), SCHEMA))
+
+
 async def write(access, seconds: float, rate: float, kilobytes: float, writers: int):
     """Open loop. Returns rows of (due, acknowledged, position), and the CPU that a writer used."""
-    src, dst = np.random.default_rng().integers(2**63, size=(2, int(kilobytes * 1000 / 18)))
-    batch = encode(check(Updates(np.zeros_like(src), src, dst), SCHEMA))
+    batches = itertools.cycle([random_batch(kilobytes) for _ in range(DISTINCT_BATCHES)])
     rows = []
 
     async def one(writer, due):
         try:
-            position = await writer.write(batch, None, None, 20)
+            position = await writer.write(next(batches), None, None, 20)
         except Error:
             position = -1
         rows.append((due, time.monotonic(), position))
@@ -72,7 +78,7 @@ async def write(access, seconds: float, rate: float, kilobytes: float, writers: 
 
     token = narrow(access.token, Role.WRITE)
     connected = [LogWriter(await connect(access.urls, token)) for _ in range(writers)]
-    await asyncio.gather(*(writer.write(batch, None, None, 60) for writer in connected))
+    await asyncio.gather(*(writer.write(next(batches), None, None, 60) for writer in connected))
     gc.disable()  # its pauses would grow with the number of writers that share this process
     cpu = time.process_time()
     await asyncio.gather(*map(stream, connected))

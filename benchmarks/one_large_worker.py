@@ -30,6 +30,7 @@ from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.storage.config import Stores
 from graphtide.node import tuning
 from graphtide.protocol.access import Access
+from tests.keys import PARTITIONER
 from tests.log.helpers import SCHEMA, probe_patiently
 from tests.log.rig import LogCluster
 from tests.log.storage.servers import StoreCluster, random_image
@@ -103,7 +104,7 @@ async def work(access: Access, options, log_pids, cpus, ready):
         watching, registry = asyncio.create_task(phases.watch_loop()), Registry(log)
         await change_lineup(registry, Lineup.with_load_begun)  # with no replica, nothing is refused
         storage = open_storage(registry, Stores(), access.token)
-        snapshots = Snapshots(registry, Layout(0, 1), storage)
+        snapshots = Snapshots(registry, Layout(0, 1), storage, PARTITIONER)
         await snapshots.save(0, image)
         ready.set()
         until_s = time.monotonic() + options.seconds
