@@ -13,6 +13,7 @@ from typing import Annotated
 
 import msgspec
 
+from graphtide.log.congestion import CongestionWindow
 from graphtide.log.connection import MOST_PATIENCE_S, Log, NoAnswer, Patience
 from graphtide.log.cuts import Trimmed, read_horizon
 from graphtide.log.groups import Group
@@ -24,7 +25,6 @@ from graphtide.protocol.updates import count_additions
 MAX_QUEUED_S = 5.0
 FULL_PARCEL_BYTES = 256 << 10  # beyond this, sharing saves next to nothing
 
-_MAX_UPLOADING_BYTES = 8 << 20
 _OVERHEAD_BYTES = 16 << 10  # what a request counts as besides its body, to limit their number
 _SLOW_BYTES_PER_S = 20e6
 _SHUN_S = 2.0
@@ -42,14 +42,14 @@ class ByteBudget:
 
     def __init__(self, limit_bytes: int) -> None:
         self.used_bytes = 0
-        self._limit_bytes = limit_bytes
+        self.limit_bytes = limit_bytes
         self._queue = asyncio.Lock()
         self._released = asyncio.Event()
 
     async def acquire(self, size_bytes: int) -> None:
         """Wait for room, and take it."""
         async with self._queue:
-            while self.used_bytes and self.used_bytes + size_bytes > self._limit_bytes:
+            while self.used_bytes and self.used_bytes + size_bytes > self.limit_bytes:
                 self._released.clear()
                 await self._released.wait()
             self.used_bytes += size_bytes
@@ -65,7 +65,8 @@ class Uploader:
 
     def __init__(self, log: Log) -> None:
         self._log = log
-        self._budget = ByteBudget(_MAX_UPLOADING_BYTES)
+        self._window = CongestionWindow()
+        self._budget = ByteBudget(self._window.limit_bytes)
         self._parcel: Group[bytes, Location | None] | None = None
         self._parcel_bytes = 0
         self._patience = Patience(PATIENCE_S)
@@ -115,17 +116,21 @@ class Uploader:
                     (each - preferred) % len(SHARDS),
                 ),
             )
-            sending_s = self._budget.used_bytes / _SLOW_BYTES_PER_S
-            timeout_s = self._patience.timeout_s(now_s) + sending_s
+            in_flight_bytes = self._budget.used_bytes
+            timeout_s = self._patience.timeout_s(now_s) + in_flight_bytes / _SLOW_BYTES_PER_S
             try:
                 offset = await SHARDS[shard].append(self._log, "parcel", record, None, timeout_s)
             except NoAnswer as error:
                 logger.debug("trying another shard: %s", error)
                 self._shunned_until[shard] = loop.time() + _SHUN_S
                 self._patience.note_silence(now_s)
+                self._window.note_silence()
             else:
                 self._patience.note_answer(loop.time() - now_s)
+                self._window.note_answer(loop.time() - now_s, in_flight_bytes)
                 return Location(shard, offset, checksum(record), len(record))
+            finally:
+                self._budget.limit_bytes = self._window.limit_bytes
 
 
 def announced_location(shard: int, announcement: Message) -> Location:
