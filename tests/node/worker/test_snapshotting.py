@@ -41,3 +41,25 @@ def test_a_lagging_worker_puts_a_snapshot_off_but_not_for_ever() -> None:
     assert schedule.is_due(90, 0, lag_s=5)
     assert not schedule.is_due(1, 2 * REPLAY_RECORDS, lag_s=5)
     assert schedule.is_due(1, 3 * REPLAY_RECORDS, lag_s=5)
+
+
+def saves_in_a_minute(records_per_s: int, size_bytes: int, lag_s: float = 0) -> int:
+    """Of a worker with eight cores, whose turn by the clock does not come."""
+    schedule, saves = Schedule(Pace(1000, cores=8), Seat(0, 0), workers=1, now_s=0), 0
+    schedule.size_bytes = size_bytes
+    for now_s in range(61):
+        if schedule.is_due(now_s, now_s * records_per_s, lag_s):
+            schedule.restart(now_s, now_s * records_per_s)
+            saves += 1
+    return saves
+
+
+def test_more_cores_may_have_more_to_replay() -> None:
+    assert saves_in_a_minute(400_000, size_bytes=10**9) == 2
+
+
+def test_however_much_is_written_saving_takes_only_its_share() -> None:
+    assert saves_in_a_minute(3_000_000, size_bytes=10**6) == 15
+    assert saves_in_a_minute(3_000_000, size_bytes=10**9) == 3
+    assert saves_in_a_minute(30_000_000, size_bytes=10**9) == 3
+    assert saves_in_a_minute(3_000_000, size_bytes=10**9, lag_s=5) == 1

@@ -49,6 +49,10 @@ class Snapshots:
         self._storage = storage
         self._node = node
 
+    async def newest(self, partition: int) -> Snapshot | None:
+        """The catalogue's record of the partition's snapshot, or None if there is none yet."""
+        return await self._catalogue.newest(partition)
+
     async def newest_position(self, partition: int) -> int | None:
         """A snapshot at this position or below is not worth making. None if there is none yet."""
         snapshot = await self._catalogue.newest(partition)

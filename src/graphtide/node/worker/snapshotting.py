@@ -2,8 +2,10 @@
 
 A snapshot is due after an interval, or sooner once so many records have been applied that
 replaying them would make a recovery slow. The log is trimmed behind the oldest partition's
-snapshot, so this bounds its size too. Saving takes time from the windows, so a worker that is short
-of time puts it off, within limits. Any replica's snapshot of a partition counts for all of them.
+snapshot, so this bounds its size too. But records never bring snapshots so close together that
+saving takes more than its share of the disks and cores: beyond that rate, a replay gets longer.
+Saving takes time from the windows, so a worker that is short of time puts it off, within limits.
+Any replica's snapshot of a partition counts for all of them.
 """
 
 import asyncio
@@ -13,9 +15,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, Self
 
-import numpy as np
-
-from graphtide.graph.image import Image
+from graphtide.log.snapshots.encoding import encode
 from graphtide.log.snapshots.saving import Snapshots
 from graphtide.log.storage.blobs import StorageError
 from graphtide.node.worker.config import Seat, WorkerConfig
@@ -23,7 +23,8 @@ from graphtide.node.worker.driver import Driver
 from graphtide.protocol.access import is_loopback
 
 TURNS = 8
-REPLAY_RECORDS = 1_500_000  # about a second's work
+REPLAY_RECORDS = 1_500_000  # about a second's work for one core
+SAVED_BYTES_PER_S = 8e6  # for each core, on average; three copies of 1 GB take about 4 s of CPU
 GRACE_PERIODS_OF_TIME = 0.5
 GRACE_PERIODS_OF_RECORDS = 2.0
 SHORT_OF_TIME_LAG_S = 1.2
@@ -46,18 +47,20 @@ class Pace(NamedTuple):
 
     interval_s: float
     least_bytes_per_s: float = 50e6
+    cores: int = 1  # of the worker
 
     @classmethod
     def of(cls, config: WorkerConfig) -> Self:
         """Between machines, sending takes the dataflow's core, and a replica goes at the pace of
         its slowest worker. So there a snapshot is a trickle."""
+        cores = config.cores
         if is_loopback(config.host):
-            return cls(config.snapshot_interval_s or 60.0)
-        return cls(config.snapshot_interval_s or 180.0, least_bytes_per_s=3e6)
+            bytes_per_s = max(50e6, 2 * SAVED_BYTES_PER_S * cores)
+            return cls(config.snapshot_interval_s or 60.0, bytes_per_s, cores)
+        return cls(config.snapshot_interval_s or 180.0, 3e6 * cores, cores)
 
-    def bytes_per_s(self, image: Image) -> float:
+    def bytes_per_s(self, size_bytes: int) -> float:
         """Fast enough to be done in a third of the interval."""
-        size_bytes = sum(np.asarray(field).nbytes for field in image)
         return max(self.least_bytes_per_s, 3 * size_bytes / self.interval_s)
 
 
@@ -70,18 +73,23 @@ class Schedule:
 
     def __init__(self, pace: Pace, seat: Seat, workers: int, now_s: float) -> None:
         self.pace = pace
+        self.size_bytes = 0  # of the partition's last snapshot, once that is known
         self._interval_s = pace.interval_s
         turns = min(workers, TURNS)
         # The next replica's turn is half an interval later, and as a rule finds the work done.
         phase = (seat.partition % turns + 1) / turns + seat.replica % 2 / 2
         self._phase_s = phase * self._interval_s
         self._due_s = self._turn_after(now_s + self._interval_s / 2)
-        self._due_records = phase * REPLAY_RECORDS
+        self._replay_records = REPLAY_RECORDS * pace.cores
+        self._due_records = phase * self._replay_records
+        self._restarted_s, self._due_gaps = now_s, phase
 
     def is_due(self, now_s: float, records: int, lag_s: float) -> bool:
         """Whether this worker's turn has come, or it has taken in too much to wait for that."""
         by_time = (now_s - self._due_s) / self._interval_s
-        by_volume = (records - self._due_records) / REPLAY_RECORDS
+        by_volume = (records - self._due_records) / self._replay_records
+        if least_gap_s := self.size_bytes / (SAVED_BYTES_PER_S * self.pace.cores):
+            by_volume = min(by_volume, (now_s - self._restarted_s) / least_gap_s - self._due_gaps)
         if lag_s > SHORT_OF_TIME_LAG_S:
             by_time -= GRACE_PERIODS_OF_TIME
             by_volume -= GRACE_PERIODS_OF_RECORDS
@@ -90,7 +98,8 @@ class Schedule:
     def restart(self, now_s: float, records: int) -> None:
         """Wait for the next turn that is not very soon."""
         self._due_s = self._turn_after(now_s + self._interval_s / 4)
-        self._due_records = records + REPLAY_RECORDS
+        self._due_records = records + self._replay_records
+        self._restarted_s, self._due_gaps = now_s, 1.0
 
     def _turn_after(self, now_s: float) -> float:
         return now_s + self._interval_s - (now_s - self._phase_s) % self._interval_s
@@ -113,10 +122,11 @@ class Snapshotter:
         """Follow the schedule until cancelled."""
         worker = self._driver.worker
         # A replica of a new size takes over only when it has snapshots of its own.
-        while await self._snapshots.newest_position(worker.index) is None:
+        while (newest := await self._snapshots.newest(worker.index)) is None:
             if not worker.recovering:
                 await self._save()
             await asyncio.sleep(FIRST_CHECK_INTERVAL_S)
+        self._schedule.size_bytes = newest.blob.size_bytes
         lags_s: deque[float] = deque(maxlen=LAGS_KEPT)
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
@@ -129,16 +139,18 @@ class Snapshotter:
                     await self._save_unless_another_has()
 
     async def _save_unless_another_has(self) -> None:
-        newest = await self._snapshots.newest_position(self._driver.worker.index)
-        if newest is not None and newest > self._newest_known:
-            self._newest_known = newest
+        newest = await self._snapshots.newest(self._driver.worker.index)
+        if newest is not None and newest.position > self._newest_known:
+            self._newest_known, self._schedule.size_bytes = newest.position, newest.blob.size_bytes
         else:
             await self._save()
 
     async def _save(self) -> None:
         partition, image = self._driver.worker.index, await self._driver.image()
+        size_bytes = self._schedule.size_bytes = sum(map(len, encode(image)))
+        bytes_per_s = self._schedule.pace.bytes_per_s(size_bytes)
         try:
-            if await self._snapshots.save(partition, image, self._schedule.pace.bytes_per_s(image)):
+            if await self._snapshots.save(partition, image, bytes_per_s):
                 self.saved += 1
                 self._newest_known = image.position
                 logger.info("saved a snapshot at position %d", image.position)
