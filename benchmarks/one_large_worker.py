@@ -28,6 +28,7 @@ from graphtide.log.lineup import Layout, Lineup, change_lineup
 from graphtide.log.registry import Registry
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.storage.config import Stores
+from graphtide.log.streams import SHARDS
 from graphtide.node import tuning
 from graphtide.protocol.access import Access
 from tests.keys import PARTITIONER
@@ -87,7 +88,7 @@ def consume(feed: LogFeed, end: float, until_s: float, window_s: float) -> None:
 
 @contextlib.asynccontextmanager
 async def following(log, cores: int):
-    feed = LogFeed(log, SCHEMA, 0, 1)
+    feed = LogFeed(log, SCHEMA, 0, 1, cores)
     feed.seek(0)
     running = asyncio.create_task(feed.run())
     yield feed
@@ -98,6 +99,7 @@ async def work(access: Access, options, log_pids, cpus, ready):
     os.sched_setaffinity(0, cpus)
     tuning.keep_freed_memory()
     tuning.share_interpreter_promptly()
+    tuning.wake_promptly()
     phases = Phases(log_pids)
     image = random_image(0, int(options.snapshot_megabytes * 1e6 / 8))
     async with connected(access) as log:
@@ -119,14 +121,20 @@ async def work(access: Access, options, log_pids, cpus, ready):
                 await snapshots.save(0, image._replace(position=1), options.pace * 1e6)
             with phases.phase("deleting the snapshot before"):
                 await asyncio.sleep(3)
-            del image
-            tuning.return_freed_memory()
+            with phases.phase("freeing the image"):
+                del image
+                await asyncio.sleep(0.1)
+            await asyncio.to_thread(tuning.return_freed_memory)
             with phases.phase("fetching"):
                 await snapshots.fetch(0)
         end = await probe_patiently(log)
         async with following(log, options.cores) as feed:
             with phases.phase(f"replaying {end * options.updates / 400e6:.1f}M updates"):
                 await asyncio.to_thread(consume, feed, end, math.inf, 0.02)
+        with phases.phase("trimming"):
+            for shard in SHARDS:
+                await shard.trim(log, (await shard.health(log)).last_sequence - 100)
+            await asyncio.sleep(2)
         await taking
         watching.cancel()
     return phases.spans
@@ -136,7 +144,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--updates", type=float, default=1.5e6, help="a second, in all")
     parser.add_argument("--snapshot-megabytes", type=float, default=1000)
-    parser.add_argument("--pace", type=float, default=150, help="of saving each copy, in MB/s")
+    parser.add_argument("--pace", type=float, default=128, help="of saving each copy, in MB/s")
     parser.add_argument("--cores", type=int, default=8, help="that the feed is sized for")
     parser.add_argument("--seconds", type=float, default=32, help="of writing")
     return parser.parse_args()

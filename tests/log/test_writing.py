@@ -174,6 +174,18 @@ def test_a_backlog_is_offered_a_part_at_a_time(cluster, monkeypatch):
     run(cluster, scenario)
 
 
+def test_a_worker_with_more_cores_is_offered_more_at_a_time(cluster, monkeypatch):
+    monkeypatch.setattr(feed_module, "MAX_HELD_BYTES", 500_000)
+    monkeypatch.setattr(feed_module, "MAX_OFFERED_BYTES", 500_000)
+
+    async def scenario(log, writer, start):
+        positions = [await writer.write(record(n, 10_000), None, None, 60) for n in range(9)]
+        async with running_feed(log, start, cores=2) as feed:
+            assert await asyncio.to_thread(feed.wait, positions[-1] - 1, 30)
+
+    run(cluster, scenario)
+
+
 def test_the_largest_batch_fits(cluster):
     async def scenario(log, writer, start):
         position = await writer.write(record(5, (MAX_BATCH_BYTES - 16) // 18), None, None, 60)

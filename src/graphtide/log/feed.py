@@ -5,7 +5,7 @@ sends out does not grow with the square of the workers. Parcels go to them by tu
 
 What is offered has no gaps, and has been checked against its cut. A record that is not a valid
 batch takes its position and changes nothing, for every reader alike. At most `MAX_HELD_BYTES` are
-held or on their way.
+held or on their way, and more for each further core of the worker.
 """
 
 import asyncio
@@ -27,6 +27,10 @@ from graphtide.protocol.updates import Batch, Schema, decode
 
 MAX_HELD_BYTES = 64 << 20
 MAX_OFFERED_BYTES = 12 << 20  # routing a window takes about ten times its batches' memory
+# Less than for the first core, since the memory goes with them: eight cores are offered 54 MiB,
+# which is 1.4 s of 1.5M updates a second.
+HELD_BYTES_PER_FURTHER_CORE = 16 << 20
+OFFERED_BYTES_PER_FURTHER_CORE = 6 << 20
 BEHIND_MS = 500
 LEAST_FEEDERS = 32
 WORKERS_PER_FEEDER = 16  # beyond that
@@ -61,14 +65,14 @@ class _Step(NamedTuple):
 class _Stretch:
     """All that belongs to one `seek`. Guarded by the feed's lock, but for the budgets."""
 
-    def __init__(self, position: int) -> None:
+    def __init__(self, position: int, max_held_bytes: int) -> None:
         self.offered = position
         self.offered_ms = 0
         self.newest: Cut | None = None
         self.held: deque[_Held] = deque()
         self.audits: deque[Audit] = deque()
         self.trimmed: Trimmed | None = None
-        self.holding = ByteBudget(MAX_HELD_BYTES)
+        self.holding = ByteBudget(max_held_bytes)
         self.fetching = ByteBudget(_MAX_FETCHING_BYTES)
 
     def note_newest(self, cut: Cut) -> None:
@@ -79,15 +83,17 @@ class _Stretch:
 class LogFeed:
     """A `dataflow.ports.Feed`. Make it on the event loop, and keep `run` running there."""
 
-    def __init__(self, log: Log, schema: Schema, index: int, feeders: int) -> None:
+    def __init__(self, log: Log, schema: Schema, index: int, feeders: int, cores: int = 1) -> None:
         self._log = log
         self._schema = schema
         self._index = index
         self._feeders = feeders
+        self._max_held_bytes = MAX_HELD_BYTES + (cores - 1) * HELD_BYTES_PER_FURTHER_CORE
+        self._max_offered_bytes = MAX_OFFERED_BYTES + (cores - 1) * OFFERED_BYTES_PER_FURTHER_CORE
         self._loop = asyncio.get_running_loop()
         self._sought = asyncio.Event()
         self._changed = threading.Condition()
-        self._stretch = _Stretch(0)
+        self._stretch = _Stretch(0, self._max_held_bytes)
 
     @property
     def held_bytes(self) -> int:
@@ -96,7 +102,7 @@ class LogFeed:
 
     def seek(self, position: int) -> None:
         """Drop what is held, and go on with the batches after `position`."""
-        self._stretch = _Stretch(position)
+        self._stretch = _Stretch(position, self._max_held_bytes)
         self._loop.call_soon_threadsafe(self._sought.set)
 
     def offer(self) -> Offer:
@@ -107,7 +113,7 @@ class LogFeed:
                 raise stretch.trimmed
             offered_bytes = 0
             for held in stretch.held:
-                if offered_bytes > MAX_OFFERED_BYTES:
+                if offered_bytes > self._max_offered_bytes:
                     return Offer(held.position - 1, behind=True)
                 offered_bytes += held.cost_bytes
             newest = stretch.newest

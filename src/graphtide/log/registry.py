@@ -339,6 +339,7 @@ class Member(msgspec.Struct, frozen=True):
     exchange_address: Address
     read_address: Address
     proof_port: int = 0  # UDP, on the host of its exchange address
+    cores: int = 1
 
     @property
     def host(self) -> str:

@@ -1,6 +1,7 @@
 """Admission against a model of workers that apply the log in windows."""
 
 from graphtide.log.messages import Progress
+from graphtide.log.registry import Member
 from graphtide.log.sequencing.admission import BURST_BYTES, Admission
 
 TICK_S = 0.02
@@ -49,6 +50,16 @@ def test_writes_go_on_while_a_worker_is_missing_until_the_backlog_is_at_its_boun
     assert simulate(bound / 61, lambda _: 1000, reporting=(0,))[0] == 1
     _, backlog = simulate(CAPACITY, lambda _: 1000, reporting=(0,))
     assert bound < backlog <= bound + CAPACITY * TICK_S
+
+
+def test_a_worker_of_many_cores_may_come_back_to_a_backlog_for_each():
+    admission = Admission(1 << 60)
+    admission.workers = {0: 1}
+    admission.note_members({(0, 0): Member("worker-0", "first", ("", 0), ("", 0), cores=8)})
+    admission.note_cut(1, 1 << 30, now_s=0)
+    assert admission.is_open(1 << 30, now_s=0) and admission.room(now_s=0)
+    admission.note_cut(2, 1, now_s=0)
+    assert not admission.room(now_s=0)
 
 
 def test_what_was_applied_before_a_worker_went_missing_is_no_backlog():

@@ -6,8 +6,8 @@ from graphtide.log.messages import Enquiry, Probe, Progress, Room, Verdict
 from graphtide.log.registry import Member
 from graphtide.log.sequencing.admission import (
     CRASH_LOOP_RESTARTS,
-    OUTAGE_BYTES_PER_WORKER,
-    REMOVAL_BYTES_PER_WORKER,
+    OUTAGE_BYTES_PER_CORE,
+    REMOVAL_BYTES_PER_CORE,
     Admission,
 )
 from graphtide.protocol.updates import Schema, Updates, check, count_additions, encode
@@ -119,8 +119,8 @@ def test_a_crash_loop_is_named_and_stops_growth_until_some_replica_has_caught_up
 
 def test_removals_have_some_of_an_outages_backlog_to_themselves():
     cluster = Cluster()
-    assert cluster.write(1, size_bytes=2 * OUTAGE_BYTES_PER_WORKER + 1) == [DONE]
-    assert cluster.write(1, 0, size_bytes=2 * REMOVAL_BYTES_PER_WORKER) == [WAIT, DONE]
+    assert cluster.write(1, size_bytes=2 * OUTAGE_BYTES_PER_CORE + 1) == [DONE]
+    assert cluster.write(1, 0, size_bytes=2 * REMOVAL_BYTES_PER_CORE) == [WAIT, DONE]
     assert cluster.write(0) == [WAIT]
 
 

@@ -28,7 +28,7 @@ from graphtide.log.messages import (
 )
 from graphtide.log.sequencing import ledger as ledger_limits
 from graphtide.log.sequencing import term as term_limits
-from graphtide.log.sequencing.admission import OUTAGE_BYTES_PER_WORKER, Admission
+from graphtide.log.sequencing.admission import OUTAGE_BYTES_PER_CORE, Admission
 from graphtide.log.sequencing.ledger import Ledger
 from graphtide.log.sequencing.term import ANNOUNCEMENT_WAIT_S, AUDIT_STRIPES, STORED_LIFE_S, Term
 
@@ -240,7 +240,7 @@ def test_the_backlog_of_an_outage_outlives_its_sequencer_until_it_is_applied():
         admission = Admission(1 << 40)
         admission.workers = {0: 1}
         term = new_term(cuts, admission=admission)
-        commit_one(term, offset, 0, size_bytes=OUTAGE_BYTES_PER_WORKER * 2 // 3)
+        commit_one(term, offset, 0, size_bytes=OUTAGE_BYTES_PER_CORE * 2 // 3)
         if offset == 4:
             term.receive("r", Probe(Progress(0, 0, cuts[-1].end)), 0)
         proposal = step(term, 0)

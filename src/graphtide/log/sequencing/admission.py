@@ -21,8 +21,8 @@ from graphtide.protocol.updates import most_additions
 MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
 REPORT_LIFE_S = 1.0
 BURST_BYTES = 160 << 20  # of backlog, that is allowed before the workers have shown their speed
-OUTAGE_BYTES_PER_WORKER = 128 << 20  # of backlog, while no replica is whole
-REMOVAL_BYTES_PER_WORKER = 32 << 20  # beyond that, for writes that only remove
+OUTAGE_BYTES_PER_CORE = 128 << 20  # of backlog, while no replica is whole
+REMOVAL_BYTES_PER_CORE = 32 << 20  # beyond that, for writes that only remove
 CRASH_LOOP_RESTARTS = 3  # of one worker, without its replica catching up in between
 
 _PACE_SPAN_S = 3.0
@@ -52,6 +52,7 @@ class Admission:
         self._most_additions = ANY_ROOM  # that `_additions` may reach
         self._limit = "the workers were near a limit when they last reported"
         self._members: Mapping[tuple[int, int], Member] = {}
+        self._cores = 1  # of the smallest worker, which sets the pace of a replay
         self._restarts = Counter[tuple[int, int]]()  # since the replica last caught up
         self._applied_bytes = 0  # by the best replica, when one was last whole
         self._reports: defaultdict[int, dict[int, tuple[Progress, float]]] = defaultdict(dict)
@@ -89,6 +90,7 @@ class Admission:
             if self._members.get(seat, member).incarnation != member.incarnation:
                 self._restarts[seat] += 1
         self._members = members
+        self._cores = min((member.cores for member in members.values()), default=1)
         self._forget_others()
 
     def note_cut(self, position: int, size_bytes: int, now_s: float, additions: int = 0) -> None:
@@ -112,7 +114,7 @@ class Admission:
         position = self._best_position(now_s)
         if position is None:
             self.reason = _OUTAGE
-            return not self._backlog_exceeds(OUTAGE_BYTES_PER_WORKER + REMOVAL_BYTES_PER_WORKER)
+            return not self._backlog_exceeds(OUTAGE_BYTES_PER_CORE + REMOVAL_BYTES_PER_CORE)
         self.reason = "the workers are behind"
         waiting = self._first_after(position)
         if waiting == len(self._cuts):
@@ -129,7 +131,7 @@ class Admission:
         if not has_reported and (looping := self.crash_looping):
             self.reason = f"{looping[0]} is in a crash loop"
             return 0
-        if self._backlog_exceeds(OUTAGE_BYTES_PER_WORKER) and self._best_position(now_s) is None:
+        if self._backlog_exceeds(OUTAGE_BYTES_PER_CORE) and self._best_position(now_s) is None:
             self.reason = _OUTAGE
             return 0
         self.reason = self._limit
@@ -173,9 +175,9 @@ class Admission:
         for seat in seats:
             del self._restarts[seat]
 
-    def _backlog_exceeds(self, bytes_per_worker: int) -> bool:
+    def _backlog_exceeds(self, bytes_per_core: int) -> bool:
         workers = max(self.workers.values(), default=None)
-        return workers is not None and self.backlog_bytes > bytes_per_worker * workers
+        return workers is not None and self.backlog_bytes > bytes_per_core * workers * self._cores
 
     def _first_after(self, position: int) -> int:
         return bisect.bisect_right(self._cuts, position, key=lambda cut: cut.position)

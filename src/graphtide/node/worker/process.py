@@ -103,9 +103,8 @@ class WorkerProcess:
         rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         prover = Prover(config.token)
         proof_port = await prover.listen(config.host, config.exchange_port)
-        member = Member(
-            config.node, self._incarnation, (config.host, rendezvous.port), read_address, proof_port
-        )
+        addresses = (config.host, rendezvous.port), read_address
+        member = Member(config.node, self._incarnation, *addresses, proof_port, config.cores)
         tenure = Tenure(self._registry, seat, member, workers)
         await tenure.begin(seen)
         logger.info("holding %s", seat)
@@ -147,7 +146,8 @@ class WorkerProcess:
     ) -> LogFeed | EmptyFeed:
         if partition >= feeders(workers):
             return EmptyFeed()
-        feed = LogFeed(self._log, self._description.schema, partition, feeders(workers))
+        schema, cores = self._description.schema, self._config.cores
+        feed = LogFeed(self._log, schema, partition, feeders(workers), cores)
         tasks.create_task(feed.run())
         return feed
 
@@ -157,11 +157,12 @@ class WorkerProcess:
                 raise StartOver(f"replica {replica.number} has been retired")
 
     async def _load(self, model: Model, replica: Replica, partition: int) -> Worker:
-        await self._on_thread(partial(compile_for, model))
+        compiling = self._thread.submit(partial(compile_for, model))  # while the snapshot comes
         partitioner = self._description.partitioner
         start = await fetch_start(
             self._registry, self._storage, replica.layout, partition, partitioner
         )
+        await asyncio.wrap_future(compiling)
         worker = await self._on_thread(
             partial(Worker, model, partition, replica.workers, start, partitioner=partitioner)
         )
