@@ -44,6 +44,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [ordering-writes.md](ordering-writes.md): positions, and applying a batch once
 - [log-failover.md](log-failover.md): writing again within 2 s
 - [old-and-damaged-disks.md](old-and-damaged-disks.md): what JetStream alone gets wrong
+- [full-disks.md](full-disks.md): refusing writes early, a reserve, and never starting without room
 - [log-cpu.md](log-cpu.md): what the log costs
 - [a-thousand-writers.md](a-thousand-writers.md): the message budget, parcels, and verifying a batch before it is acknowledged
 - [a-thousand-workers.md](a-thousand-workers.md): feeders, a tree of proofs, and membership that settles once

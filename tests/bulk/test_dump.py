@@ -101,6 +101,7 @@ def test_a_worker_lost_with_its_copy_means_the_other_replica(rig: Rig, tmp_path:
 def test_a_dump_that_fails_leaves_the_old_file(rig: Rig, tmp_path: Path) -> None:
     path = tmp_path / "all.parquet"
     path.write_text("yesterday's")
+    (tmp_path / ".all.parquet.0123abcd" / "of a dump that was killed").mkdir(parents=True)
     rig.kill("worker-1", "worker-3")
     with pytest.raises(Unavailable, match="no dump after"):
         dump_here(rig, path, 0.5)

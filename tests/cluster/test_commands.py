@@ -173,8 +173,8 @@ class TestOneClusterThroughItsLife:
             inspector.resume()
         eventually(lambda: local.status(folder).amiss is None)
 
-    def test_the_keeper_cuts_back_long_output(self, folder: Path) -> None:
-        output = folder / "cluster.run" / "worker-0" / "output.log"
+    def test_the_keeper_cuts_back_its_own_long_output(self, folder: Path) -> None:
+        output = folder / "cluster.run" / "keeper" / "output.log"
         with output.open("ab") as file:
             file.write(b"." * MAX_OUTPUT_BYTES + b"the end")
         eventually(lambda: output.stat().st_size < MAX_OUTPUT_BYTES)

@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from graphtide.cluster import processes
-from graphtide.cluster.layout import RunFolder
+from graphtide.cluster.layout import MAX_OUTPUT_BYTES, RunFolder
 from tests.cluster.waiting import eventually, processes_naming
 
 SUPERVISE = """
@@ -58,6 +58,14 @@ def test_a_killed_child_is_restarted(node: Node) -> None:
     first = node.child()
     first.kill()
     assert node.child(other_than=first).is_running()
+
+
+def test_long_output_is_cut_back_with_no_keeper(node: Node) -> None:
+    node.run.create()
+    node.run.output.write_bytes(b"." * MAX_OUTPUT_BYTES + b"the end")
+    node.start()
+    eventually(lambda: node.run.output.stat().st_size < MAX_OUTPUT_BYTES)
+    assert node.run.output.read_bytes().endswith(b"the end")
 
 
 def test_children_die_with_a_killed_supervisor(node: Node) -> None:

@@ -10,6 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from graphtide.gateway.metrics import Totals, cluster_metrics, worker_metrics
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import overview
+from graphtide.log.health import DiskSpace
 from graphtide.log.lineup import Design
 from graphtide.node.relay.status import RelayStatus
 from tests.gateway.samples import healthy_sample
@@ -63,6 +64,15 @@ def test_a_silent_relay_is_counted_but_is_no_problem() -> None:
     assert (found["relays", "answering"], found["relays", "silent"]) == (1, 1)
     assert found["relay_pause_seconds",] == 0.012
     assert (seen.relays.silent, seen.problems) == (["app/1"], [])
+
+
+def test_a_low_disk_shows_in_the_metrics_and_is_a_problem() -> None:
+    sample = healthy_sample(2, 1, 1.0)
+    sample.health.disks["log-1"] = DiskSpace(5, 7)
+    found = scrape(sample, Totals())
+    assert [found[f"log_disk_{name}_bytes", "log-1"] for name in ("free", "needed")] == [5, 7]
+    [problem] = overview(sample, None).problems
+    assert "room on the disk of log-1" in problem
 
 
 def test_counters_never_fall() -> None:

@@ -6,7 +6,6 @@ name only once it is whole. If a worker is lost with its copy, everything begins
 """
 
 import asyncio
-import itertools
 import logging
 import secrets
 import time
@@ -21,6 +20,7 @@ import pyarrow.parquet as pq
 
 from graphtide.log.asking import newest_position
 from graphtide.log.connection import Log, NoAnswer
+from graphtide.log.drafts import draft_folder
 from graphtide.log.durability import sync
 from graphtide.log.lineup import Replica, read_lineup
 from graphtide.log.registry import Registry
@@ -59,29 +59,33 @@ async def dump(log: Log, path: Path, limits: Limits, report: Callable[[float], N
 
     Raises `Unavailable` once several attempts have each timed out.
     """
-    unfinished = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
     try:
-        for attempt in itertools.count(1):
-            try:
-                async with asyncio.timeout(limits.timeout_s):
-                    serving = (await read_lineup(Registry(log))).serving
-                    at_least = await newest_position(log)
-                copies = _Copies(log, serving[-attempt % len(serving)], limits)
-                dumped = await _write(unfinished, copies, at_least, report)
-                break
-            except (_Interrupted, TimeoutError) as error:
-                reason = str(error) or "the log does not answer"
-                if attempt == ATTEMPTS:
-                    raise Unavailable(f"no dump after {ATTEMPTS} attempts: {reason}") from error
-                logger.warning("beginning again: %s", reason)
-        sync(unfinished)
-        unfinished.replace(path)
+        with draft_folder(path) as draft:
+            unfinished = draft / path.name
+            dumped = await _attempt_patiently(log, unfinished, limits, report)
+            sync(unfinished)
+            unfinished.replace(path)
         sync(path.parent)
     except OSError as error:
         raise InvalidInput(f"cannot write {path}: {error}") from error
-    finally:
-        unfinished.unlink(missing_ok=True)
     return dumped
+
+
+async def _attempt_patiently(
+    log: Log, path: Path, limits: Limits, report: Callable[[float], None]
+) -> Dumped:
+    for attempt in range(1, ATTEMPTS + 1):
+        try:
+            async with asyncio.timeout(limits.timeout_s):
+                serving = (await read_lineup(Registry(log))).serving
+                at_least = await newest_position(log)
+            copies = _Copies(log, serving[-attempt % len(serving)], limits)
+            return await _write(path, copies, at_least, report)
+        except (_Interrupted, TimeoutError) as error:
+            reason = str(error) or "the log does not answer"
+            if attempt < ATTEMPTS:
+                logger.warning("beginning again: %s", reason)
+    raise Unavailable(f"no dump after {ATTEMPTS} attempts: {reason}")
 
 
 class _Copies:

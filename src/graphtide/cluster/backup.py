@@ -7,8 +7,6 @@ name only once it is whole and on the disk.
 
 import asyncio
 import logging
-import secrets
-import shutil
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
@@ -30,6 +28,7 @@ from graphtide.graph.spread import Seniority
 from graphtide.log.asking import newest_position
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed
+from graphtide.log.drafts import draft_folder
 from graphtide.log.durability import sync
 from graphtide.log.feed import LogFeed
 from graphtide.log.lineup import Replica, read_lineup, read_model
@@ -68,22 +67,21 @@ async def back_up(
     """
     if await asyncio.to_thread(folder.exists):
         raise ClusterError(f"{folder} exists already")
-    draft = folder.with_name(f".{folder.name}.{secrets.token_hex(4)}")
     try:
-        for table in TABLES:
-            (draft / table).mkdir(parents=True)
-        manifest = await _attempt_patiently(log, token, draft, patience_s, progress)
-        (draft / MANIFEST).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
-        sync(*draft.rglob("*"), draft)
-        draft.rename(folder)
+        folder.parent.mkdir(parents=True, exist_ok=True)
+        with draft_folder(folder) as draft:
+            for table in TABLES:
+                (draft / table).mkdir()
+            manifest = await _attempt_patiently(log, token, draft, patience_s, progress)
+            described = msgspec.json.format(msgspec.json.encode(manifest))
+            (draft / MANIFEST).write_bytes(described + b"\n")
+            sync(*draft.rglob("*"), draft)
+            draft.rename(folder)
         sync(folder.parent)
     except TimeoutError:
         raise ClusterError(f"the log or the stores did not answer for {patience_s:g} s") from None
     except OSError as error:
         raise ClusterError(f"cannot write {folder}: {error}") from error
-    finally:
-        if draft.exists():
-            shutil.rmtree(draft)
     return manifest
 
 

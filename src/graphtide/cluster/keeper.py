@@ -47,7 +47,7 @@ def keep(folder: ClusterFolder) -> None:
                     launch(folder, config, due)
                 except (ClusterError, OSError) as error:
                     logger.error("%s", error)
-            for name in config.names:
+            for name in [KEEPER, *down]:  # each supervisor sees to its own
                 folder.run(name).limit_output()
             time.sleep(TICK_S)
 

@@ -67,7 +67,8 @@ class RunFolder:
 
     def limit_output(self) -> None:
         """Keep the newer half of a long output. Its writers append, so they need not reopen it."""
-        with suppress(FileNotFoundError), self.output.open("r+b") as output:
+        # There may be no such file, or no room even to overwrite it.
+        with suppress(OSError), self.output.open("r+b") as output:
             if output.seek(0, os.SEEK_END) > MAX_OUTPUT_BYTES:
                 output.seek(-MAX_OUTPUT_BYTES // 2, os.SEEK_END)
                 recent = output.read()

@@ -31,6 +31,7 @@ from graphtide.protocol.access import is_loopback
 
 LONGEST_TRIM_INTERVAL_S = 5.0
 
+_SNAPSHOTS = "snapshots"
 _MODULES = {"gateway": "graphtide.gateway.server"}  # of the programs that are not in `node`
 
 
@@ -95,6 +96,7 @@ def _log_server(node: NodeSettings, data: Path) -> ServerConfig:
         node=node.name,
         token=node.access.token,
         folder=str(data / "log"),
+        snapshot_folder=str(data / _SNAPSHOTS) if node.has_store else None,
         host=node.host,
         port=node.port,
         route_port=node.port_at(ROUTE_OFFSET),
@@ -117,7 +119,7 @@ def _store(node: NodeSettings, data: Path) -> StoreConfig:
         node=node.name,
         log_urls=tuple(node.access.urls),
         token=node.access.token,
-        folder=str(data / "snapshots"),
+        folder=str(data / _SNAPSHOTS),
         host=node.host,
         port=node.port_at(STORE_OFFSET),
         is_beside_log=node.role is not NodeRole.WORKER,

@@ -14,6 +14,7 @@ import msgspec
 from graphtide.cluster.settings import LOG_NAMES, log_addresses
 from graphtide.log.asking import SequencerStatus, sequencer_status
 from graphtide.log.connection import SYSTEM_USER, Log
+from graphtide.log.health import HealthReport, next_report
 from graphtide.log.lineup import Lineup, read_lineup
 from graphtide.log.questions import if_answered
 from graphtide.log.registry import Description, Member, Registry, read_description, read_membership
@@ -40,6 +41,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     pids: list[int] = []
     dir: str = ""
     leads: list[str] = []  # names of streams, and "sequencer" if its sequencer is the active one
+    problem: str | None = None  # of a log node: what it lacks, though it may be running
     worker: WorkerStatus | None = None
     relays: list[RelayStatus] = []
 
@@ -85,6 +87,7 @@ class Answers(msgspec.Struct):
     streams: dict[str, StreamHealth | None] = {}
     caught_up: set[str] = set()  # names of log nodes
     verified: set[str] = set()  # likewise
+    health: HealthReport = HealthReport()
     workers: list[WorkerStatus] = []
     relays: list[RelayStatus] = []
     snapshots: list[SnapshotStatus | None] = []
@@ -97,7 +100,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     positions.append(answers.sequencer.position if answers.sequencer else 0)
     return ClusterStatus(
         position=max(positions),
-        amiss=_amiss(answers, roster),
+        amiss=next(iter(answers.health.problems().values()), None) or _amiss(answers, roster),
         warnings=warnings_of(answers.sequencer, answers.workers),
         log_has_copies=_amiss_in_log(answers, excused=frozenset()) is None,
         shared_machines=_shared_machines(answers),
@@ -114,8 +117,14 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
 
 
 async def what_is_amiss(access: Access, roster: Roster) -> str | None:
-    """What the cluster still lacks to be healthy, not counting the excused nodes."""
-    return _amiss(await _connect_and_ask(access, roster), roster)
+    """What the cluster still lacks to serve and to survive a fault, not counting excused nodes.
+
+    A log node's problem, such as a disk that is nearly full, counts only as a likely cause.
+    """
+    answers = await _connect_and_ask(access, roster)
+    if amiss := _amiss(answers, roster):
+        return ", and ".join([amiss, *answers.health.problems().values()])
+    return None
 
 
 def _amiss(answers: Answers, roster: Roster) -> str | None:
@@ -183,6 +192,7 @@ def _log_nodes(access: Access, answers: Answers) -> list[NodeStatus]:
     nodes = []
     for name, (host, _) in zip(answers.log_nodes, log_addresses(access), strict=False):
         node = NodeStatus(name=name, roles=["log", "sequencer"], host=host)
+        node.problem = answers.health.problems().get(name)
         node.roles += [] if has_bucket else ["store"]
         node.state = "running" if name in answers.caught_up else node.state
         node.leads = [
@@ -244,8 +254,8 @@ async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
 
 
 async def _ask_log(log: Log, answers: Answers) -> None:
-    answers.sequencer, answers.streams = await asyncio.gather(
-        if_answered(sequencer_status(log)), stream_health(log)
+    answers.sequencer, answers.streams, answers.health = await asyncio.gather(
+        if_answered(sequencer_status(log)), stream_health(log), next_report(log)
     )
 
 

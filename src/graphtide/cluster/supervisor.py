@@ -165,6 +165,7 @@ def _tend(run: RunFolder, children: list[Child], until: Callable[[], bool]) -> N
         for child in children:
             child.tend(time.monotonic())
         _flag(run.failure, any(child.keeps_failing() for child in children))
+        run.limit_output()
         time.sleep(TICK_S)
 
 

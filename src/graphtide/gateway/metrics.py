@@ -173,6 +173,10 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
     sizes = [((name,), each.size_bytes) for name, each in streams if each]
     yield _family(GaugeMetricFamily, "log_copies", "Current copies, of 3.", ("stream",), copies)
     yield _family(GaugeMetricFamily, "log_bytes", "The size of one copy.", ("stream",), sizes)
+    disks = sorted(sample.health.disks.items())
+    for name, about in ("free", "Room on its disk."), ("needed", "With less, it counts as full."):
+        series = [((node,), getattr(disk, f"{name}_bytes")) for node, disk in disks]
+        yield _family(GaugeMetricFamily, f"log_disk_{name}_bytes", about, ("node",), series)
 
 
 def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from graphtide.gateway.sharing import Shared
 from graphtide.log.asking import SequencerStatus, sequencer_status
 from graphtide.log.connection import Log
+from graphtide.log.health import HealthReport, next_report
 from graphtide.log.lineup import Lineup, read_lineup
 from graphtide.log.questions import if_answered
 from graphtide.log.registry import Registry
@@ -37,6 +38,7 @@ class Sample:
     workers: list[WorkerStatus]  # and spares
     relays: list[RelayStatus]  # all that are listed, even those that did not answer
     stores: list[Connections] = field(default_factory=list)
+    health: HealthReport = field(default_factory=HealthReport)
 
 
 class Monitor:
@@ -51,7 +53,7 @@ class Monitor:
 
     async def _take_sample(self) -> tuple[Sample, Sample | None]:
         log, last, taken_s = self._log, self._last, time.monotonic()
-        lineup, sequencer, streams, workers, relays, stores = await asyncio.gather(
+        answers = asyncio.gather(
             if_answered(read_lineup(Registry(log))),
             if_answered(sequencer_status(log)),
             stream_health(log),
@@ -59,7 +61,12 @@ class Monitor:
             if_answered(gather_relay_status(log, ANSWER_TIMEOUT_S / 2)),
             gather_store_connections(log, ANSWER_TIMEOUT_S),
         )
+        (lineup, sequencer, streams, workers, relays, stores), health = await asyncio.gather(
+            answers, next_report(log)
+        )
         lineup = lineup or (last.lineup if last else Lineup())
-        self._last = Sample(taken_s, lineup, sequencer, streams, workers, relays or [], stores)
+        self._last = Sample(
+            taken_s, lineup, sequencer, streams, workers, relays or [], stores, health
+        )
         self._shared.interval_s = max(ANSWER_TIMEOUT_S, len(workers) / ANSWERS_PER_S)
         return self._last, last if last and taken_s - last.taken_s < RATES_OVER_AT_MOST_S else None

@@ -187,6 +187,7 @@ def _problems(
     if sample.sequencer is None:
         problems.append("no sequencer answers, so nothing can be written")
     problems += warnings_of(sample.sequencer, sample.workers)
+    problems += [f"the log is waiting for {each}" for each in sample.health.problems().values()]
     problems += [
         f"{each.node} has failed an audit, or disagreed with another replica"
         for each in sample.workers

@@ -5,13 +5,17 @@ cost two atomic operations for each array at each call between kernels. They rel
 """
 
 import os
+import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
 import xxhash
+
+CACHED_VERSIONS = 16
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
@@ -46,7 +50,19 @@ def _cache_folder() -> str:
         for source in sorted(package.glob(pattern)):
             digest.update(source.read_bytes())
     caches = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    return str(_made_private(caches / "graphtide") / digest.hexdigest())
+    folder = _made_private(caches / "graphtide") / digest.hexdigest()
+    with suppress(OSError):  # it may be read-only, or another process may be doing the same
+        _evict_old_versions(folder)
+    return str(folder)
+
+
+def _evict_old_versions(current: Path) -> None:
+    """Keep the versions that were used last. A process that loses its cache compiles again."""
+    current.mkdir(exist_ok=True)
+    os.utime(current)
+    versions = sorted(current.parent.glob("[0-9a-f]" * 16), key=os.path.getmtime)
+    for old in versions[:-CACHED_VERSIONS]:
+        shutil.rmtree(old)
 
 
 def _made_private(folder: Path) -> Path:

@@ -20,6 +20,7 @@ from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.loading import loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
+from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.routing import route
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
@@ -280,6 +281,13 @@ def test_a_failed_loader_stops_its_threads_and_waits_for_them(cluster, tmp_path,
             assert not set(threading.enumerate()) - before
         finally:
             is_test_over.set()
+
+
+def test_a_scratch_file_takes_48_bytes_for_each_edge(tmp_path):
+    ends, zeros = np.arange(10_000), np.zeros(10_000, np.uint8)
+    with (tmp_path / "scratch").open("wb") as file:
+        Spill(file, 4, 16).write([Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))])
+        assert file.tell() == pytest.approx(48 * len(ends), rel=0.001)
 
 
 def test_more_copies_of_an_edge_than_an_entry_can_count():

@@ -45,10 +45,14 @@ async def stop_and_halve(cluster, node, blocks):
     """A server that stops cleanly drops its Raft log, from which it could mend the blocks."""
     parent = psutil.Process(cluster.processes[node, "logserver"].pid)
     [server] = parent.children()
+    output = os.open(f"/proc/{server.pid}/fd/2", os.O_RDONLY | os.O_NONBLOCK)
     parent.suspend()
     server.terminate()
-    while server.status() != psutil.STATUS_ZOMBIE:  # noqa: ASYNC110
+    while server.status() != psutil.STATUS_ZOMBIE:
+        with contextlib.suppress(BlockingIOError):
+            os.read(output, 1 << 16)  # in place of its parent, for whom it would wait
         await asyncio.sleep(0.05)
+    os.close(output)
     cluster.kill(node)
     for block in (cluster.folder / node).rglob(blocks):
         os.truncate(block, block.stat().st_size // 2)

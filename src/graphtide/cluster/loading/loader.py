@@ -47,6 +47,7 @@ from graphtide.dataflow.routing import Routed
 from graphtide.graph.image import Image
 from graphtide.graph.spread import Seniority, giant_length
 from graphtide.log.connection import Log, NoAnswer, connect
+from graphtide.log.drafts import draft_folder
 from graphtide.log.lineup import LINEUP_KEY, as_lineup
 from graphtide.log.registry import Registry
 from graphtide.log.snapshots.saving import Snapshots, open_storage
@@ -193,12 +194,14 @@ class _Loader:
         """Check and spill this part's rows. Returns a sample of the ends of its edges."""
         schema, part = orders.description.schema, self._part
         if isinstance(part.graph, Bucket):
-            with tempfile.TemporaryDirectory(dir=part.scratch) as folder:
+            scratch = part.scratch or Path(tempfile.gettempdir())
+            with draft_folder(scratch / f"download-{socket.gethostname()}") as draft:
+                (folder := draft / "graph").mkdir(mode=0o700)
                 listing = download_share(
-                    part.graph, part.number, orders.loaders, Path(folder), self._stop_if_over
+                    part.graph, part.number, orders.loaders, folder, self._stop_if_over
                 )
                 self._bulletin.listing = listing
-                return self._spill(find_pieces(Path(folder), schema), orders, spill)
+                return self._spill(find_pieces(folder, schema), orders, spill)
         pieces = find_pieces(part.graph, schema)
         if part.is_shared:
             self._bulletin.listing = listing_of([(each.path.name, each.rows) for each in pieces])

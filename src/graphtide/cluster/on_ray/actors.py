@@ -70,9 +70,10 @@ class NodeActor:
                     preexec_fn=bound_to_this_process(),
                 )
             while not self._stopping.wait(_RESTART_PAUSE_S) and supervisor.poll() is None:
-                self._run.limit_output()
+                pass
             supervisor.terminate()
             supervisor.wait()
+            self._run.limit_output()  # of a supervisor that keeps failing before it can do that
 
 
 class RayCluster:

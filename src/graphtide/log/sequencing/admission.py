@@ -14,6 +14,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
+from graphtide.log.health import LogHealth
 from graphtide.log.messages import ANY_ROOM, Progress, Room, least_room
 from graphtide.log.registry import Member
 from graphtide.protocol.updates import most_additions
@@ -41,11 +42,12 @@ class _Step(NamedTuple):
 class Admission:
     """Judges by what one sequencer has seen since it took over, and by the backlog it inherited."""
 
-    def __init__(self, max_log_bytes: int) -> None:
+    def __init__(self, max_log_bytes: int, health: LogHealth | None = None) -> None:
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known
         self.reason = ""  # why `is_open` last said no, or else what limited `room`
         self._max_log_bytes = max_log_bytes
+        self._health = health or LogHealth()
         self._cuts: list[_Step] = []
         self._size_bytes = 0
         self._additions = 0
@@ -110,6 +112,9 @@ class Admission:
         trimmed = stored_bytes if self.trimmed_bytes is None else self.trimmed_bytes
         if stored_bytes - trimmed > self._max_log_bytes:
             self.reason = "the log is full of batches that no snapshot covers"
+            return False
+        if refusal := self._health.refusal(now_s):
+            self.reason = refusal
             return False
         position = self._best_position(now_s)
         if position is None:

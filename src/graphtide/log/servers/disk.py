@@ -2,22 +2,36 @@
 
 The note shares the fate of the files: an old copy of the disk has an old note, and an empty disk
 has none. It is only ever compared with other nodes' notes.
+
+The folder also holds a reserve: a file that only takes up room. It is deleted when the server could
+not start otherwise, so that a log with a full disk can still be read, and can say why it refuses
+writes.
 """
 
+import contextlib
+import errno
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
+from graphtide.log.health import DiskSpace
 from graphtide.log.messages import checksum
+from graphtide.log.storage.folder import LEFT_FOR_LOG_BYTES
 
 TRUST_FILE = "trust-this-disk"
+RESERVE_BYTES = 16 << 20
+ROOM_TO_START_BYTES = 8 << 20
+IN_FLIGHT_BYTES = 32 << 20  # allowed for what is stored after writes are first refused
 
 
 class LogDisk:
-    """Only `save_progress` may be used while the server runs."""
+    """`force_check` and `discard` may be used only while the server is stopped."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, snapshots: Path | None = None) -> None:
         self.folder = folder
+        self._snapshots = snapshots
+        self._reserve = folder / "reserve"
         self._streams = folder / "jetstream"
         self._note = folder / "progress"
 
@@ -38,9 +52,42 @@ class LogDisk:
         finally:
             os.close(descriptor)
 
-    def free_bytes(self) -> int:
-        """Room left on the disk."""
-        return shutil.disk_usage(self.folder).free
+    def space(self) -> DiskSpace:
+        """Writes must stop while snapshots still fit, since only those let the log be trimmed."""
+        largest = max(_file_sizes(self._snapshots), default=0) if self._snapshots else 0
+        needed_bytes = LEFT_FOR_LOG_BYTES + IN_FLIGHT_BYTES + 2 * largest
+        return DiskSpace(shutil.disk_usage(self.folder).free, needed_bytes)
+
+    def log_bytes(self) -> int:
+        """The room that `discard` would make."""
+        return sum(_file_sizes(self._streams))
+
+    def has_room_to_start(self) -> bool:
+        """It tries, since the count of free bytes knows nothing of quotas or inodes."""
+        try:
+            with tempfile.TemporaryFile(dir=self.folder) as trial:
+                os.posix_fallocate(trial.fileno(), 0, ROOM_TO_START_BYTES)
+        except OSError as error:
+            if not is_out_of_room(error):
+                raise
+            return False
+        return True
+
+    def keep_reserve(self) -> None:
+        """Take the reserve, if it is missing and the disk has room to spare."""
+        with contextlib.suppress(FileNotFoundError):
+            if self._reserve.stat().st_size == RESERVE_BYTES:
+                return
+        if shutil.disk_usage(self.folder).free >= LEFT_FOR_LOG_BYTES + RESERVE_BYTES:
+            try:
+                with self._reserve.open("wb") as reserve:
+                    os.posix_fallocate(reserve.fileno(), 0, RESERVE_BYTES)
+            except OSError as error:
+                if not is_out_of_room(error):
+                    raise
+
+    def release_reserve(self) -> None:
+        self._reserve.unlink(missing_ok=True)
 
     def take_trust(self) -> bool:
         """Whether an operator has vouched for this disk. It holds for one start."""
@@ -62,6 +109,19 @@ class LogDisk:
             shutil.rmtree(doomed)
         if self._streams.exists():
             shutil.rmtree(self._streams.rename(doomed))
+
+
+def is_out_of_room(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def _file_sizes(folder: Path) -> list[int]:
+    sizes = []
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):  # it has just been deleted
+                sizes.append(Path(parent, name).stat().st_size)
+    return sizes
 
 
 def _note_text(progress: int) -> bytes:

@@ -131,6 +131,15 @@ def may_discard(peers: Sequence[Presence]) -> bool:
     return any(peer.is_whole for peer in peers)
 
 
+def would_fit_afresh(own: Presence, log_bytes: int, peers: Sequence[Presence]) -> bool:
+    """Whether a full disk would have room to spare, if its `log_bytes` made way for a new copy.
+
+    It would if it is full of records that the others have since trimmed.
+    """
+    sizes = [sum(each.bytes for each in peer.holdings.values()) for peer in peers if peer.is_whole]
+    return bool(sizes) and own.disk.free_bytes + log_bytes - max(sizes) >= own.disk.needed_bytes
+
+
 def may_step_out(own: Presence, peers: Sequence[Presence]) -> bool:
     """Whether a suspect server should stop now, to have its copy replaced.
 

@@ -13,6 +13,7 @@ from enum import Enum, auto
 
 import msgspec
 
+from graphtide.log.health import DiskSpace
 from graphtide.log.streams import STREAMS
 
 META_GROUP = "_meta_"
@@ -47,6 +48,7 @@ class Holding(msgspec.Struct, frozen=True):
     messages: int
     first_seq: int = 0
     num_subjects: int = 0
+    bytes: int = 0
 
     @property
     def gone(self) -> int:
@@ -71,6 +73,7 @@ class Presence(msgspec.Struct, frozen=True):
     hears: frozenset[str]  # the nodes, itself included, whose servers are answering
     is_whole: bool = False  # its server is answering, and has been found to hold every record
     refills: int = 0  # how often this process has discarded its copy
+    disk: DiskSpace = DiskSpace()
 
     @property
     def standing(self) -> tuple[bool, int, str]:

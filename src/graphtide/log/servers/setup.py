@@ -31,6 +31,7 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     node: str  # unique in the cluster, and the same across restarts
     token: str
     folder: str  # made if it is missing; holds nothing but this server's copy of the log
+    snapshot_folder: str | None = None  # of the store that shares its disk, if one does
     host: str = "127.0.0.1"
     port: int  # for clients, at nats://host:port
     route_port: int  # for the other servers

@@ -21,6 +21,8 @@ from graphtide.log.durability import sync
 from graphtide.log.storage.blobs import Blob, StorageError
 from graphtide.log.storage.wire import CHUNK_BYTES
 
+LEFT_FOR_LOG_BYTES = 64 << 20
+
 _PARTIAL = ".partial"
 _SYNC_BYTES = 4 << 20  # at most this much for each upload can stand in front of the log's fsync
 _MAX_REST_S = 0.25  # a sync that took longer was probably interrupted by a pause

@@ -1,20 +1,22 @@
 """The process that runs one node's NATS server: starts it when that is safe, and watches it.
 
-The server is this process's child, and dies with it. It is restarted if it stops storing, as it
-does when the disk fills. A disk that looks damaged is emptied, but only while the other nodes
-hold everything. The decisions are in `graphtide.log.servers`.
+The server is this process's child, and dies with it. It is restarted if it stops storing, and
+never started without room on its disk. A disk that looks damaged is emptied, but only while the
+other nodes hold everything. The decisions are in `graphtide.log.servers`.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import re
 from pathlib import Path
 
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
-from graphtide.log.servers.disk import TRUST_FILE, LogDisk
-from graphtide.log.servers.inspection import Inspector, may_discard, may_step_out
+from graphtide.log.health import HealthReport, publish_report
+from graphtide.log.servers.disk import TRUST_FILE, LogDisk, is_out_of_room
+from graphtide.log.servers.inspection import Inspector, may_discard, may_step_out, would_fit_afresh
 from graphtide.log.servers.quorum import (
     META_GROUP,
     Backtracking,
@@ -36,6 +38,7 @@ from graphtide.log.servers.setup import (
 from graphtide.log.servers.vouching import vouching
 from graphtide.node.children import bound_to_this_process
 from graphtide.node.logs import log_as_json
+from graphtide.node.logserver.output import lines, one_line_pipe
 from graphtide.node.logserver.presence import SILENCE_S, Neighbours
 from graphtide.node.startup import read_config
 from graphtide.protocol import tls
@@ -50,10 +53,10 @@ _LOST_GROUP_S = 3.0  # the server reopens some groups by itself
 _SHORT_LIFE_S = 20.0
 _SUSPECT_AFTER_FAILURES = 3
 _STUCK_AFTER_QUESTIONS = 4
-_LEAST_FREE_BYTES = 8 << 20
-_WAIT_FOR_ROOM_S = 20.0
+_ROOM_INTERVAL_S = 0.5
 _COMPLAINT_INTERVAL_S = 10.0
 _DAMAGE = re.compile(rb"\[(WRN|ERR)\].*(corrupt|checksum|Error unmarshal)", re.IGNORECASE)
+_FULL_DISK = re.compile(rb"\[(WRN|ERR|FTL)\].*(no space left on device|disk quota exceeded)")
 _ABOUT_A_CONNECTION = re.compile(rb" - [cr]id:\d+ - ")
 
 logger = logging.getLogger(__name__)
@@ -63,14 +66,21 @@ class _ServerFailed(Exception):
     """The server has ended, or must be ended."""
 
 
+class _DiskFull(_ServerFailed):
+    """That is no reason to suspect what the disk holds."""
+
+
 class LogServer:
     """One node's server, over all its restarts."""
 
     def __init__(self, config: ServerConfig, neighbours: Neighbours) -> None:
         self._config = config
+        self._url = f"{config.host}:{config.port}"
         self._neighbours = neighbours
         self._now = asyncio.get_running_loop().time
-        self._disk = LogDisk(Path(config.folder))
+        snapshots = Path(config.snapshot_folder) if config.snapshot_folder else None
+        self._disk = LogDisk(Path(config.folder), snapshots)
+        self._space = self._disk.space()
         self._progress = self._disk.read_progress()
         self._is_suspect = False
         self._refills = 0
@@ -84,13 +94,18 @@ class LogServer:
         """Never returns."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_in_touch())
-            failures = 0
+            tasks.create_task(self._keep_reporting())
+            tasks.create_task(self._watch_space())
+            failures = unexplained = 0
             while True:
                 await self._prepare()
                 started_s = self._now()
-                await self._serve()
+                failure = await self._serve()
+                is_full = isinstance(failure, _DiskFull)
+                logger.warning("restarting the server: %s", failure)
                 failures = failures + 1 if self._now() - started_s < _SHORT_LIFE_S else 0
-                self._is_suspect |= failures >= _SUSPECT_AFTER_FAILURES
+                unexplained = unexplained + 1 if failures and not is_full else 0
+                self._is_suspect |= unexplained >= _SUSPECT_AFTER_FAILURES
                 await asyncio.sleep(min(failures / 2, 5))
 
     def _presence(self) -> Presence:
@@ -107,6 +122,7 @@ class LogServer:
             hears=frozenset(hears | {node} if groups else hears),
             is_whole=bool(groups) and self._inspector.is_whole,
             refills=self._refills,
+            disk=self._space,
         )
 
     def _is_verified(self) -> bool:
@@ -129,21 +145,53 @@ class LogServer:
                     call_election(self._system, group, term)
             await asyncio.sleep(TICK_S)
 
+    async def _keep_reporting(self) -> None:
+        log = Log([self._url], self._config.token)
+        while True:
+            nodes = [self._presence(), *self._neighbours.present()]
+            publish_report(log, HealthReport({each.node: each.disk for each in nodes}))
+            await asyncio.sleep(TICK_S)
+
+    async def _watch_space(self) -> None:
+        while True:
+            await asyncio.to_thread(self._disk.keep_reserve)
+            was_low, self._space = self._space.is_low, await asyncio.to_thread(self._disk.space)
+            if self._space.is_low and not was_low:
+                logger.warning("the disk is running out of room: %s", self._space)
+            await asyncio.sleep(TICK_S)
+
     def _note_answer(self) -> None:
         self._answered_s = self._now()
 
     async def _prepare(self) -> None:
         """Wait until the server may start, and get its disk ready."""
-        give_up_s = self._now() + _WAIT_FOR_ROOM_S
-        while self._disk.free_bytes() < _LEAST_FREE_BYTES and self._now() < give_up_s:  # noqa: ASYNC110
-            await asyncio.sleep(TICK_S)
+        await self._wait_for_room()
         is_covered = await self._wait_for_turn() is Start.COVERED
         if self._is_suspect and is_covered and may_discard(self._neighbours.present()):
-            logger.warning("discarding this copy of the log, and fetching it from the others")
-            await asyncio.to_thread(self._disk.discard)
-            self._progress, self._is_suspect = 0, False
-            self._refills += 1
+            await self._discard()
         self._disk.force_check()
+
+    async def _discard(self) -> None:
+        logger.warning("discarding this copy of the log, and fetching it from the others")
+        await asyncio.to_thread(self._disk.discard)
+        self._progress, self._is_suspect = 0, False
+        self._refills += 1
+
+    async def _wait_for_room(self) -> None:
+        """However long that takes: a server that starts without room stores nothing."""
+        if await asyncio.to_thread(self._disk.has_room_to_start):
+            return
+        logger.warning("the disk is full: releasing its reserve, and waiting for room")
+        await asyncio.to_thread(self._disk.release_reserve)
+        log_bytes = await asyncio.to_thread(self._disk.log_bytes)
+        door = Door(len(self._config.peers))
+        while not await asyncio.to_thread(self._disk.has_room_to_start):
+            own, peers = self._presence(), self._neighbours.present()
+            is_covered = door.decide(own, peers, self._now()) is Start.COVERED
+            if is_covered and log_bytes and would_fit_afresh(own, log_bytes, peers):
+                await self._discard()
+                log_bytes = 0
+            await asyncio.sleep(_ROOM_INTERVAL_S)
 
     async def _wait_for_turn(self) -> Start:
         door = Door(len(self._config.peers))
@@ -170,39 +218,44 @@ class LogServer:
                 self._disk.folder / TRUST_FILE,
             )
 
-    async def _serve(self) -> None:
-        """Run the server until it fails."""
+    async def _serve(self) -> Exception:
+        """Run the server until it fails, and return why."""
         config = self._config
-        self._system = Log([f"{config.host}:{config.port}"], config.token, SYSTEM_USER)
-        server = await _spawn(config)
+        self._system = Log([self._url], config.token, SYSTEM_USER)
+        output, servers_end = one_line_pipe()
+        server = await _spawn(config, servers_end)
+        os.close(servers_end)
         try:
             with vouching(self._system, config.node, self._is_verified):
                 async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._relay_output(server))
+                    tasks.create_task(self._relay_output(server, output))
                     tasks.create_task(self._sample(self._system))
                     tasks.create_task(self._inspect(self._system))
         except* _ServerFailed as failed:
-            logger.warning("restarting the server: %s", failed.exceptions[0])
+            failure = failed.exceptions[0]
         finally:
             self._inspector = Inspector()
             with contextlib.suppress(ProcessLookupError):  # it has ended by itself
                 server.kill()
-            await server.communicate()
+            await server.wait()
+            os.close(output)
             await self._system.close()
             self._system, self._groups, self._holdings = None, {}, {}
+        return failure
 
-    async def _relay_output(self, server: asyncio.subprocess.Process) -> None:
-        assert server.stderr
-        async for line in server.stderr:
+    async def _relay_output(self, server: asyncio.subprocess.Process, output: int) -> None:
+        async for line in lines(output):
             logger.info("%s", line.decode(errors="replace").rstrip())
-            if _tells_of_damage(line, self._disk.folder) and not self._is_suspect:
+            if _tells_of(_FULL_DISK, line, self._disk.folder):
+                raise _DiskFull("its disk is full")
+            if _tells_of(_DAMAGE, line, self._disk.folder) and not self._is_suspect:
                 self._is_suspect = True
                 raise _ServerFailed("its disk is damaged")
         raise _ServerFailed(f"it ended with status {await server.wait()}")
 
     async def _sample(self, system: Log) -> None:
         """Keep `_groups` and the note of progress up to date."""
-        most_groups, whole_s = 0, self._now()
+        most_groups, whole_s = 1, math.inf  # JetStream always has a group of its own
         backtracking = Backtracking()
         while True:
             try:
@@ -210,6 +263,7 @@ class LogServer:
             except NoAnswer as error:
                 logger.debug("the server does not answer: %s", error)
                 continue
+            whole_s = min(whole_s, self._now())
             if len(self._groups) >= most_groups:
                 most_groups, whole_s = len(self._groups), self._now()
             elif self._now() - whole_s > _LOST_GROUP_S:
@@ -253,16 +307,17 @@ class LogServer:
             try:
                 await asyncio.to_thread(self._disk.save_progress, applied)
             except OSError as error:
-                raise _ServerFailed(f"its disk fails: {error}") from error
+                kind = _DiskFull if is_out_of_room(error) else _ServerFailed
+                raise kind(f"its disk fails: {error}") from error
 
 
-def _tells_of_damage(line: bytes, folder: Path) -> bool:
+def _tells_of(trouble: re.Pattern[bytes], line: bytes, folder: Path) -> bool:
     """Only the server's own words count: it also quotes its folder's name, and any caller."""
     own_words = line.replace(bytes(folder), b"")
-    return bool(_DAMAGE.search(own_words)) and not _ABOUT_A_CONNECTION.search(own_words)
+    return bool(trouble.search(own_words)) and not _ABOUT_A_CONNECTION.search(own_words)
 
 
-async def _spawn(config: ServerConfig) -> asyncio.subprocess.Process:
+async def _spawn(config: ServerConfig, output: int) -> asyncio.subprocess.Process:
     """The settings hold the token, and the disk may be full, so they are passed in memory."""
     with contextlib.ExitStack() as files:
         descriptors: list[int] = []
@@ -280,7 +335,7 @@ async def _spawn(config: ServerConfig) -> asyncio.subprocess.Process:
             *("--config", path_of(server_settings(config, tls_files))),
             pass_fds=descriptors,
             env=server_environment() | dict(os.environ),
-            stderr=asyncio.subprocess.PIPE,
+            stderr=output,
             preexec_fn=bound_to_this_process(),
         )
 

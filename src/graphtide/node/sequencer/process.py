@@ -18,6 +18,7 @@ from graphtide.log.bookmarks import import_bookmarks
 from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
 from graphtide.log.cuts import CUT_KEY, CutReader, Trimmed, read_cuts, read_horizon
 from graphtide.log.garbage import GarbageCollector
+from graphtide.log.health import LogHealth, watching_reports
 from graphtide.log.lineup import read_lineup, watch_lineup
 from graphtide.log.link import Message
 from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Cut, decode_request, encode_cut
@@ -52,16 +53,18 @@ class Sequencer:
         self._ledger = ledger
         self._now = asyncio.get_running_loop().time
         self._request_arrived = asyncio.Event()
+        self._health = LogHealth()
 
     async def run(self) -> None:
         """Never returns."""
-        while True:
-            try:
-                await self._stand_by()
-                await self._lead()
-            except Trimmed as error:
-                logger.info("%s: loading a checkpoint", error)
-                self._ledger = await load_ledger(self._log)
+        with watching_reports(self._log, lambda report: self._health.note(report, self._now())):
+            while True:
+                try:
+                    await self._stand_by()
+                    await self._lead()
+                except Trimmed as error:
+                    logger.info("%s: loading a checkpoint", error)
+                    self._ledger = await load_ledger(self._log)
 
     async def _stand_by(self) -> None:
         """Keep the ledger up to date, until cuts have stopped coming."""
@@ -76,7 +79,7 @@ class Sequencer:
     async def _lead(self) -> None:
         """Claim the next cut, and if that succeeds, serve until another sequencer does the same."""
         config = self._config
-        admission = Admission(config.max_log_bytes)
+        admission = Admission(config.max_log_bytes, self._health)
         term = Term(config.node, self._ledger, admission, config.audit_interval_s, self._now())
         if not await self._cut(term):
             return

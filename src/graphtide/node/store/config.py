@@ -2,6 +2,8 @@
 
 import msgspec
 
+from graphtide.log.storage.folder import LEFT_FOR_LOG_BYTES
+
 
 class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """What `python -m graphtide.node.store CONFIG.json` reads."""
@@ -14,5 +16,5 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     port: int = 0  # 0: any free port, which is then advertised in the registry
     is_beside_log: bool = True  # and not beside a worker
     lost_after_s: float = 30.0  # of failing to keep a copy, before another store takes its place
-    reserve_bytes: int = 64 << 20  # of the disk, that snapshots leave free for the log
+    reserve_bytes: int = LEFT_FOR_LOG_BYTES  # of the disk, that snapshots leave free
     scrub_bytes_per_s: int = 4 << 20
