@@ -17,8 +17,8 @@ from graphtide.log.sequencing.admission import REPORT_LIFE_S
 from graphtide.log.sequencing.checkpoints import load_ledger, save_ledger
 from graphtide.log.sequencing.ledger import RECENT_WRITES
 from graphtide.log.sequencing.term import STORED_LIFE_S
-from graphtide.log.sequencing.trimming import trim
-from graphtide.log.streams import CHECKPOINTS, ORDER, SHARDS
+from graphtide.log.sequencing.trimming import STEP_BYTES, trim, trim_in_steps
+from graphtide.log.streams import CHECKPOINTS, ORDER, SHARDS, StreamHealth
 from graphtide.log.writer import LogWriter
 from tests.log.helpers import SCHEMA, found_cluster, probe_patiently, read_labels, record
 from tests.log.rig import NODES, LogCluster
@@ -101,6 +101,20 @@ def test_a_trimmed_log_keeps_what_follows_and_remembers_its_writers(tmp_path):
         assert raised.group_contains(Trimmed)
 
     run(tmp_path, scenario)
+
+
+def test_a_long_stretch_is_trimmed_in_steps():
+    ends = []
+
+    class Shard:
+        async def health(self, _log):
+            return StreamHealth("shard0", "log-0", 3, 101, 200, 10 * STEP_BYTES, {})
+
+        async def trim(self, _log, sequence):
+            ends.append(sequence)
+
+    asyncio.run(trim_in_steps(None, Shard(), 135))
+    assert ends == [111, 121, 131, 135]
 
 
 def test_a_pair_that_is_too_old_is_an_error(tmp_path):

@@ -6,6 +6,9 @@ it. The horizon is moved first, so a reader that misses a record can learn why. 
 to repeat, and safe for a deposed sequencer to take.
 """
 
+import asyncio
+import time
+
 import msgspec
 
 from graphtide.log.connection import Log
@@ -13,7 +16,10 @@ from graphtide.log.cuts import HORIZON_KEY, Horizon, as_horizon, locate
 from graphtide.log.registry import Registry
 from graphtide.log.sequencing.checkpoints import save_ledger
 from graphtide.log.sequencing.ledger import Ledger
-from graphtide.log.streams import ORDER, SHARDS
+from graphtide.log.streams import ORDER, SHARDS, Stream
+
+STEP_BYTES = 16 << 20  # a stream stores nothing while it is trimmed, which takes over 1 ms an MB
+_REST_PER_STEP = 3.0  # times as long as the step took
 
 
 async def trim(log: Log, ledger: Ledger, safe_position: int) -> Horizon:
@@ -32,5 +38,17 @@ async def trim(log: Log, ledger: Ledger, safe_position: int) -> Horizon:
         if not await registry.compare_and_set(HORIZON_KEY, value, revision):
             return old
     for stream, sequence in [*zip(SHARDS, cut.floors, strict=True), (ORDER, index)]:
-        await stream.trim(log, sequence)
+        await trim_in_steps(log, stream, sequence)
     return new
+
+
+async def trim_in_steps(log: Log, stream: Stream, sequence: int) -> None:
+    """Drop the records before `sequence`, and let writes through in between. Raises `NoAnswer`."""
+    health = await stream.health(log)
+    records = health.last_sequence + 1 - health.first_sequence
+    step = max(1, STEP_BYTES * records // max(1, health.size_bytes))
+    for end in range(health.first_sequence + step, sequence, step):
+        began_s = time.monotonic()
+        await stream.trim(log, end)
+        await asyncio.sleep(_REST_PER_STEP * (time.monotonic() - began_s))
+    await stream.trim(log, sequence)
