@@ -8,14 +8,17 @@ import numpy as np
 
 from graphtide import AsyncClient, ReadResult, Unavailable
 from graphtide.lab.bench.board import Clock
+from graphtide.lab.bench.compiled import compiled
 from graphtide.lab.bench.records import NO_ROW, READ, Rows, Table
 from graphtide.lab.bench.requests import Request
 from graphtide.lab.bench.scenario import Scenario
-from graphtide.protocol.arrays import Int32s, Int64s
+from graphtide.protocol.arrays import Bools, Int32s, Int64s
 
 READ_TIMEOUT_S = 3.0
 SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make one sample
 MOST_REMEMBERED = 1 << 22  # vertices
+
+_VERTEX, _POSITION = range(2)
 
 
 class Reads(NamedTuple):
@@ -24,20 +27,53 @@ class Reads(NamedTuple):
 
 
 class _Seen:
-    """The highest position seen of each vertex. In a large graph, vertices displace each other."""
+    """The highest position seen of each vertex. In a large graph, vertices displace each other.
+
+    The loops are compiled, since a dozen NumPy calls would cost more than the read itself.
+    """
 
     def __init__(self, numbers: int) -> None:
-        self._size = min(numbers, MOST_REMEMBERED)
-        self._vertices = np.full(self._size, -1, np.int32)  # `full` faults its pages in now
-        self._positions = np.full(self._size, 0)
+        self._cells = np.full((min(numbers, MOST_REMEMBERED), 2), -1)  # faults its pages in now
+        nobody, nothing = np.zeros(0, np.int32), np.zeros(0, np.int64)
+        self.judge(nobody, self.of(nobody), nothing, nothing > 0)  # compiles before the run
 
     def of(self, numbers: Int32s) -> Int64s:
-        cells = numbers % self._size
-        return np.where(self._vertices[cells] == numbers, self._positions[cells], 0)
+        floors = np.empty(len(numbers), np.int64)
+        _recall(self._cells, numbers, floors)
+        return floors
 
-    def note(self, numbers: Int32s, positions: Int64s) -> None:
-        cells, highest = numbers % self._size, np.maximum(self.of(numbers), positions)
-        self._vertices[cells], self._positions[cells] = numbers, highest
+    def judge(
+        self, numbers: Int32s, floors: Int64s, positions: Int64s, stale: Bools
+    ) -> tuple[int, int, int, int]:
+        """Note an answer, and return the last four fields of `READ`."""
+        # Copies, since an array that is read-only or strided would be compiled for anew.
+        return _judge(self._cells, numbers, floors, positions.copy(), stale.copy())
+
+
+@compiled
+def _recall(cells: Int64s, numbers: Int32s, floors: Int64s) -> None:
+    for row, number in enumerate(numbers):
+        cell = number if number < len(cells) else number % len(cells)
+        floors[row] = cells[cell, _POSITION] * (cells[cell, _VERTEX] == number)
+
+
+@compiled
+def _judge(
+    cells: Int64s, numbers: Int32s, floors: Int64s, positions: Int64s, stale: Bools
+) -> tuple[int, int, int, int]:
+    if len(positions) != len(numbers) or len(stale) != len(numbers):
+        raise ValueError("an answer does not have a row for each id")
+    marked, backwards, lowest, lowest_unmarked = 0, 0, NO_ROW, NO_ROW
+    for row, number in enumerate(numbers):
+        position = positions[row]
+        marked += stale[row]
+        backwards += position < floors[row]
+        lowest = min(lowest, position)
+        lowest_unmarked = min(lowest_unmarked, NO_ROW if stale[row] else position)
+        cell = number if number < len(cells) else number % len(cells)
+        if cells[cell, _VERTEX] != number or cells[cell, _POSITION] < position:
+            cells[cell, _VERTEX], cells[cell, _POSITION] = number, position
+    return marked, backwards, lowest, lowest_unmarked
 
 
 class Reader:
@@ -79,18 +115,15 @@ class Reader:
             ended, outcome = clock.now(), (True, 0, 0, NO_ROW, NO_ROW)
         else:
             ended = clock.now()
-            backwards = int(np.count_nonzero(result.positions < floors))
-            marked, lowest = int(np.count_nonzero(result.stale)), int(result.positions.min())
-            unmarked = (
-                int(result.positions[~result.stale].min(initial=NO_ROW)) if marked else lowest
+            marked, backwards, lowest, unmarked = self._seen.judge(
+                request.numbers, floors, result.positions, result.stale
             )
             outcome = (False, marked, backwards, lowest, unmarked)
-            self._remember(request, result)
+            self._sample(request, result)
             self._on_answer(len(floors), lowest)
         table[row] = (request.due, began, ended, len(floors), *outcome)
 
-    def _remember(self, request: Request, result: ReadResult) -> None:
-        self._seen.note(request.numbers, result.positions)
+    def _sample(self, request: Request, result: ReadResult) -> None:
         # The period's middle, so that no sample is of the loaded graph or of a quiet cluster.
         moment, into = divmod(request.due - self._sample_period / 2, self._sample_period)
         if into < SAMPLE_SECONDS:

@@ -44,6 +44,7 @@ def plan_rig(
         raise InvalidInput(f"CPU {min(missing)} is not available to this process")
     others = tuple(cpu for cpu in available if cpu not in cpus)
     readers = math.ceil(scenario.reads_per_second / IDS_PER_READER_SECOND)
+    readers = min(readers, len(others or cpus))  # more would only wait for each other
     cores = cores or divide_cores(allowed_cores(len(cpus)), workers, has_log=True)
     return Rig(replicas, cores, max(scenario.market.shares, readers), cpus, others or cpus)
 
