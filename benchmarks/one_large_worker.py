@@ -1,7 +1,7 @@
 """All that surrounds one worker of eight shares, without its dataflow: its feed and its snapshots.
 
-The log, the sequencers and the stores get the first two cores, and the worker the next two. Eight
-writers get the rest. Run from the repository's root, with at least six cores:
+The log, the sequencers and the stores get the first two cores, and eight writers the last two. The
+worker gets the rest. Run from the repository's root, with at least six cores:
 
     python -m benchmarks.one_large_worker --updates 1.5e6 --snapshot-megabytes 1000
 """
@@ -26,6 +26,7 @@ from graphtide.log.connection import connected
 from graphtide.log.feed import LogFeed
 from graphtide.log.lineup import Layout, Lineup, change_lineup
 from graphtide.log.registry import Registry
+from graphtide.log.sequencing.trimming import trim_in_steps
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.storage.config import Stores
 from graphtide.log.streams import SHARDS
@@ -59,14 +60,15 @@ class Phases:
 
     @contextlib.contextmanager
     def phase(self, name: str):
-        before, self._lateness_s, began_s = self._cpu_s(), [], time.monotonic()
+        before, self._lateness_s, began_s = self._cpu_s(), [0.0], time.monotonic()
         yield
         ended_s = time.monotonic()
         cpu = ", ".join(
             f"{who} {(cpu_s - before[who]) / (ended_s - began_s):.2f}"
             for who, cpu_s in self._cpu_s().items()
         )
-        p99, most = np.percentile(self._lateness_s or [0], [99, 100]) * 1000
+        lateness_s = sorted(self._lateness_s)
+        p99, most = 1000 * lateness_s[len(lateness_s) * 99 // 100], 1000 * lateness_s[-1]
         text = f"  cores: {cpu}\n  timer late by: p99 {p99:.1f}, max {most:.1f} ms"
         self.spans.append((name, began_s, ended_s, text))
 
@@ -100,6 +102,7 @@ async def work(access: Access, options, log_pids, cpus, ready):
     tuning.keep_freed_memory()
     tuning.share_interpreter_promptly()
     tuning.wake_promptly()
+    tuning.exempt_from_collection()
     phases = Phases(log_pids)
     image = random_image(0, int(options.snapshot_megabytes * 1e6 / 8))
     async with connected(access) as log:
@@ -133,8 +136,8 @@ async def work(access: Access, options, log_pids, cpus, ready):
                 await asyncio.to_thread(consume, feed, end, math.inf, 0.02)
         with phases.phase("trimming"):
             for shard in SHARDS:
-                await shard.trim(log, (await shard.health(log)).last_sequence - 100)
-            await asyncio.sleep(2)
+                await trim_in_steps(log, shard, (await shard.health(log)).last_sequence - 100)
+            await asyncio.sleep(0.1)
         await taking
         watching.cancel()
     return phases.spans
@@ -146,7 +149,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--snapshot-megabytes", type=float, default=1000)
     parser.add_argument("--pace", type=float, default=128, help="of saving each copy, in MB/s")
     parser.add_argument("--cores", type=int, default=8, help="that the feed is sized for")
-    parser.add_argument("--seconds", type=float, default=32, help="of writing")
+    parser.add_argument("--seconds", type=float, default=38, help="of writing")
     return parser.parse_args()
 
 
@@ -158,7 +161,7 @@ def main() -> None:
         with pinned(cpus[:2]):
             log = stack.enter_context(LogCluster(folder))
             stores = stack.enter_context(StoreCluster(folder, log))
-        os.sched_setaffinity(0, cpus[4:])
+        os.sched_setaffinity(0, cpus[-2:])
         pool = stack.enter_context(ProcessPoolExecutor(WRITERS + 1, context))
         ready = stack.enter_context(context.Manager()).Event()
         access = Access(list(log.urls), log.token)
@@ -168,7 +171,7 @@ def main() -> None:
             "sequencers and watchers": [each.pid for each in ours],
             "stores": [each.pid for each in stores.processes.values()],
         }
-        working = pool.submit(in_process, work, access, options, pids, cpus[2:4], ready)
+        working = pool.submit(in_process, work, access, options, pids, cpus[2:-2], ready)
         while not (ready.wait(0.1) or working.done()):
             continue
         kilobytes = options.updates / WRITERS / BATCHES_PER_S * UPDATE_BYTES / 1000

@@ -6,6 +6,7 @@ import select
 import shutil
 import socket
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -16,7 +17,7 @@ from graphtide.log.snapshots.catalogue import Catalogue
 from graphtide.log.snapshots.copies import survey_snapshots
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.log.snapshots.shelf import MAX_OPEN_TICKETS
-from graphtide.log.storage import wire
+from graphtide.log.storage import stores, wire
 from graphtide.log.storage.blobs import Blob, StorageError
 from graphtide.log.storage.config import Bucket
 from graphtide.protocol.formats import PEER_FORMAT, UnknownFormat
@@ -157,6 +158,15 @@ def test_a_snapshot_is_never_loaded_under_another_partitioning_key(rig, partitio
     assert rig.run(lambda snapshots, _: snapshots.save(partition, random_image(2)), other)
     with pytest.raises(UnknownFormat, match="another partitioning key"):
         rig.loads(partition, 2)
+
+
+def test_a_large_snapshot_comes_in_ranges(rig, partition, monkeypatch):
+    assert rig.save(partition, 1)
+    monkeypatch.setattr(stores, "_RANGE_BYTES", 1_000_001)
+    monkeypatch.setattr(stores.os, "sched_getaffinity", lambda _: {0, 1, 2})
+    with patch.object(wire, "ask", wraps=wire.ask) as ask:
+        assert rig.loads(partition, 1)
+    assert [call.args[1].verb for call in ask.call_args_list].count("get") == 3
 
 
 def test_replicas_save_one_partition_while_others_load_it(rig, partition):

@@ -12,7 +12,7 @@ import msgspec
 import xxhash
 
 _NAME = re.compile(r"p(\d+)-l(\d+)-t(\d+)-b(\d+)-([0-9a-f]{16})")
-_Natural = Annotated[int, msgspec.Meta(ge=0)]
+Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 
 class StorageError(Exception):
@@ -22,11 +22,11 @@ class StorageError(Exception):
 class Blob(msgspec.Struct, frozen=True):
     """The identity of one snapshot's bytes."""
 
-    layout: _Natural
-    partition: _Natural
-    ticket: _Natural  # from the catalogue, which gives each one out once
-    size_bytes: _Natural
-    checksum: _Natural
+    layout: Natural
+    partition: Natural
+    ticket: Natural  # from the catalogue, which gives each one out once
+    size_bytes: Natural
+    checksum: Natural
 
     @property
     def name(self) -> str:

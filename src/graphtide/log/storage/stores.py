@@ -8,6 +8,7 @@ first says that it has it, and from the next if that copy turns out to be bad.
 import asyncio
 import logging
 import math
+import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -17,6 +18,7 @@ from functools import partial
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from graphtide.log.storage import wire
 from graphtide.log.storage.blobs import Blob, Delivery, StorageError, checksum, slices
@@ -29,6 +31,8 @@ _PUT_PATIENCE_S = 10.0  # a busy disk is slow by design, and a silent store hold
 _ASK_PATIENCE_S = 3.0  # a worker may be waiting, and there are other stores
 _STRAGGLER_GRACE = 0.3  # of the time that the safe copies took
 _LEAST_GRACE_S = 1.0
+_RANGE_BYTES = 64 << 20  # of a download, that are worth another connection
+_MOST_RANGES = 8
 
 _Result = TypeVar("_Result")
 logger = logging.getLogger(__name__)
@@ -176,9 +180,18 @@ def _agrees(request: Request, store: Store) -> bool:
 
 
 def _download(store: Store, request: Request) -> memoryview:
-    with _talking_to(store), wire.ask(store.address, request, _ASK_PATIENCE_S) as connection:
-        content = np.empty(request.blob.size_bytes, np.uint8).data
-        wire.receive_into(connection, content)
+    """In ranges, by a thread for each core: touching new memory costs more than the transfer."""
+    content = np.empty(request.blob.size_bytes, np.uint8).data
+    count = min(len(os.sched_getaffinity(0)), _MOST_RANGES, 1 + len(content) // _RANGE_BYTES)
+    bounds = [len(content) * each // count for each in range(count + 1)]
+
+    def receive(start: int, end: int) -> None:
+        ranged = replace(request, start=start, end=end)
+        with wire.ask(store.address, ranged, _ASK_PATIENCE_S) as connection:
+            wire.receive_into(connection, content[start:end])
+
+    with _talking_to(store), ThreadPoolExecutor(count, thread_name_prefix="store") as threads:
+        list(threads.map(receive, bounds[:-1], bounds[1:]))
         if checksum([content]) != request.blob.checksum:
             raise StorageError("its copy is corrupt")
-        return content
+    return content

@@ -2,7 +2,7 @@
 
     has:    request ->   <- reply
     room:   request ->   <- reply (a put would be accepted)
-    get:    request ->   <- reply, the blob's bytes
+    get:    request ->   <- reply, a range of the blob's bytes
     put:    request ->   <- reply (there is room),   the blob's bytes ->   <- reply (fsynced)
 
 Sockets block, with a timeout, so every function here belongs in a thread.
@@ -16,7 +16,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from graphtide.log.storage.blobs import Blob, StorageError
+from graphtide.log.storage.blobs import Blob, Natural, StorageError
 from graphtide.protocol.access import Address
 from graphtide.protocol.formats import PEER_FORMAT
 from graphtide.protocol.tls import as_client
@@ -44,6 +44,8 @@ class Request(Opening, frozen=True):
     verb: Verb
     blob: Blob
     urgent: bool = False
+    start: Natural = 0  # of the range to get
+    end: Natural | None = None
 
 
 class Reply(msgspec.Struct, frozen=True):

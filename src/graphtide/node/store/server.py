@@ -67,12 +67,17 @@ class StoreServer:
         with self._folder.open(request.blob) as file:
             wire.send(connection, Reply())
             if request.verb == "get":
-                _send_file(connection, file)
+                size_bytes = request.blob.size_bytes
+                end = size_bytes if request.end is None else min(request.end, size_bytes)
+                _send_range(connection, file, request.start, end)
 
 
-def _send_file(connection: socket.socket, file: BinaryIO) -> None:
+def _send_range(connection: socket.socket, file: BinaryIO, start: int, end: int) -> None:
+    if start >= end:
+        return
     if isinstance(connection, ssl.SSLSocket):  # whose own `sendfile` goes 8 KiB at a time
-        while chunk := file.read(wire.CHUNK_BYTES):
+        file.seek(start)
+        while chunk := file.read(min(wire.CHUNK_BYTES, end - file.tell())):
             connection.sendall(chunk)
     else:
-        connection.sendfile(file)
+        connection.sendfile(file, start, end - start)
