@@ -13,6 +13,7 @@ from graphtide.gateway.overview import overview
 from graphtide.log.health import DiskSpace
 from graphtide.log.lineup import Design
 from graphtide.node.relay.status import RelayStatus
+from graphtide.node.worker.phases import PhaseTime, WindowTime
 from tests.gateway.samples import healthy_sample
 
 
@@ -44,6 +45,30 @@ def test_cpu_is_a_share_of_a_workers_cores() -> None:
     now.workers[0].cores, now.workers[0].cpu_s = 8, before.workers[0].cpu_s + 4
     assert overview(now, before).replicas[0].workers[0].cpu_share == pytest.approx(0.25)
     assert scrape(now, Totals())["cores", "0"] == 9
+
+
+def test_of_a_window_that_all_timed_the_one_that_others_waited_for_is_shown() -> None:
+    def window(ended_s: float, peer_wait_s: float) -> WindowTime:
+        return WindowTime(ended_s, 2.0, 0.0, {"route": PhaseTime(2.0, peer_wait_s=peer_wait_s)})
+
+    now, before = healthy_sample(2, 1, 2.0), healthy_sample(2, 1, 1.0)
+    first, second = (each.phases for each in now.workers)
+    first.slow = first.recent = [window(10.0, 0.0), window(20.1, 1.9)]
+    second.slow = second.recent = [window(10.1, 1.9), window(20.0, 0.1)]
+    before.workers[0].phases.recent = first.recent[:1]
+    seen = overview(now, before)
+    assert [each.node for each in seen.slow_windows] == ["worker-0-1", "worker-0-0"]
+    assert seen.longest_window == seen.slow_windows[0]
+
+
+def test_a_phase_that_comes_later_is_counted_from_zero() -> None:
+    totals, later = Totals(), healthy_sample(2, 1, 2.0)
+    totals.add(healthy_sample(2, 1, 1.0))
+    for worker in later.workers:
+        worker.phases.totals["dump"] = PhaseTime(wall_s=3.0, core_wait_s=1.0)
+    found = scrape(later, totals)
+    assert found["phase_seconds_total", "dump", "0"] == 6
+    assert found["phase_core_wait_seconds_total", "dump", "0"] == 2
 
 
 def test_readers_lag_only_where_every_replica_does() -> None:

@@ -25,6 +25,7 @@ from graphtide.cluster import local
 from graphtide.gateway.app import make_app
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.monitor import Sample
+from graphtide.node.worker.phases import SLOW_S
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually
@@ -96,6 +97,28 @@ def test_metrics_count_what_was_done(rig: Rig, curl: Curl) -> None:
     assert eventually(lambda: scrape(curl, "/metrics/workers").get(each_worker)) > 10 << 20
 
 
+def test_every_phase_is_timed_and_a_stall_is_traced_to_its_worker(rig: Rig, curl: Curl) -> None:
+    rig.read(at_least=rig.write(rig.batch(40)))
+    phases = {"join", "route", "apply", "layer 1", "layer 2", "publish", "audit", "rest"}
+    eventually(
+        lambda: phases <= {key[1] for key in scrape(curl) if key[0] == "phase_seconds_total"}
+    )
+
+    def waiting_s() -> float:
+        phases = rig.worker("worker-0").phases
+        return phases.current_s if phases.current != "rest" else 0
+
+    def newest_slow() -> dict:
+        return next(iter(json.loads(curl.get("/v1/status").body)["slow_windows"]), {})
+
+    with rig.paused("worker-1"):
+        paused_s = time.time()
+        eventually(lambda: waiting_s() > SLOW_S)
+    eventually(lambda: newest_slow().get("window", {}).get("ended_s", 0) > paused_s)
+    eventually(lambda: newest_slow()["node"] == "worker-1")
+    assert max(each.wall_s - each.own_s for each in rig.worker("worker-0").phases.slow) > SLOW_S / 2
+
+
 def test_the_alerts_in_the_docs_use_metrics_that_exist(curl: Curl) -> None:
     text = (Path(__file__).parents[2] / "docs" / "operations.md").read_text()
     named = set(re.findall(r"\bgraphtide_(\w+)", text))
@@ -118,6 +141,7 @@ def test_the_page_shows_a_running_cluster_and_looks_up_a_hub(
         page.shows("#health", "healthy")
         page.shows("#updates strong", "[1-9]")
         page.shows("#workers tr", r"0/1\s+worker-1\s+2\s+fresh\s+[\d.]+%")
+        page.shows("#phases tr", r"route(\s+[\d,]+){4}")
         page.shows("#hubs tr", rf"{HUB}\s+5,000")
         page.shows("#log", "sequencer")
 

@@ -11,7 +11,7 @@ ever replayed, so none can be applied twice or lost. Meanwhile the last view is 
 """
 
 from collections import deque
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -84,6 +84,7 @@ class Worker:
         self.position = image.position if image else 0
         self._unrestored = image
         self.counters = Counters()
+        self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.audits: deque[AuditReport] = deque(maxlen=_AUDITS_KEPT)
         self._due_audit: Audit | None = None
         self._trust = Trust.NOTHING
@@ -151,6 +152,7 @@ class Worker:
             self._changes = Changes()
         if plan.end == self._agreed_to and not self.recovering:
             return
+        self.on_phase("apply")
         yield from self.spreading.adopt(plan.spread_lengths, self._changes)
         self._advance_graph(feed, plan.end)
         passed = plan.mark
@@ -158,12 +160,14 @@ class Worker:
             # Those updates took a while to apply. Whatever arrived meanwhile costs little now,
             # and would otherwise wait for all of this window and all of the next.
             plan = yield from self._agree(feed)
+            self.on_phase("apply")
             self._advance_graph(feed, plan.end)
             passed = plan.mark or passed
         if self.recovering and (plan.is_behind or plan.end < self._whole_at):
             self._changes.arcs.clear()  # no delta will be applied
             return
         yield from self._run_layers(newcomers(plan.trusts))
+        self.on_phase("publish")
         self.spreading.survey(Changes() if self.recovering else self._changes)
         self._publish()
         if passed:
@@ -179,6 +183,7 @@ class Worker:
                 self._trust = Trust.REFUTED
 
     def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
+        self.on_phase("route")
         is_dense, spread_length = self.layers[-1].is_dense, len(self.spreading.known)
         standing = Standing(self._trust, is_dense, spread_length, self.dump_ticket)
         plan = yield from agree(self.grid, feed, self._router, standing)
@@ -202,17 +207,22 @@ class Worker:
             layer.extend()
         if self._trust is Trust.EVERYTHING:
             self._write_features(self._changes.featured)
-            for layer in self.layers:
+            for layer in self._timed_layers():
                 yield from layer.run(self._changes)
         elif self._trust is Trust.MIRRORS:
             self._write_features(self._changes.featured)
             changes = owed(self.graph, self._changes, new_workers)
-            for layer in self.layers:
+            for layer in self._timed_layers():
                 yield from layer.resume(changes)
         else:
             self._write_features(np.arange(len(self.graph.homes.ids)))
-            for layer in self.layers:
+            for layer in self._timed_layers():
                 yield from layer.rebuild()
+
+    def _timed_layers(self) -> Iterator[Layer]:
+        for number, layer in enumerate(self.layers, 1):
+            self.on_phase(f"layer {number}")
+            yield layer
 
     def _write_features(self, homes: Int64s) -> None:
         """Copy them to the first layer's own rows, which may be wider."""

@@ -4,6 +4,7 @@ The cluster's metrics have as many series at 1,000 workers as at 2, and are all 
 Each worker's are apart, for whoever wants to pay for them.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -24,7 +25,7 @@ UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, 
 
 class _Measure(NamedTuple):
     name: str
-    path: str  # of an attribute of `WorkerStatus`, `Connections` or the sequencer's `Usage`
+    path: str  # of an attribute of `WorkerStatus`, `PhaseTime`, `Connections` or `Usage`
     about: str
 
 
@@ -40,6 +41,16 @@ _COUNTERS = (
     _Measure("stale_ids", "reads.stale_ids", "Ids answered with a stale row."),
     _Measure("snapshots", "snapshots_saved", "Snapshots saved."),
     _Measure("cpu_seconds", "cpu_s", "CPU time."),
+    _Measure("core_wait_seconds", "phases.core_wait_s", "Dataflow threads' waits for a core."),
+    _Measure("peer_wait_seconds", "phases.peer_wait_s", "Time spent waiting for peers."),
+    _Measure("stolen_seconds", "phases.stolen_s", "Time that the host took from workers' CPUs."),
+    _Measure("slow_windows", "phases.slow_count", "Windows that were unusually slow."),
+)
+_PHASE_COUNTERS = (
+    _Measure("phase_seconds", "wall_s", "Time spent in a phase of windows."),
+    _Measure("phase_cpu_seconds", "cpu_s", "CPU time of the dataflow's threads in it."),
+    _Measure("phase_core_wait_seconds", "core_wait_s", "Their waits for a core in it."),
+    _Measure("phase_peer_wait_seconds", "peer_wait_s", "Time spent waiting for peers in it."),
 )
 _GAUGES = (
     _Measure("cores", "cores", "Cores that it may use."),
@@ -70,34 +81,45 @@ _ENDED_CONNECTIONS = (
 )
 
 
+_Counts = dict[tuple[str, ...], float]  # by the measure's name, and the phase if it has one
+
+
 class _Reading(NamedTuple):
     incarnation: str
-    counters: list[float]
+    counters: _Counts
 
 
 class Totals:
     """What each replica has done since its first sample. Plain sums would fall at a restart."""
 
     def __init__(self) -> None:
-        self.by_replica: dict[int, list[float]] = {}
+        self.by_replica: dict[int, _Counts] = {}
         self._last: dict[int, dict[str, _Reading]] = {}  # by replica and node
 
     def add(self, sample: Sample) -> None:
         for worker in sample.workers:
             if worker.seat is None:
                 continue
-            now = [attrgetter(each.path)(worker) for each in _COUNTERS]
+            now = _counts(worker)
             last, reading = (
                 self._last.setdefault(worker.seat.replica, {}),
                 _Reading(worker.incarnation, now),
             )
             incarnation, before = last.get(worker.node, reading)
-            totals = self.by_replica.setdefault(worker.seat.replica, [0.0] * len(now))
-            for at, value in enumerate(now):
-                totals[at] += value - (before[at] if incarnation == worker.incarnation else 0)
+            totals = self.by_replica.setdefault(worker.seat.replica, defaultdict(float))
+            is_same = incarnation == worker.incarnation
+            for key, value in now.items():
+                totals[key] += value - (before.get(key, 0) if is_same else 0)
             last[worker.node] = reading
         for replica in list(filter(sample.lineup.has_retired, self.by_replica)):
             del self.by_replica[replica], self._last[replica]
+
+
+def _counts(worker: WorkerStatus) -> _Counts:
+    counts: _Counts = {(each.name,): attrgetter(each.path)(worker) for each in _COUNTERS}
+    for phase, times in worker.phases.totals.items():
+        counts |= {(each.name, phase): getattr(times, each.path) for each in _PHASE_COUNTERS}
+    return counts
 
 
 def cluster_metrics(sample: Sample, totals: Totals) -> bytes:
@@ -215,9 +237,15 @@ def _of_relays(relays: RelaysOverview) -> Iterator[Metric]:
 
 def _of_totals(sample: Sample, totals: Totals) -> Iterator[Metric]:
     kept = [(n, values) for n, values in totals.by_replica.items() if sample.lineup.replica(n)]
-    for at, measure in enumerate(_COUNTERS):
-        series = [((number,), values[at]) for number, values in kept]
-        yield _family(CounterMetricFamily, measure.name, measure.about, ("replica",), series)
+    for measures, labels in (_COUNTERS, ("replica",)), (_PHASE_COUNTERS, ("replica", "phase")):
+        for name, _, about in measures:
+            series = [
+                ((number, *key[1:]), value)
+                for number, counts in kept
+                for key, value in counts.items()
+                if key[0] == name
+            ]
+            yield _family(CounterMetricFamily, name, about, labels, series)
 
 
 def _lag(lag_s: float | None) -> float:

@@ -1,6 +1,7 @@
 """A sample of the cluster, summed up: what `/v1/status` returns, and the page shows. Pure."""
 
 import heapq
+from bisect import bisect_left
 from typing import Annotated, Literal
 
 import msgspec
@@ -9,10 +10,12 @@ from graphtide.gateway.monitor import Sample
 from graphtide.log.lineup import Replica, State
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.node.relay.status import RelayStatus
+from graphtide.node.worker.phases import WindowTime
 from graphtide.node.worker.status import WorkerStatus, warnings_of
 from graphtide.protocol.json_updates import Decimal
 
 HUBS_SHOWN = 8
+SLOW_WINDOWS_SHOWN = 4
 
 WorkerState = Literal["fresh", "stale", "starting", "silent"]
 
@@ -27,6 +30,8 @@ class WorkerOverview(msgspec.Struct, kw_only=True):
     cpu_share: Annotated[float | None, msgspec.Meta(description="Of its cores.")] = None
     lag_s: float | None = None
     window_s: float | None = None
+    phase: str | None = None
+    phase_s: Annotated[float, msgspec.Meta(description="How long that has lasted.")] = 0.0
     vertices: int = 0
     resident_bytes: int = 0
     rates: Rates | None = None
@@ -65,6 +70,14 @@ class Hub(msgspec.Struct):
     degree: int
 
 
+class TimedWindow(msgspec.Struct):
+    """A window, as one worker timed it."""
+
+    node: str
+    cores: int
+    window: WindowTime
+
+
 class Overview(msgspec.Struct, kw_only=True):
     """The cluster at one moment. Rates are null unless it was also asked shortly before."""
 
@@ -77,6 +90,11 @@ class Overview(msgspec.Struct, kw_only=True):
     updates_per_s: float | None
     ids_per_s: float | None
     stale_ids_per_s: float | None
+    longest_window: Annotated[
+        TimedWindow | None,
+        msgspec.Meta(description="Since the last look, not counting waits for peers."),
+    ]
+    slow_windows: Annotated[list[TimedWindow], msgspec.Meta(description="The newest first.")]
     vertices: int
     hubs: int
     spread_vertices: int
@@ -110,6 +128,8 @@ def overview(sample: Sample, earlier: Sample | None) -> Overview:
         updates_per_s=max(updates, default=0.0) if rates else None,
         ids_per_s=sum(each.ids for each in rates.values()) if rates else None,
         stale_ids_per_s=sum(each.stale_ids for each in rates.values()) if rates else None,
+        longest_window=_longest_window(sample.workers, earlier.workers if earlier else []),
+        slow_windows=_slow_windows(sample.workers),
         vertices=sum(each.counters.vertices for each in speakers),
         hubs=sum(each.counters.hubs for each in speakers),
         spread_vertices=sum(each.counters.spread for each in speakers),
@@ -145,10 +165,39 @@ def _worker(partition: int, status: WorkerStatus | None, rates: dict[str, Rates]
         cpu_share=own.cpu / status.cores if own else None,
         lag_s=status.lag_s,
         window_s=next(reversed(status.timings.recent_windows_s), None),
+        phase=status.phases.current,
+        phase_s=status.phases.current_s,
         vertices=status.counters.vertices,
         resident_bytes=status.resident_bytes,
         rates=own,
     )
+
+
+def _longest_window(workers: list[WorkerStatus], earlier: list[WorkerStatus]) -> TimedWindow | None:
+    """A window takes all of a replica as long. This picks the worker that the others waited for."""
+    seen = {(each.node, window.ended_s) for each in earlier for window in each.phases.recent}
+    new = (
+        TimedWindow(each.node, each.cores, window)
+        for each in workers
+        for window in each.phases.recent
+        if (each.node, window.ended_s) not in seen
+    )
+    return max(new, key=lambda each: each.window.own_s, default=None)
+
+
+def _slow_windows(workers: list[WorkerStatus]) -> list[TimedWindow]:
+    """Of those that overlap in time, only the one that waited least for its peers."""
+    slow = [TimedWindow(w.node, w.cores, each) for w in workers for each in w.phases.slow]
+    slow.sort(key=lambda each: each.window.ended_s)
+    shown: list[TimedWindow] = []
+    while slow and len(shown) < SLOW_WINDOWS_SHOWN:
+        newest = slow[-1].window
+        first = bisect_left(
+            slow, newest.ended_s - newest.wall_s / 2, key=lambda each: each.window.ended_s
+        )
+        shown.append(max(slow[first:], key=lambda each: each.window.own_s))
+        del slow[first:]
+    return shown
 
 
 def _lag_for_readers_s(serving: list[ReplicaOverview]) -> float | None:

@@ -15,6 +15,8 @@ class Rates(msgspec.Struct, frozen=True):
     ids: float  # read
     stale_ids: float
     sent_bytes: float  # to its peers
+    core_wait: float  # seconds, summed over its dataflow's threads
+    peer_wait: float
 
 
 def rates_by_node(
@@ -33,4 +35,5 @@ def rates_by_node(
 def _totals(status: WorkerStatus) -> tuple[float, ...]:
     counters, reads = status.counters, status.reads
     work = counters.updates, counters.records, counters.windows
-    return status.cpu_s, *work, reads.ids, reads.stale_ids, status.traffic.sent_bytes
+    waits = status.phases.core_wait_s, status.phases.peer_wait_s
+    return status.cpu_s, *work, reads.ids, reads.stale_ids, status.traffic.sent_bytes, *waits

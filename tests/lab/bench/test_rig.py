@@ -6,7 +6,7 @@ import pytest
 
 from graphtide.lab.bench import rig
 from graphtide.lab.bench.choices import Workload
-from graphtide.lab.bench.figures import busiest_thread_over_mean
+from graphtide.lab.bench.figures import dataflow
 from graphtide.lab.bench.marketplace import Marketplace
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.node.worker.status import WorkerStatus
@@ -36,4 +36,4 @@ def test_the_busiest_thread_is_held_against_the_cores_of_all_workers():
         return WorkerStatus(node="", pid=1, incarnation="", cores=2, thread_cpu_s=list(seconds))
 
     workers = [(status(9, 0, 0), status(12, 2, 0)), (status(1, 1, 0), status(3, 2, 0))]
-    assert busiest_thread_over_mean(workers) == 1.5
+    assert dataflow(workers).busiest_thread_over_mean == 1.5

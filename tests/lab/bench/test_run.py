@@ -41,7 +41,9 @@ def test_a_small_run_is_right_and_leaves_nothing_behind(tmp_path, arguments):
     assert (
         found["cost"]["peak_all_workers_mib"] >= sum(w["resident_bytes"] for w in workers) / 2**21
     )
-    assert "--fault" in arguments or 1 <= found["busiest_thread_over_mean"] <= 2
+    if "--fault" not in arguments:
+        assert 1 <= found["dataflow"]["busiest_thread_over_mean"] <= 2
+        assert found["dataflow"]["mean_window"]["layer 2"]["cpu_s"] > 0
     assert (found["outage"] is not None) == ("--fault" in arguments)
     assert sum(second["updates"] for second in outcome["timeline"]) > 0
     assert list(scratch.iterdir()) == [reservations]

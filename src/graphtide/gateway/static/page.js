@@ -8,11 +8,14 @@ const REPEAT_MS = 1000; // after a failure, or an answer that was not new
 const PATIENCE_MS = 5000;
 const MOST_ROWS = 16; // with more workers than this, a map shows all, and the table the extreme ones
 const EXTREME_ROWS = 8;
+const STUCK_S = 2; // in one phase
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const known = (format) => (value) => (value == null ? "–" : format(value));
 const count = known((value) => compact.format(Math.round(value)));
 const seconds = known((value) => `${value.toFixed(2)} s`);
+const milliseconds = (value_s) => Math.round(1000 * value_s).toLocaleString("en");
+const timeOfDay = (unix_s) => new Date(1000 * unix_s).toLocaleTimeString("en-GB");
 const percent = known((value) => `${(100 * value).toFixed(value > 0 && value < 0.1 ? 1 : 0)}%`);
 const bytes = known((value) =>
   value < 2 ** 30 ? `${Math.round(value / 2 ** 20)} MiB` : `${(value / 2 ** 30).toFixed(1)} GiB`);
@@ -23,6 +26,8 @@ const MEASURES = [
   { name: "CPU", of: (worker) => worker.cpu_share, format: percent, full: 1 },
   { name: "lag", of: (worker) => worker.lag_s, format: seconds, full: PROMISE_S },
   { name: "window", of: (worker) => worker.window_s, format: seconds, full: PROMISE_S / 2 },
+  { name: "core wait", of: (worker) => worker.rates && worker.rates.core_wait / worker.cores, format: percent, full: 1 },
+  { name: "peer wait", of: (worker) => worker.rates?.peer_wait, format: percent, full: 1 },
   { name: "records/s", of: (worker) => worker.rates?.records, format: count, full: 1 },
   { name: "ids read/s", of: (worker) => worker.rates?.ids, format: count, full: 1 },
   { name: "memory", of: (worker) => worker.resident_bytes || null, format: bytes, full: 1 },
@@ -36,6 +41,7 @@ const TILES = {
 
 const byId = (id) => document.getElementById(id);
 let history = []; // the newest is last, and only that one keeps its replicas
+let chosenWindow = null; // to break down, instead of the longest
 
 function element(tag, properties, ...children) {
   const { share, ...rest } = properties;
@@ -75,6 +81,8 @@ function curve(of, x, y) {
 const timeScale = (left, right) => (taken_s) =>
   right - ((right - left) * (history.at(-1).taken_s - taken_s)) / HISTORY_S;
 
+const label = (x, y, anchor, text, kind = "") => shape("text", { class: kind, x, y, "text-anchor": anchor }, text);
+
 function showFreshness(now) {
   const chart = byId("freshness");
   const [left, right, bottom] = [36, chart.clientWidth, chart.clientHeight - 18];
@@ -82,7 +90,6 @@ function showFreshness(now) {
   const x = timeScale(left, right);
   const y = (lag_s) => bottom * (1 - lag_s / top_s);
   const level = (kind, lag_s) => shape("line", { class: kind, x1: left, x2: right, y1: y(lag_s), y2: y(lag_s) });
-  const label = (x, y, anchor, text, kind = "") => shape("text", { class: kind, x, y, "text-anchor": anchor }, text);
   const step_s = top_s < 3 ? 0.5 : Math.ceil(top_s / 5);
   const ticks = Array.from({ length: Math.ceil(top_s / step_s) }, (_, index) => index * step_s);
   const outages = history.slice(1).flatMap((each, before) => {
@@ -113,6 +120,70 @@ function showTiles(now) {
   }
 }
 
+// A window's phases in their order, except that the rest before it comes last.
+const phasesOf = ({ window }) => Object.entries(window.phases).toSorted(([a], [b]) => (a === "rest") - (b === "rest"));
+const phaseClass = (name) => `phase ${name.split(" ")[0]} ${name.match(/[02468]$/) ? "even" : ""}`;
+const phaseName = (name) => element("span", { className: phaseClass(name) }, name);
+const isSame = (a, b) => a?.node === b?.node && a?.window.ended_s === b?.window.ended_s;
+
+function choose(timed) {
+  chosenWindow = isSame(timed, chosenWindow) ? null : timed;
+  show();
+}
+
+function showWindows(now) {
+  const chart = byId("windows");
+  const [left, right, bottom] = [36, chart.clientWidth, chart.clientHeight];
+  const drawn = history.filter((each) => each.longest_window);
+  const longest = drawn.map((each) => each.longest_window).toSorted((a, b) => b.window.wall_s - a.window.wall_s)[0];
+  const shown = chosenWindow ?? longest;
+  const top_s = Math.max(0.02, 1.05 * (longest?.window.wall_s ?? 0));
+  const x = timeScale(left, right);
+  const y = (time_s) => bottom * (1 - time_s / top_s);
+  const width = (0.8 * (right - left)) / HISTORY_S;
+  const step_s = Number((top_s / 3).toPrecision(1));
+  const ticks = Array.from({ length: Math.ceil(top_s / step_s) }, (_, index) => Number((index * step_s).toPrecision(2)));
+  const bar = ({ taken_s, longest_window: timed }) => {
+    const group = shape("g", { class: isSame(timed, shown) ? "chosen" : "" });
+    let end_s = 0;
+    group.append(...phasesOf(timed).map(([name, { wall_s }]) => shape("rect", {
+      class: phaseClass(name), x: x(taken_s) - width, width, y: y(end_s += wall_s), height: bottom - y(wall_s),
+    })));
+    group.onclick = () => choose(timed);
+    return group;
+  };
+  chart.replaceChildren(
+    ...ticks.flatMap((tick) => [
+      shape("line", { class: "grid", x1: left, x2: right, y1: y(tick), y2: y(tick) }),
+      label(left - 6, y(tick) + 4, "end", `${tick} s`),
+    ]),
+    ...drawn.map(bar),
+  );
+  const links = now.slow_windows.map((timed) => element("button", { className: "link", onclick: () => choose(timed) },
+    `${timeOfDay(timed.window.ended_s)}, ${seconds(timed.window.wall_s)}`));
+  byId("slow").replaceChildren(links.length ? "Unusually slow:" : "No window has been unusually slow.", ...links);
+  if (shown) showPhases(shown);
+}
+
+function showPhases(timed) {
+  const { node, cores, window } = timed;
+  const cell = (time_s) => meter(time_s / window.wall_s, milliseconds(time_s));
+  byId("window-title").textContent = chosenWindow ? "Chosen window" : "Longest window";
+  byId("window-note").textContent = `${seconds(window.wall_s)} on ${node}, at ${timeOfDay(window.ended_s)}`;
+  byId("phases").replaceChildren(
+    headings(["ms"], ["took", "ran", "core wait", "peer wait"]),
+    ...phasesOf(timed).map(([name, times]) => row(
+      phaseName(name), ...[times.wall_s, times.cpu_s / cores, times.core_wait_s / cores, times.peer_wait_s].map(cell))),
+  );
+  const means = cores > 1 ? `Ran and core wait are means over ${cores} cores. ` : "";
+  byId("phases-note").textContent = `${means}The host stole ${milliseconds(window.stolen_s)} ms.`;
+}
+
+function workerState(worker) {
+  const stuck = worker.phase_s > STUCK_S ? ` ${worker.phase} for ${Math.round(worker.phase_s)} s` : "";
+  return element("span", { className: "quiet" }, badge(worker.state), stuck);
+}
+
 function showWorkers(now) {
   const workers = now.replicas.flatMap((replica) =>
     replica.workers.map((worker) => ({ ...worker, replica, seat: `${replica.number}/${worker.partition}` })));
@@ -126,12 +197,12 @@ function showWorkers(now) {
   const urgency = (worker) => chosen.share(worker) + { fresh: 0, stale: 2, starting: 4, silent: 6 }[worker.state];
   const listed = areMany ? workers.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, EXTREME_ROWS) : workers;
   byId("workers").replaceChildren(
-    headings(["replica/partition", "node", "cores", "state"], columns.map((column) => column.name)),
+    headings(["seat", "node", "cores", "state"], columns.map((column) => column.name)),
     ...listed.map((worker) => row(
       worker.replica.state === "serving" ? worker.seat : `${worker.seat} (${worker.replica.state})`,
       worker.node ?? "–",
       count(worker.cores),
-      badge(worker.state),
+      workerState(worker),
       ...columns.map((column) => meter(column.share(worker), column.text(worker))))),
   );
   byId("maps").replaceChildren(...(areMany ? now.replicas : []).flatMap((replica) =>
@@ -189,7 +260,7 @@ function show() {
   if (!now) return;
   const model = now.replicas.find((replica) => replica.state === "serving")?.model ?? "–";
   byId("summary").textContent = `position ${whole(now.position)} · model ${model}`;
-  for (const part of [showFreshness, showTiles, showWorkers, showHubs, showLog]) part(now);
+  for (const part of [showFreshness, showTiles, showWindows, showWorkers, showHubs, showLog]) part(now);
 }
 
 async function get(path) {
@@ -234,6 +305,7 @@ async function refresh() {
   return PAUSE_MS;
 }
 
+byId("legend").append(...["route", "apply", "layer 1", "layer 2", "publish", "other", "rest"].map(phaseName));
 byId("measure").append(...MEASURES.map((measure) => new Option(measure.name)));
 byId("measure").addEventListener("change", show);
 addEventListener("resize", show);

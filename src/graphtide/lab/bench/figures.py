@@ -20,6 +20,7 @@ from graphtide.lab.bench.records import NOT_SAVED, Recording, Table
 from graphtide.lab.bench.roles import WORKER
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import Tally, total
+from graphtide.node.worker.phases import REST, PhaseTime
 from graphtide.node.worker.status import WorkerStatus
 
 MIB = 2**20
@@ -52,6 +53,13 @@ class Cost(msgspec.Struct):
     peak_worker_mib: float  # of the largest
     peak_all_workers_mib: float  # the sum of their peaks, whenever each came
     memory_growth: float  # all servers' peak in the last third, over their peak until then
+
+
+class Dataflow(msgspec.Struct):
+    """By the workers' own counts, from the start of the warm-up."""
+
+    busiest_thread_over_mean: float  # by CPU time; the mean is over cores, so idle ones count
+    mean_window: dict[str, PhaseTime]  # of the mean worker, without its rest
 
 
 class Served(msgspec.Struct):
@@ -130,14 +138,25 @@ def cost(scenario: Scenario, readings: list[Reading], peak_bytes: Mapping[str, i
     )
 
 
-def busiest_thread_over_mean(workers: list[tuple[WorkerStatus, WorkerStatus]]) -> float:
-    """Between two statuses of each worker. The mean is over their cores, so idle ones count."""
+def dataflow(workers: list[tuple[WorkerStatus, WorkerStatus]]) -> Dataflow:
+    """Between two statuses of each worker."""
     used = [
         after - before
         for old, new in workers
         for before, after in zip(old.thread_cpu_s, new.thread_cpu_s, strict=True)
     ]
-    return round(max(used) * sum(new.cores for _, new in workers) / sum(used), 3)
+    skew = round(max(used) * sum(new.cores for _, new in workers) / sum(used), 3)
+    windows = max(1, sum(new.counters.windows - old.counters.windows for old, new in workers))
+    totals: dict[str, PhaseTime] = defaultdict(PhaseTime)
+    for old, new in workers:
+        for phase, times in new.phases.totals.items():
+            totals[phase].add_between(old.phases.totals.get(phase, PhaseTime()), times)
+    means = {
+        phase: PhaseTime(*(each / windows for each in msgspec.structs.astuple(times)))
+        for phase, times in totals.items()
+        if times.wall_s and phase != REST
+    }
+    return Dataflow(skew, means)
 
 
 def served(second: int, tally: Tally) -> Served:

@@ -7,7 +7,7 @@ import msgspec
 from graphtide.cluster.status import ClusterStatus
 from graphtide.lab.bench.choices import Blow, Victim
 from graphtide.lab.bench.fault import Outage
-from graphtide.lab.bench.figures import Cost, Recovery, Second, Traffic
+from graphtide.lab.bench.figures import Cost, Dataflow, Recovery, Second, Traffic
 from graphtide.lab.bench.freshness import LAG_GROWTH_SECONDS
 from graphtide.lab.bench.replay import Checked
 from graphtide.lab.bench.rig import Rig
@@ -46,7 +46,7 @@ class Measurements(msgspec.Struct):
     traffic: Traffic
     cost: Cost
     exchange: Exchange | None  # unknown if a worker was restarted
-    busiest_thread_over_mean: float | None  # of the dataflow, by CPU time; likewise
+    dataflow: Dataflow | None  # likewise
     outage: Outage | None
     recovery: Recovery | None
     live_check: Checked

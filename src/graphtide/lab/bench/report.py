@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
+import msgspec
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 from rich.progress_bar import ProgressBar
@@ -10,7 +11,7 @@ from rich.spinner import Spinner
 from rich.table import Table
 
 from graphtide.lab.bench.board import Progress
-from graphtide.lab.bench.figures import Traffic
+from graphtide.lab.bench.figures import Dataflow, Traffic
 from graphtide.lab.bench.histogram import Spread
 from graphtide.lab.bench.outcome import Condition, Measurements, Outcome
 from graphtide.lab.bench.replay import Checked
@@ -167,8 +168,8 @@ def _details(found: Measurements) -> Iterator[tuple[str, str]]:
     yield "cores lost to others", f"{cost.cores_lost:.2f}"
     mean, worst = cost.busiest_worker_over_mean, cost.busiest_worker_over_mean_at_worst
     yield "busiest worker over mean", f"{mean:.2f}, and {worst:.2f} in the worst 3 s"
-    if found.busiest_thread_over_mean:
-        yield "busiest thread over mean", f"{found.busiest_thread_over_mean:.2f}"
+    if found.dataflow:
+        yield from _dataflow(found.dataflow)
     together, largest = cost.peak_all_workers_mib, cost.peak_worker_mib
     yield "workers' peak memory", f"{together:,.0f} MiB together, {largest:,.0f} the largest"
     yield "loading until fresh", f"{found.load_seconds} s"
@@ -180,6 +181,14 @@ def _details(found: Measurements) -> Iterator[tuple[str, str]]:
         yield "longest without an ack", f"{recovery.longest_without_ack_s} s"
         yield "fresh again after", f"{recovery.fresh_again_s} s"
         yield "read meanwhile", _spread(recovery.read)
+
+
+def _dataflow(dataflow: Dataflow) -> Iterator[tuple[str, str]]:
+    yield "busiest thread over mean", f"{dataflow.busiest_thread_over_mean:.2f}"
+    yield "mean window, ms", "   took     ran  core wait  peer wait"
+    for phase, each in dataflow.mean_window.items():
+        took, ran, core, peers = (1000 * time_s for time_s in msgspec.structs.astuple(each))
+        yield f"  {phase}", f"{took:7.1f} {ran:7.1f} {core:10.1f} {peers:10.1f}"
 
 
 def _spread(spread: Spread) -> str:

@@ -51,7 +51,7 @@ class Evidence(NamedTuple):
     meter: Meter
     outages: list[Outage]
     exchange: Exchange | None
-    busiest_thread_over_mean: float | None
+    dataflow: figures.Dataflow | None
     every_vertex: Rows
     status: ClusterStatus
 
@@ -144,8 +144,10 @@ def _exercise(
     after = local.status(folder)
     workers = _same_workers(before, after)
     exchange = _exchange(workers, recording) if workers else None
-    skew = figures.busiest_thread_over_mean(workers) if workers else None
-    return Evidence(load_seconds, recording, meter, outages, exchange, skew, every_vertex, after)
+    dataflow = figures.dataflow(workers) if workers else None
+    return Evidence(
+        load_seconds, recording, meter, outages, exchange, dataflow, every_vertex, after
+    )
 
 
 def _read_every_vertex(folder: Path, scenario: Scenario, recording: Recording) -> Rows:
@@ -207,7 +209,7 @@ def _conclude(
         traffic=figures.traffic(scenario, tallies),
         cost=figures.cost(scenario, meter.readings, meter.peak_bytes),
         exchange=evidence.exchange,
-        busiest_thread_over_mean=evidence.busiest_thread_over_mean,
+        dataflow=evidence.dataflow,
         outage=outage,
         recovery=figures.recovery(scenario, recording, outage) if was_upset else None,
         live_check=checks[0],

@@ -93,10 +93,12 @@ class Mesh:
 
     def _wait(self, poller: select.poll) -> list[tuple[int, int]]:
         began = time.monotonic()
-        while not (ready := poller.poll(REACH_CHECK_MS)):
-            for link in self._links:
-                link.check_reachable()
-        self._traffic.waited_s += time.monotonic() - began
+        try:
+            while not (ready := poller.poll(REACH_CHECK_MS)):
+                for link in self._links:
+                    link.check_reachable()
+        finally:
+            self._traffic.waited_s += time.monotonic() - began
         return ready
 
     def _count_round(self) -> None:

@@ -19,9 +19,10 @@ from graphtide.dataflow.worker import Worker
 from graphtide.graph.image import Image
 from graphtide.log.feed import LogFeed
 from graphtide.node import tuning
-from graphtide.node.exchange.mesh import Mesh
+from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.worker import pacing
 from graphtide.node.worker.dumps import Copy, Dumps
+from graphtide.node.worker.phases import JOIN, REST, PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.status import Timings
 
@@ -46,6 +47,9 @@ class Driver:
         self.worker = worker
         self.feed = feed
         self.timings = Timings()
+        self.traffic = Traffic()
+        self.timer = PhaseTimer(thread.native_ids, self.traffic)
+        worker.on_phase = self.timer.begin
         self.largest_hubs: dict[int, int] = {}
         self.fullness: dict[str, float] = {}
         self._hubs_due_s = 0.0
@@ -66,11 +70,14 @@ class Driver:
         return await asyncio.wrap_future(request)
 
     def _run(self, mesh: Mesh) -> NoReturn:
-        self._thread.step(partial(self._join, mesh))
-        while True:
-            if self.worker.recovering:
-                self._thread.step(partial(self._recover, mesh))
-            self._thread.step(partial(self._advance, mesh))
+        try:
+            self._thread.step(partial(self._join, mesh))
+            while True:
+                if self.worker.recovering:
+                    self._thread.step(partial(self._recover, mesh))
+                self._thread.step(partial(self._advance, mesh))
+        finally:
+            self.timer.end_window(self.worker.position, next_phase=JOIN)
 
     def _join(self, mesh: Mesh) -> None:
         logger.info("joined in %.2f s", _run_rounds(self.worker.join(self.feed), mesh))
@@ -89,9 +96,11 @@ class Driver:
         self._copy_if_asked()
         self._dump_if_agreed()
         if ended_s >= self._hubs_due_s:
+            self.timer.begin("statistics")
             self._hubs_due_s = ended_s + HUBS_INTERVAL_S
             self.largest_hubs = self.worker.graph.largest_hubs(HUBS_LISTED)
             self.fullness = self.worker.graph.fullness()
+        self.timer.end_window(self.worker.position)
         # Feeders set the pace. The others wait for them in the next window's first round.
         if isinstance(self.feed, LogFeed) and not self.feed.offer().behind:
             time.sleep(max(0.0, ended_s + pacing.rest_s(cost_s) - time.monotonic()))
@@ -100,6 +109,7 @@ class Driver:
         """Replay the log, up to the window that rebuilds the derived state and publishes it."""
         began_s = time.monotonic()
         while (cost_s := self._run_window(mesh)) is None:
+            self.timer.begin(REST)
             time.sleep(pacing.MIN_REST_S)  # the feed fills meanwhile, so this loses nothing
         logger.info(
             "published position %d after %.2f s of replay and %.2f s of rebuilding",
@@ -108,6 +118,7 @@ class Driver:
             cost_s,
         )
         self._audit(mesh)
+        self.timer.end_window(self.worker.position)
 
     def _run_window(self, mesh: Mesh) -> float | None:
         """Returns the seconds that the window cost, or None if it published nothing."""
@@ -125,21 +136,22 @@ class Driver:
 
     def _audit(self, mesh: Mesh) -> None:
         """Not part of a window's cost, which would earn it a rest of twice its length."""
-        self.timings.audit_s += _run_rounds(self.worker.audit(), mesh)
+        self.timer.begin("audit")
+        _run_rounds(self.worker.audit(), mesh)
 
     def _copy_if_asked(self) -> None:
         if self._image_requests.empty():
             return
         request = self._image_requests.get()
         if request.set_running_or_notify_cancel():
-            began_s = time.monotonic()
+            self.timer.begin("snapshot")
             request.set_result(self.worker.image())
-            self.timings.image_s += time.monotonic() - began_s
 
     def _dump_if_agreed(self) -> None:
         worker = self.worker
         ticket, worker.dump_ticket = worker.dump_ticket, self._dumps.take_ticket(worker.position)
         if ticket and not worker.recovering:
+            self.timer.begin("dump")
             began_s = time.monotonic()
             self._dumps.hold(Copy(ticket, *worker.embeddings()))
             logger.info("copied the embeddings for a dump in %.2f s", time.monotonic() - began_s)

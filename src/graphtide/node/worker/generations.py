@@ -13,7 +13,7 @@ from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, read_horizon
 from graphtide.log.messages import Progress, Room
 from graphtide.node.exchange.link import LinkBroken
-from graphtide.node.exchange.mesh import Mesh, Traffic
+from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.exchange.secure_socket import Connection
 from graphtide.node.worker.driver import Driver
@@ -30,7 +30,6 @@ class Generations:
     """Has the driver work in each generation that the tenure announces."""
 
     def __init__(self, tenure: Tenure, rendezvous: Rendezvous, driver: Driver, log: Log) -> None:
-        self.traffic = Traffic()
         self.joined: int | None = None  # the generation whose workers are all connected
         self._joined_s = 0.0
         self._tenure = tenure
@@ -46,7 +45,7 @@ class Generations:
             over = asyncio.create_task(generation.over.wait())
             connections = await self._meet(generation, over)
             if connections is not None:
-                mesh = Mesh(self._worker.index, connections, self.traffic)
+                mesh = Mesh(self._worker.index, connections, self._driver.traffic)
                 await self._work(generation, mesh, over)
                 await self._tenure.end(generation)
                 await self._start_over_if_trimmed()

@@ -208,8 +208,9 @@ class _Running(NamedTuple):
         status.stale = lag_s > FRESH_FOR_S
         status.lag_s = lag_s if math.isfinite(lag_s) else None
         status.counters = worker.counters
-        status.traffic = self.generations.traffic
+        status.traffic = self.driver.traffic
         status.timings = self.driver.timings
+        status.phases = self.driver.timer.record()
         status.reads = self.server.counters
         status.cpu_s, status.resident_bytes = time.process_time(), resident_bytes()
         if isinstance(self.driver.feed, LogFeed):

@@ -17,6 +17,7 @@ from graphtide.node.exchange.mesh import Traffic
 from graphtide.node.listener import Connections, Port
 from graphtide.node.reads.serving import ReadCounters
 from graphtide.node.worker.config import Seat
+from graphtide.node.worker.phases import PhaseRecord
 
 STATUS_SUBJECT = "workers.status"
 WARNING_AT = 0.7  # of any limit
@@ -26,12 +27,10 @@ MEMORY = "memory"  # the other limits are those of `Partition.fullness`
 
 @dataclass
 class Timings:
-    """Where the dataflow thread's time has gone."""
+    """What windows have cost, which sets the rests between them."""
 
     window_s: float = 0.0  # in all windows, from when their end was agreed
     recent_windows_s: list[float] = field(default_factory=list)  # the last is the newest
-    audit_s: float = 0.0
-    image_s: float = 0.0  # copying the graph for snapshots
 
 
 class WorkerStatus(msgspec.Struct, kw_only=True):
@@ -53,6 +52,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     counters: Counters = msgspec.field(default_factory=Counters)
     traffic: Traffic = msgspec.field(default_factory=Traffic)
     timings: Timings = msgspec.field(default_factory=Timings)
+    phases: PhaseRecord = msgspec.field(default_factory=PhaseRecord)
     reads: ReadCounters = msgspec.field(default_factory=ReadCounters)
     connections: dict[Port, Connections] = {}
     cpu_s: float = 0.0  # of the whole process
