@@ -33,6 +33,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [exchange.md](exchange.md): plain sockets against ZeroMQ
 - [worker-recovery.md](worker-recovery.md): generations, spares, and how long recovery takes
 - [freshness-and-pacing.md](freshness-and-pacing.md): proving freshness, and resting between windows
+- [dividing-a-machine.md](dividing-a-machine.md): how many cores a worker gets, through restarts and resizes
 - [sharing-a-core.md](sharing-a-core.md): reads, windows and snapshots in one process
 - [read-path.md](read-path.md): fewer messages for each read
 - [scattered-reads.md](scattered-reads.md): pauses and relays, and why there is no cache
@@ -65,6 +66,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 
 - [resuming-an-ingest.md](resuming-an-ingest.md): exactly once, when batches are cut by timing
 - [dumping.md](dumping.md): every embedding at one position, for a pause of half a second
+- [timing-windows.md](timing-windows.md): what each phase ran and waited for, without giving up the interpreter lock
 - [the-gateway.md](the-gateway.md): HTTP, tokens for many callers, and what metrics cost
 
 **Measuring and checking**

@@ -94,7 +94,10 @@ V1 = "3:cpuset:/x\n2:cpu,cpuacct:/pod/box", "/pod {}/v1 rw - cgroup cgroup rw,cp
     ],
 )
 def test_the_lowest_quota_of_a_cgroup_and_its_ancestors_counts(tmp_path, cgroups, files, allowed):
-    files = files | {"cgroup": cgroups[0], "mountinfo": f"37 36 0:33 {cgroups[1].format(tmp_path)}"}
+    files = files | {
+        "self/cgroup": cgroups[0],
+        "self/mountinfo": f"37 36 0:33 {cgroups[1].format(tmp_path)}",
+    }
     for name, content in files.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(content + "\n")

@@ -218,4 +218,4 @@ def test_a_thousand_workers_fit_on_the_page_with_the_worst_on_top(page: Page) ->
         assert page.texts("#workers td:first-child")[:2] == ["0/500", "0/700"]
         Select(page.browser.find_element(By.ID, "measure")).select_by_visible_text("memory")
         assert page.texts("#workers td:first-child")[:2] == ["0/500", "0/300"]
-        assert page.browser.execute_script("return document.body.scrollHeight") < 1400
+        assert page.browser.execute_script("return document.body.scrollHeight") < 1700

@@ -12,7 +12,8 @@ from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
-PROC = Path("/proc")
+from graphtide.node.cgroups import PROC, Cgroup, cgroup_of, own_cgroups
+
 RECOUNT_S = 10.0
 
 _WORKER_MODULE = b"graphtide.node.worker"
@@ -46,21 +47,17 @@ _VERSIONS = {
 }
 
 
-class _Cgroup(NamedTuple):
-    name: PurePosixPath
-    folder: Path
-    files: _Files
-
-    def free_bytes(self, machine_bytes: int) -> int | None:
-        """None if it sets no limit below the machine's."""
-        paths = [self.folder / name for name in self.files.limits]
-        texts = [path.read_text().strip() for path in paths if path.exists()]
-        limit = min((int(text) for text in texts if text != "max"), default=machine_bytes)
-        if limit >= machine_bytes:
-            return None
-        stat = _numbers(self.folder / "memory.stat")
-        cached = sum(stat.get(name, 0) for name in self.files.page_cache)
-        return max(0, limit - int((self.folder / self.files.usage).read_text()) + cached)
+def _free_bytes(cgroup: Cgroup, machine_bytes: int) -> int | None:
+    """None if it sets no limit below the machine's."""
+    files = _VERSIONS[cgroup.version]
+    paths = [cgroup.folder / name for name in files.limits]
+    texts = [path.read_text().strip() for path in paths if path.exists()]
+    limit = min((int(text) for text in texts if text != "max"), default=machine_bytes)
+    if limit >= machine_bytes:
+        return None
+    stat = _numbers(cgroup.folder / "memory.stat")
+    cached = sum(stat.get(name, 0) for name in files.page_cache)
+    return max(0, limit - int((cgroup.folder / files.usage).read_text()) + cached)
 
 
 class MemoryGauge:
@@ -69,7 +66,7 @@ class MemoryGauge:
     def __init__(self, limit_bytes: int | None = None, proc: Path = PROC) -> None:
         self._limit_bytes = limit_bytes
         self._proc = proc
-        self._cgroups: list[_Cgroup] = []
+        self._cgroups: list[Cgroup] = []
         self._workers: list[PurePosixPath] = []  # the cgroup of each on this machine
         self._recount_s = 0.0
 
@@ -84,12 +81,13 @@ class MemoryGauge:
         """This worker's share of what is free under each limit."""
         if time.monotonic() >= self._recount_s:
             self._recount_s = time.monotonic() + RECOUNT_S
-            self._cgroups, self._workers = list(_cgroups(self._proc)), list(_workers(self._proc))
+            self._cgroups = list(own_cgroups("memory", self._proc))
+            self._workers = list(_workers(self._proc))
         machine_kib = _numbers(self._proc / "meminfo")
         yield _share(machine_kib["MemAvailable:"] << 10, len(self._workers), "the machine")
         for cgroup in self._cgroups:
             try:
-                free_bytes = cgroup.free_bytes(machine_kib["MemTotal:"] << 10)
+                free_bytes = _free_bytes(cgroup, machine_kib["MemTotal:"] << 10)
             except OSError as error:  # this process has been moved, or may not look
                 logger.debug("cannot read the cgroup %s: %s", cgroup.name, error)
                 continue
@@ -113,33 +111,10 @@ def _numbers(path: Path) -> dict[str, int]:
     return {words[0]: int(words[1]) for words in map(str.split, path.read_text().splitlines())}
 
 
-def _cgroup_of(process: Path) -> tuple[str, PurePosixPath]:
-    """The type of file system that controls its memory, and its cgroup there."""
-    unified = "/"
-    listing = process / "cgroup"
-    for line in listing.read_text().splitlines() if listing.exists() else []:
-        _, controllers, name = line.split(":", 2)
-        if "memory" in controllers.split(","):
-            return "cgroup", PurePosixPath(name)
-        unified = unified if controllers else name
-    return "cgroup2", PurePosixPath(unified)
-
-
-def _cgroups(proc: Path) -> Iterator[_Cgroup]:
-    """This process's, and those above it. A container has only some of them mounted."""
-    version, own = _cgroup_of(proc / "self")
-    for line in (proc / "self/mountinfo").read_text().splitlines():
-        _, _, _, root, mount_point, *_, kind, _, options = line.split(" ")
-        if kind == version and (kind == "cgroup2" or "memory" in options.split(",")):
-            for name in (own, *own.parents):
-                if name.is_relative_to(root):
-                    yield _Cgroup(name, Path(mount_point, name.relative_to(root)), _VERSIONS[kind])
-
-
 def _workers(proc: Path) -> Iterator[PurePosixPath]:
     for process in proc.glob("[0-9]*"):
         try:
             if _WORKER_MODULE in (process / "cmdline").read_bytes().split(b"\0"):
-                yield _cgroup_of(process)[1]
+                yield cgroup_of(process, "memory")[1]
         except OSError as error:  # it has just exited, or is hidden
             logger.debug("cannot look at process %s: %s", process.name, error)

@@ -175,8 +175,8 @@ function showPhases(timed) {
     ...phasesOf(timed).map(([name, times]) => row(
       phaseName(name), ...[times.wall_s, times.cpu_s / cores, times.core_wait_s / cores, times.peer_wait_s].map(cell))),
   );
-  const means = cores > 1 ? `Ran and core wait are means over ${cores} cores. ` : "";
-  byId("phases-note").textContent = `${means}The host stole ${milliseconds(window.stolen_s)} ms.`;
+  const means = cores > 1 ? `Ran and core wait are per core, of ${cores}. ` : "";
+  byId("phases-note").textContent = `${means}Stolen: ${milliseconds(window.stolen_s)} ms.`;
 }
 
 function workerState(worker) {
