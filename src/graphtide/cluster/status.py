@@ -14,7 +14,7 @@ import msgspec
 from graphtide.cluster.settings import LOG_NAMES, log_addresses
 from graphtide.log.asking import SequencerStatus, sequencer_status
 from graphtide.log.connection import SYSTEM_USER, Log
-from graphtide.log.health import HealthReport, next_report
+from graphtide.log.health import HealthReport, gather_reports
 from graphtide.log.lineup import Lineup, read_lineup
 from graphtide.log.questions import if_answered
 from graphtide.log.registry import Description, Member, Registry, read_description, read_membership
@@ -255,7 +255,7 @@ async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
 
 async def _ask_log(log: Log, answers: Answers) -> None:
     answers.sequencer, answers.streams, answers.health = await asyncio.gather(
-        if_answered(sequencer_status(log)), stream_health(log), next_report(log)
+        if_answered(sequencer_status(log)), stream_health(log), gather_reports(log)
     )
 
 

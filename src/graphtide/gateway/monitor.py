@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from graphtide.gateway.sharing import Shared
 from graphtide.log.asking import SequencerStatus, sequencer_status
 from graphtide.log.connection import Log
-from graphtide.log.health import HealthReport, next_report
+from graphtide.log.health import HealthReport, gather_reports
 from graphtide.log.lineup import Lineup, read_lineup
 from graphtide.log.questions import if_answered
 from graphtide.log.registry import Registry
@@ -62,7 +62,7 @@ class Monitor:
             gather_store_connections(log, ANSWER_TIMEOUT_S),
         )
         (lineup, sequencer, streams, workers, relays, stores), health = await asyncio.gather(
-            answers, next_report(log)
+            answers, gather_reports(log)
         )
         lineup = lineup or (last.lineup if last else Lineup())
         self._last = Sample(

@@ -26,6 +26,7 @@ from graphtide.protocol.tokens import Role, password, role_claimed
 
 USERS = {Role.READ: "graphtide-read", Role.WRITE: "graphtide-write", Role.ADMIN: "graphtide"}
 SYSTEM_USER = "system"
+HUB_SUBJECT = "log.hub"  # the name of the only server that reaches both others, while that is so
 RETRY_PAUSE_S = 0.03
 MOST_PATIENCE_S = 3.0
 
@@ -192,6 +193,13 @@ class Log:
             for other in self._inboxes.keys() - {link}:
                 other.ping(functools.partial(self._move, link, other))
 
+    def _move_to_hub(self, link: Link, advice: Message) -> None:
+        """Nodes talk to each other through the servers, and none forwards between two others."""
+        if advice.body == link.server_name:
+            self._moved_at = self._loop.time()
+            if link is not self._current:
+                self._move(self._current, link)
+
     def _on_answer(self, message: Message) -> None:
         request = self._requests.get(message.subject)
         if request is None or request.done.done():
@@ -242,6 +250,8 @@ class Log:
             if accepted:
                 self._inboxes[link] = f"_INBOX.{secrets.token_hex(8)}"
                 link.subscribe(f"{self._inboxes[link]}.*", self._on_answer)
+                if self.role is Role.ADMIN:
+                    link.subscribe(HUB_SUBJECT, functools.partial(self._move_to_hub, link))
                 self._move(None, link)
                 await _until_dead(link)
         finally:

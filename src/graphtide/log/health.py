@@ -1,27 +1,29 @@
-"""What log nodes report about their disks, and what follows from that for writes.
+"""What log nodes report about their disks and links, and what follows for the sequencer.
 
 Each log node publishes a report several times a second, on itself and on the nodes that it hears.
 So a node whose server is down is still reported on. Servers that someone else runs publish none.
 """
 
 import asyncio
-import contextlib
+import math
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from typing import Literal
 
 import msgspec
 
-from graphtide.log.connection import Log
+from graphtide.log.connection import Log, happens_within
 from graphtide.log.streams import COPIES
 
 REPORT_LIFE_S = 2.0
+FAULT_LIFE_S = 0.4  # short: if the fit nodes die, an unfit one must soon take over
 
 _SUBJECT = "log.health"
-_REPORT_WAIT_S = 0.5
+_REPORT_WAIT_S = 0.3
 _QUORUM = COPIES // 2 + 1
 
 
-class DiskSpace(msgspec.Struct, frozen=True):
+class DiskSpace(msgspec.Struct, frozen=True, array_like=True):
     """The room on one log node's disk."""
 
     free_bytes: int = 0
@@ -32,14 +34,31 @@ class DiskSpace(msgspec.Struct, frozen=True):
         return self.free_bytes < self.needed_bytes
 
 
+class Fault(msgspec.Struct, frozen=True):
+    """What makes some nodes unfit to lead: see `graphtide.log.servers.leadership`."""
+
+    kind: Literal["slow disk", "cut link"]
+    nodes: tuple[str, ...]
+
+    @property
+    def awaited(self) -> str:
+        names = " and ".join(self.nodes)
+        if self.kind == "slow disk":
+            return f"the disk of {names} to be as fast as the others"
+        return f"the link between {names}"
+
+
 class HealthReport(msgspec.Struct, frozen=True):
     """The log nodes, as one of them sees them."""
 
     disks: dict[str, DiskSpace] = {}  # by node
+    fault: Fault | None = None
+    node: str = ""  # whose view this is
 
     def problems(self) -> dict[str, str]:
         """What each node in trouble is waiting for."""
-        return {
+        faulty = dict.fromkeys(self.fault.nodes, self.fault.awaited) if self.fault else {}
+        return faulty | {
             node: f"room on the disk of {node} ({disk.free_bytes >> 20} MiB are free, "
             f"and it needs {disk.needed_bytes >> 20})"
             for node, disk in sorted(self.disks.items())
@@ -52,9 +71,15 @@ class LogHealth:
 
     def __init__(self) -> None:
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
+        self._unfit_s: dict[str, float] = {}  # when each node was last said to be
 
     def note(self, report: HealthReport, now_s: float) -> None:
         self._disks |= {node: (disk, now_s) for node, disk in report.disks.items()}
+        self._unfit_s |= dict.fromkeys(report.fault.nodes if report.fault else (), now_s)
+
+    def is_unfit(self, node: str, now_s: float) -> bool:
+        """Whether the node should leave leading to others."""
+        return now_s - self._unfit_s.get(node, -math.inf) < FAULT_LIFE_S
 
     def refusal(self, now_s: float) -> str | None:
         """Why writes must be refused, if they must. One full disk is left to fail on its own."""
@@ -79,10 +104,19 @@ def watching_reports(
     return log.subscription(_SUBJECT, lambda message: on_report(decoder.decode(message.body)))
 
 
-async def next_report(log: Log) -> HealthReport:
-    """The next report from any node, or an empty one if none comes in time."""
-    reports: asyncio.Queue[HealthReport] = asyncio.Queue()
-    with watching_reports(log, reports.put_nowait), contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_REPORT_WAIT_S):
-            return await reports.get()
-    return HealthReport()
+async def gather_reports(log: Log) -> HealthReport:
+    """One report from each node that sends one in time, put together."""
+    reports: dict[str, HealthReport] = {}
+    are_all_in = asyncio.Event()
+
+    def note(report: HealthReport) -> None:
+        reports[report.node] = report
+        if len(reports) == COPIES:
+            are_all_in.set()
+
+    with watching_reports(log, note):
+        await happens_within(are_all_in, _REPORT_WAIT_S)
+    return HealthReport(
+        {node: disk for each in reports.values() for node, disk in each.disks.items()},
+        next((each.fault for each in reports.values() if each.fault), None),
+    )

@@ -23,6 +23,7 @@ _HEADER_START = b"NATS/1.0"
 # Sizes have at most eight digits, so whatever answers at a server's address cannot fill the memory.
 _DELIVERY = re.compile(rb"(H)?MSG ([^ ]+) (\d{1,18}) +(?:([^ ]+) +)?(?(1)(\d{1,8}) )(\d{1,8})")
 _MAX_LINE_BYTES = 1 << 16
+_SERVER_NAME = re.compile(rb'"server_name":"([^"]+)"')
 _STATUS = re.compile(rb"NATS/1\.0 (\d{3})")
 
 
@@ -57,6 +58,7 @@ class Link(asyncio.Protocol):
         self.ready: asyncio.Future[bool] = self._loop.create_future()
         self.closed = asyncio.Event()
         self.unauthorized = False
+        self.server_name = b""
         self._login = {"user": user, "pass": password}
         self._transport: asyncio.Transport
         self._handlers: dict[int, Handler] = {}
@@ -149,6 +151,8 @@ class Link(asyncio.Protocol):
             self._pong_callbacks.popleft()()
         elif line.startswith(b"-ERR 'Authorization"):
             self.unauthorized = True  # after any fatal error the server hangs up by itself
+        elif line.startswith(b"INFO ") and (named := _SERVER_NAME.search(line)):
+            self.server_name = named[1]
         elif not line.startswith((b"INFO ", b"-ERR ")):
             self.abort()
 

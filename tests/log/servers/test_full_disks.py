@@ -11,7 +11,7 @@ import pytest
 
 from graphtide.cluster.status import survey
 from graphtide.lab.chaos import disks, sandbox
-from graphtide.log.health import REPORT_LIFE_S, DiskSpace, HealthReport, LogHealth, next_report
+from graphtide.log.health import REPORT_LIFE_S, DiskSpace, HealthReport, LogHealth, gather_reports
 from graphtide.log.servers.disk import LogDisk
 from graphtide.log.servers.inspection import would_fit_afresh
 from graphtide.log.servers.quorum import Holding, Presence
@@ -54,7 +54,7 @@ async def write_until_saved(history, label) -> None:
 
 
 async def until_reported_low(log, nodes) -> None:
-    while set((await next_report(log)).problems()) != set(nodes):
+    while set((await gather_reports(log)).problems()) != set(nodes):
         pass
 
 

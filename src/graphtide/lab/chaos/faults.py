@@ -76,6 +76,12 @@ def cut_some_links(strike: Strike) -> None:
     )
 
 
+def cut_log_link(strike: Strike) -> None:
+    """The victim loses one other log node, and nothing else."""
+    others = [node for node in strike.rig.config.shape.log_names() if node != strike.victim]
+    _split(strike, [strike.victim], [strike.rng.choice(others)])
+
+
 def maroon(strike: Strike) -> None:
     """A client, and a worker or a whole replica, are left alone with a leader that is deposed."""
     workers = [each.worker for each in strike.rig.status().nodes if each.worker]

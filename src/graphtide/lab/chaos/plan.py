@@ -69,6 +69,7 @@ KINDS = {
     "deafen": Kind(faults.deafen, ANY_ROLE, needs_sandbox=True),
     "mute": Kind(faults.mute, ANY_ROLE, needs_sandbox=True),
     "cut-some-links": Kind(faults.cut_some_links, ANY_ROLE, needs_sandbox=True),
+    "cut-log-link": Kind(faults.cut_log_link, LOG_ROLES, needs_sandbox=True),
     "maroon": Kind(faults.maroon, LEADER_ROLES, needs_sandbox=True),
     "fill-disk": Kind(faults.fill_disk, (*LOG_ROLES, Role.WORKER), needs_sandbox=True),
     "nearly-fill-disk": Kind(faults.nearly_fill_disk, LOG_ROLES, needs_sandbox=True),

@@ -48,7 +48,7 @@ class LogDisk:
         descriptor = os.open(self._note, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
             os.ftruncate(descriptor, os.write(descriptor, _note_text(progress)))
-            os.fdatasync(descriptor)
+            os.fsync(descriptor)  # as the server does, so that it takes as long
         finally:
             os.close(descriptor)
 

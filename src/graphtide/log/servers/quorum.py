@@ -61,6 +61,13 @@ class Holding(msgspec.Struct, frozen=True):
         return self.messages > 0 and self.gone >= self.first_seq
 
 
+class SyncTimes(msgspec.Struct, frozen=True, array_like=True):
+    """How long a node's disk takes to sync a small write."""
+
+    best_s: float = 0.0  # in the last moment
+    typical_s: float = 0.0  # over the last seconds, and never less than `best_s`
+
+
 class Presence(msgspec.Struct, frozen=True):
     """What a log node tells the others, several times a second."""
 
@@ -74,6 +81,8 @@ class Presence(msgspec.Struct, frozen=True):
     is_whole: bool = False  # its server is answering, and has been found to hold every record
     refills: int = 0  # how often this process has discarded its copy
     disk: DiskSpace = DiskSpace()
+    syncs: SyncTimes = SyncTimes()
+    heartbeat: int = 0  # how many of these its process has sent
 
     @property
     def standing(self) -> tuple[bool, int, str]:
@@ -141,14 +150,19 @@ class Elections:
     def __init__(self) -> None:
         self._leaderless: dict[str, tuple[float, float]] = {}  # when to call, and the next wait
 
-    def due(self, own: Presence, peers: Sequence[Presence], now_s: float) -> dict[str, int]:
-        """The groups to call an election in, each with a term that is newer than any in use."""
+    def due(
+        self, own: Presence, peers: Sequence[Presence], now_s: float, caller: str | None = None
+    ) -> dict[str, int]:
+        """The groups to call an election in, each with a term that is newer than any in use.
+
+        The first node calls them, once all agree on who is present, unless a `caller` is named.
+        """
         # One that is heard but hears nobody is as good as gone, though its heartbeats go on.
         deaf = {peer.node for peer in peers if peer.hears == {peer.node}}
         witnesses = [own, *(peer for peer in peers if peer.groups and peer.node not in deaf)]
         present = own.hears - deaf
         agreed = len(witnesses) > 1 and all(each.hears - deaf == present for each in witnesses)
-        if not agreed or own.node != min(present):
+        if own.node != (caller or (agreed and min(present))):
             self._leaderless.clear()
             return {}
         calls = {}

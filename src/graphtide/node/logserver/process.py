@@ -11,23 +11,24 @@ import logging
 import math
 import os
 import re
+import time
 from pathlib import Path
 
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.health import HealthReport, publish_report
 from graphtide.log.servers.disk import TRUST_FILE, LogDisk, is_out_of_room
 from graphtide.log.servers.inspection import Inspector, may_discard, may_step_out, would_fit_afresh
+from graphtide.log.servers.leadership import SyncTimer
 from graphtide.log.servers.quorum import (
     META_GROUP,
     Backtracking,
     Door,
-    Elections,
     Holding,
     Presence,
     RaftGroup,
     Start,
 )
-from graphtide.log.servers.raft import call_election, holdings, raft_groups
+from graphtide.log.servers.raft import holdings, raft_groups
 from graphtide.log.servers.setup import (
     ServerConfig,
     TlsFiles,
@@ -40,6 +41,7 @@ from graphtide.node.children import bound_to_this_process
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver.output import lines, one_line_pipe
 from graphtide.node.logserver.presence import SILENCE_S, Neighbours
+from graphtide.node.logserver.steering import Steering
 from graphtide.node.startup import read_config
 from graphtide.protocol import tls
 from graphtide.protocol.certificates import host_identity
@@ -89,12 +91,14 @@ class LogServer:
         self._holdings: dict[str, Holding] = {}
         self._inspector = Inspector()
         self._answered_s = 0.0
+        self._heartbeat = 0
+        self._steering = Steering()
+        self._syncs = SyncTimer()
 
     async def run(self) -> None:
         """Never returns."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_in_touch())
-            tasks.create_task(self._keep_reporting())
             tasks.create_task(self._watch_space())
             failures = unexplained = 0
             while True:
@@ -123,6 +127,8 @@ class LogServer:
             is_whole=bool(groups) and self._inspector.is_whole,
             refills=self._refills,
             disk=self._space,
+            syncs=self._syncs.times(time.monotonic()),
+            heartbeat=self._heartbeat,
         )
 
     def _is_verified(self) -> bool:
@@ -133,23 +139,16 @@ class LogServer:
         return len(self._presence().hears) > len(self._config.peers)
 
     async def _keep_in_touch(self) -> None:
-        elections = Elections()
+        log = Log([self._url], self._config.token)
         while True:
-            own = self._presence()
+            self._heartbeat += 1
+            own, peers = self._presence(), self._neighbours.present()
             self._neighbours.tell(own)
             if self._system:
                 self._system.ping(self._note_answer)
-                due = elections.due(own, self._neighbours.present(), self._now())
-                for group, term in due.items():
-                    logger.info("calling an election in %s, for term %d", group, term)
-                    call_election(self._system, group, term)
-            await asyncio.sleep(TICK_S)
-
-    async def _keep_reporting(self) -> None:
-        log = Log([self._url], self._config.token)
-        while True:
-            nodes = [self._presence(), *self._neighbours.present()]
-            publish_report(log, HealthReport({each.node: each.disk for each in nodes}))
+            self._steering.steer(self._system, log, own, peers, self._now())
+            disks = {each.node: each.disk for each in [own, *peers]}
+            publish_report(log, HealthReport(disks, self._steering.fault, own.node))
             await asyncio.sleep(TICK_S)
 
     async def _watch_space(self) -> None:
@@ -231,6 +230,7 @@ class LogServer:
                     tasks.create_task(self._relay_output(server, output))
                     tasks.create_task(self._sample(self._system))
                     tasks.create_task(self._inspect(self._system))
+                    tasks.create_task(self._keep_saving_progress())
         except* _ServerFailed as failed:
             failure = failed.exceptions[0]
         finally:
@@ -254,7 +254,7 @@ class LogServer:
         raise _ServerFailed(f"it ended with status {await server.wait()}")
 
     async def _sample(self, system: Log) -> None:
-        """Keep `_groups` and the note of progress up to date."""
+        """Keep `_groups` up to date."""
         most_groups, whole_s = 1, math.inf  # JetStream always has a group of its own
         backtracking = Backtracking()
         while True:
@@ -271,7 +271,7 @@ class LogServer:
             if (slow := backtracking.slow_groups(self._groups)) and self._hears_all():
                 self._is_suspect = True
                 raise _ServerFailed(f"a new copy is quicker than undoing what it led in {slow[0]}")
-            await asyncio.gather(self._save_progress(), asyncio.sleep(_SAMPLE_INTERVAL_S))
+            await asyncio.sleep(_SAMPLE_INTERVAL_S)
 
     async def _inspect(self, system: Log) -> None:
         """Asking takes each stream's lock, so this also finds a server that is deadlocked."""
@@ -281,6 +281,7 @@ class LogServer:
             await asyncio.sleep(_HOLDINGS_INTERVAL_S if is_whole else _DOUBTFUL_INTERVAL_S)
             try:
                 self._holdings = await holdings(system, self._config.node)
+                await self._steering.learn_groups(system, self._config.node)
             except NoAnswer as error:
                 logger.debug("the server does not answer: %s", error)
                 self._holdings = {}
@@ -300,15 +301,20 @@ class LogServer:
         if self._is_suspect and may_step_out(self._presence(), peers):
             raise _ServerFailed("its copy is suspect, and the others can do without it")
 
-    async def _save_progress(self) -> None:
-        applied = sum(group.applied for name, group in self._groups.items() if name != META_GROUP)
-        if applied > self._progress:
-            self._progress = applied
+    async def _keep_saving_progress(self) -> None:
+        """Even if there is none, since this is also how the disk is timed."""
+        while True:
+            streams = [group for name, group in self._groups.items() if name != META_GROUP]
+            self._progress = max(self._progress, sum(group.applied for group in streams))
             try:
-                await asyncio.to_thread(self._disk.save_progress, applied)
+                await asyncio.gather(asyncio.to_thread(self._save_progress), asyncio.sleep(TICK_S))
             except OSError as error:
                 kind = _DiskFull if is_out_of_room(error) else _ServerFailed
                 raise kind(f"its disk fails: {error}") from error
+
+    def _save_progress(self) -> None:
+        with self._syncs.timing(time.monotonic):
+            self._disk.save_progress(self._progress)
 
 
 def _tells_of(trouble: re.Pattern[bytes], line: bytes, folder: Path) -> bool:

@@ -37,6 +37,8 @@ from graphtide.node.startup import read_config
 
 TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldom collide
 
+_HANDOVER_S = (0.15, 0.25)  # instead, after a cut from a node that is unfit to lead
+_LAST_RESORT_S = 1.0  # more, before such a node takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
 _REPLY_PREFIXES = "_INBOX.", "_R_."  # the second leads to another account
 _APPEND_PATIENCE_S = 0.2
@@ -68,13 +70,23 @@ class Sequencer:
 
     async def _stand_by(self) -> None:
         """Keep the ledger up to date, until cuts have stopped coming."""
-        patience_s = random.uniform(*TAKEOVER_S)
-        heard_s = self._now()
+        takeover_s, handover_s = random.uniform(*TAKEOVER_S), random.uniform(*_HANDOVER_S)
+        heard_s, leader = self._now(), ""
+
+        def patience_s() -> float:
+            if self._is_unfit(self._config.node):
+                return takeover_s + _LAST_RESORT_S
+            return handover_s if self._is_unfit(leader) else takeover_s
+
         with CutReader(self._log, self._ledger.index + 1).listening() as reader:
-            while self._now() - heard_s < patience_s:
+            while self._now() - heard_s < patience_s():
                 for cut in await reader.read():
                     self._ledger.apply(cut)
-                    heard_s = self._now() if cut else heard_s
+                    if cut:
+                        heard_s, leader = self._now(), cut.sequencer
+
+    def _is_unfit(self, node: str) -> bool:
+        return self._health.is_unfit(node, self._now())
 
     async def _lead(self) -> None:
         """Claim the next cut, and if that succeeds, serve until another sequencer does the same."""
@@ -95,9 +107,11 @@ class Sequencer:
             await self._serve(term)
             for chore in chores:
                 chore.cancel()
-        logger.info("fenced after cut %d", self._ledger.index)
+        logger.info("standing by after cut %d", self._ledger.index)
 
     async def _serve(self, term: Term) -> None:
+        """Until it is fenced, or its node becomes unfit to lead."""
+        is_last_resort = self._is_unfit(self._config.node)
         with contextlib.ExitStack() as stack:
             for index, shard in enumerate(SHARDS):
                 on_stored = functools.partial(self._on_stored, term, index)
@@ -105,7 +119,7 @@ class Sequencer:
             on_request = functools.partial(self._on_request, term)
             for subject in (WRITERS_SUBJECT, NODES_SUBJECT):
                 stack.enter_context(self._log.subscription(subject, on_request))
-            while True:
+            while is_last_resort or not self._is_unfit(self._config.node):
                 while (wait_s := term.due_s() - self._now()) > 0:
                     self._request_arrived.clear()
                     await happens_within(self._request_arrived, wait_s)
