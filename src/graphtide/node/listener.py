@@ -31,7 +31,8 @@ BACKLOG = 4096
 _WANTED_DESCRIPTORS = 1 << 16
 _SWEEP_S = 0.5
 _TURN = 64, 64  # the most callers that are attended to, and that are accepted
-_TURN_IN_A_FLOOD = 1, 256
+_TURN_IN_A_FLOOD = 4, 256
+_TURN_WITH_THREADS = 1, 256  # starting a thread waits for the scheduler
 
 Port = Literal["http", "reads", "relay", "exchange", "store", "loader"]
 
@@ -122,8 +123,9 @@ class Listener:
         loop = asyncio.get_running_loop()
 
         def take_turn() -> None:
+            turn = _TURN_IN_A_FLOOD if time.monotonic() < self._flooded_until_s else _TURN
             try:
-                for caller in self._poll(0):
+                for caller in self._poll(0, *turn):
                     self._tasks.add(task := loop.create_task(attend(caller)))
                     task.add_done_callback(self._end_task)
             except OSError as error:
@@ -167,7 +169,7 @@ class Listener:
         while not self._is_closed:
             self._drop_overdue()
             try:
-                for caller in self._poll(_SWEEP_S):
+                for caller in self._poll(_SWEEP_S, *_TURN_WITH_THREADS):
                     start_thread(caller)
             except OSError as error:
                 if not self._is_closed:
@@ -195,7 +197,7 @@ class Listener:
         self._events.close()
         self._socket.close()
 
-    def _poll(self, timeout_s: float) -> Iterator[Caller]:
+    def _poll(self, timeout_s: float, attended: int, accepted: int) -> Iterator[Caller]:
         """The callers that have just sent their first bytes. Raises `OSError` if it cannot accept.
 
         In all our protocols the caller speaks first, so until then it costs only a descriptor.
@@ -203,8 +205,6 @@ class Listener:
         turn, those of quiet hosts first, and accepting keeps up.
         """
         ready = [descriptor for descriptor, _ in self._events.poll(timeout_s, MAX_STRANGERS + 1)]
-        is_flood = time.monotonic() < self._flooded_until_s
-        attended, accepted = _TURN_IN_A_FLOOD if is_flood else _TURN
         callers = [self._silent[each] for each in ready if each in self._silent]
         callers.sort(key=lambda each: (self._strangers_by_host[each.host], each.deadline_s))
         yield from filter(self._has_spoken, callers[:attended])
