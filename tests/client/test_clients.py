@@ -19,6 +19,7 @@ from graphtide.client.columns import edge_updates, vertex_updates
 from graphtide.log import registry
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import ACCESS_FILE, Access
+from graphtide.protocol.tokens import Role, narrow
 from graphtide.protocol.updates import Op, Schema, check
 from tests.client import forks
 from tests.client.fakes import WIDTH, FakeWorker, on_loop, rows_at
@@ -223,6 +224,15 @@ async def test_writes_in_flight_are_bounded_and_the_backlog_is_counted(cluster, 
         assert client.backlog == Backlog(write_bytes=68, reads=1)
         assert list(map(type, await ending)) == [int, int, graphtide.Overloaded, Unavailable]
         assert client.backlog == Backlog()
+
+
+def test_a_write_that_a_server_keeps_refusing_says_why(cluster, monkeypatch):
+    monkeypatch.setattr("graphtide.log.asking.subject_for", lambda _: "forbidden")
+    with (
+        graphtide.connect(cluster.folder, token=narrow(cluster.token, Role.WRITE)) as client,
+        pytest.raises(OutcomeUnknown, match=r"Permissions Violation.*forbidden"),
+    ):
+        client.remove_vertices([1], timeout=2)
 
 
 @pytest.mark.parametrize("scenario", forks.SCENARIOS)

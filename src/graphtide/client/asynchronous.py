@@ -28,7 +28,7 @@ from graphtide.log.registry import Description, Registry, read_description
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.errors import Error, InvalidInput, Unauthorized, Unavailable
+from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Unauthorized, Unavailable
 from graphtide.protocol.forking import abandon, this_process
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Op, Updates, check, check_ids, encode
@@ -98,8 +98,12 @@ class _Session:
     ) -> int:
         self.backlog.write_bytes += len(record)  # which is never empty
         self._not_writing.clear()
+        began_s = self.loop.time()
         try:
             return await self._writer.write(record, writer, sequence, timeout_s)
+        except OutcomeUnknown as error:
+            error.reason = self._log.error_since(began_s)
+            raise
         finally:
             self.backlog.write_bytes -= len(record)
             if not self.backlog.write_bytes:

@@ -11,6 +11,7 @@ import contextlib
 import functools
 import itertools
 import logging
+import math
 import random
 import secrets
 import ssl
@@ -36,6 +37,7 @@ _RECONNECT_PAUSE_S = 0.25
 _PING_INTERVAL_S = 2.0
 _PONG_TIMEOUT_S = 5.0
 _LEAST_STAY_S = 0.2
+_WARNING_INTERVAL_S = 10.0
 _NO_RESPONDERS = 503
 
 logger = logging.getLogger(__name__)
@@ -82,6 +84,7 @@ class _Subscription:
 @dataclass
 class _Request:
     link: Link
+    subject: str
     is_last: Callable[[Message], bool]
     done: asyncio.Future[None]
     answers: list[Message] = field(default_factory=list)
@@ -106,6 +109,8 @@ class Log:
         self._inboxes: dict[Link, str] = {}  # of the open links
         self._current: Link | None = None
         self._moved_at = 0.0
+        self._error = ""  # the last that any server gave
+        self._error_at_s = self._warned_at_s = -math.inf
         self._subscriptions: set[_Subscription] = set()
         self._requests: dict[str, _Request] = {}
         self._request_ids = itertools.count()
@@ -169,7 +174,9 @@ class Log:
         failure = "no server is reachable"
         if link := self._current:
             inbox = f"{self._inboxes[link]}.{next(self._request_ids)}"
-            request = self._requests[inbox] = _Request(link, is_last, self._loop.create_future())
+            request = self._requests[inbox] = _Request(
+                link, subject, is_last, self._loop.create_future()
+            )
             timer = self._loop.call_later(timeout_s, request.finish, "timed out")
             try:
                 link.publish(subject, body, inbox, headers)
@@ -200,6 +207,23 @@ class Log:
             if link is not self._current:
                 self._move(self._current, link)
 
+    def error_since(self, since_s: float) -> str:
+        """The last thing that a server refused since that time of the loop's, or else nothing."""
+        return f"a log server refused: {self._error}" if self._error_at_s >= since_s else ""
+
+    def _on_error(self, link: Link, reason: str) -> None:
+        """Callers retry whatever fails, so without a warning a refusal would look like silence."""
+        now_s = self._loop.time()
+        self._error, self._error_at_s = reason, now_s
+        has_logged_in = self._first_contact.done() and self._first_contact.result()
+        is_raised = link.unauthorized and not has_logged_in  # by `opened`
+        if not is_raised and now_s - self._warned_at_s > _WARNING_INTERVAL_S:
+            self._warned_at_s = now_s
+            logger.warning("%s", self.error_since(now_s))
+        for request in self._requests.values():
+            if request.link is link and f'Publish to "{request.subject}"' in reason:
+                request.finish(reason)
+
     def _on_answer(self, message: Message) -> None:
         request = self._requests.get(message.subject)
         if request is None or request.done.done():
@@ -226,7 +250,7 @@ class Log:
             try:
                 async with asyncio.timeout(_HANDSHAKE_S):
                     _, link = await self._loop.create_connection(
-                        lambda: Link(*self._login), host, port, ssl=context
+                        lambda: Link(*self._login, self._on_error), host, port, ssl=context
                     )
                 await self._use(link)
             except ssl.SSLCertVerificationError as error:
@@ -260,7 +284,7 @@ class Log:
             self._move(link, next(iter(self._inboxes), None))
             for request in self._requests.values():
                 if request.link is link:
-                    request.finish("the link was lost")
+                    request.finish(link.error or "the link was lost")
 
 
 async def connect(urls: Sequence[str], token: str, user: str | None = None) -> Log:

@@ -7,6 +7,7 @@ so a paused server cannot exhaust a client's memory. Handlers run on the event l
 
 import asyncio
 import itertools
+import math
 import re
 from collections import deque
 from collections.abc import Callable
@@ -24,6 +25,7 @@ _HEADER_START = b"NATS/1.0"
 _DELIVERY = re.compile(rb"(H)?MSG ([^ ]+) (\d{1,18}) +(?:([^ ]+) +)?(?(1)(\d{1,8}) )(\d{1,8})")
 _MAX_LINE_BYTES = 1 << 16
 _SERVER_NAME = re.compile(rb'"server_name":"([^"]+)"')
+_MAX_PAYLOAD = re.compile(rb'"max_payload": ?(\d{1,18})')
 _STATUS = re.compile(rb"NATS/1\.0 (\d{3})")
 
 
@@ -53,12 +55,18 @@ Handler = Callable[[Message], None]
 class Link(asyncio.Protocol):
     """`ready` tells whether the server accepted us, and `closed` when the link has ended."""
 
-    def __init__(self, user: str, password: str) -> None:
+    def __init__(
+        self, user: str, password: str, on_error: Callable[["Link", str], None] = lambda *_: None
+    ) -> None:
+        """`on_error` is given the server's words for each thing that it refuses."""
+        self._on_error = on_error
         self._loop = asyncio.get_running_loop()
         self.ready: asyncio.Future[bool] = self._loop.create_future()
         self.closed = asyncio.Event()
         self.unauthorized = False
         self.server_name = b""
+        self.error = ""  # why the server is hanging up, if it has said
+        self._max_payload_bytes = math.inf
         self._login = {"user": user, "pass": password}
         self._transport: asyncio.Transport
         self._handlers: dict[int, Handler] = {}
@@ -71,11 +79,20 @@ class Link(asyncio.Protocol):
     def publish(
         self, subject: str, body: bytes, reply: str = "", headers: dict[str, str] | None = None
     ) -> None:
-        """Send a message, if the link is still open."""
-        if headers:
-            lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-            block = _HEADER_START + _END + lines.encode() + _END
-            start = f"HPUB {subject} {reply} {len(block)} {len(block) + len(body)}\r\n"
+        """Send a message, if the link is still open.
+
+        One that is too large is refused here. The server would hang up on every other request
+        too, and its reason is often lost in the reset.
+        """
+        lines = (
+            "".join(f"{name}: {value}\r\n" for name, value in headers.items()) if headers else ""
+        )
+        block = _HEADER_START + _END + lines.encode() + _END if lines else b""
+        if (size := len(block) + len(body)) > self._max_payload_bytes:
+            limit = f"{size:,} bytes, and its max_payload is {self._max_payload_bytes:,}"
+            self._on_error(self, f'Maximum Payload Violation for Publish to "{subject}": {limit}')
+        elif block:
+            start = f"HPUB {subject} {reply} {len(block)} {size}\r\n"
             self._send(start.encode() + block, body, _END)
         else:
             self._send(f"PUB {subject} {reply} {len(body)}\r\n".encode(), body, _END)
@@ -149,11 +166,17 @@ class Link(asyncio.Protocol):
             self._send(b"PONG\r\n")
         elif line == b"PONG" and self._pong_callbacks:
             self._pong_callbacks.popleft()()
-        elif line.startswith(b"-ERR 'Authorization"):
-            self.unauthorized = True  # after any fatal error the server hangs up by itself
-        elif line.startswith(b"INFO ") and (named := _SERVER_NAME.search(line)):
-            self.server_name = named[1]
-        elif not line.startswith((b"INFO ", b"-ERR ")):
+        elif line.startswith(b"-ERR "):  # after a fatal one the server hangs up by itself
+            reason = line.removeprefix(b"-ERR ").strip(b"'").decode(errors="replace")
+            self.unauthorized |= reason.startswith("Authorization")
+            self.error = "" if reason.startswith("Permissions") else reason
+            self._on_error(self, reason)
+        elif line.startswith(b"INFO "):
+            if named := _SERVER_NAME.search(line):
+                self.server_name = named[1]
+            if limit := _MAX_PAYLOAD.search(line):
+                self._max_payload_bytes = int(limit[1])
+        else:
             self.abort()
 
     def _settle(self, accepted: bool) -> None:

@@ -32,10 +32,12 @@ class OutcomeUnknown(Error):
         super().__init__(writer, sequence)
         self.writer = writer
         self.sequence = sequence
+        self.reason = ""  # if more is known than that it timed out
 
     def __str__(self) -> str:
+        reason = f" ({self.reason})" if self.reason else ""
         return (
-            "the write may or may not have been saved; repeat it with "
+            f"the write may or may not have been saved{reason}; repeat it with "
             f"writer={self.writer!r}, sequence={self.sequence}"
         )
 

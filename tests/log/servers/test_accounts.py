@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import AsyncIterator, Iterator
 
 import msgspec
@@ -99,3 +100,24 @@ def test_only_the_registry_is_overheard(cluster: LogCluster, role: Role) -> None
 def test_a_read_token_logs_in_as_no_other_user(cluster: LogCluster, user: str) -> None:
     with pytest.raises(Unauthorized):
         asyncio.run(connect(cluster.urls, narrow(cluster.token, Role.READ), user))
+
+
+@pytest.mark.parametrize(
+    ("subject", "size", "reason"),
+    [
+        (f"{ORDER.name}.cut", 0, "Permissions Violation"),
+        (f"{SHARDS[0].name}.parcel", 9 << 20, "Maximum Payload Violation.*8,388,608"),
+        ("x" * 5000, 0, "(?i)maximum control line"),  # for which the server hangs up
+    ],
+    ids=["permission", "payload", "fatal"],
+)
+def test_a_refusal_is_reported_with_the_servers_reason(
+    cluster: LogCluster, subject: str, size: int, reason: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def ask() -> None:
+        async with connected_as(cluster, Role.WRITE) as guest:
+            with pytest.raises(NoAnswer, match=reason):
+                await guest.request(subject, bytes(size), 20)
+
+    asyncio.run(ask())
+    assert re.search(reason, caplog.text)
