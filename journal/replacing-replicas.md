@@ -59,3 +59,11 @@ The read p99 is above the 20 ms that one machine is held to.
 `graphtide chaos --replace` keeps resizing and rolling out during its faults, and judges each row by
 the model that its read named. Seeds 1 to 4 had 42 faults and 24 replacements, and broke no promise.
 Network cuts and full disks are left out, since the new nodes get no namespaces.
+
+## `down` in the middle
+
+After `down`, a rollout waited out its 30 minutes, and the next `up` ran the half-joined replica for ever, while
+`status` said only "healthy". Our first thought was to have the command give up when no node is running. But a
+replacement must outlive a crash of every node, and the fault tests do just that to it. So `down` leaves a mark
+in the folder. The command fails when it sees the mark, and the `up` that removes it does what `resize` with no options does.
+After a crash there is no mark and the command may still be running, so `up` changes nothing, and `status` warns.

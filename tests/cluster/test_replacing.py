@@ -10,6 +10,8 @@ import pytest
 import graphtide
 from graphtide.client.target import resolve
 from graphtide.cluster import local
+from graphtide.cluster.errors import ClusterError
+from graphtide.cluster.replacing import Wish
 from graphtide.log.connection import connected
 from graphtide.log.lineup import model_name
 from graphtide.log.registry import Registry, read_membership
@@ -87,6 +89,7 @@ def test_a_rollout_that_is_refused_or_killed_harms_nothing(folder: Path, tmp_pat
         with start("rollout", "--dir", folder, "--model", model, "--replicas=2") as killed:
             eventually(lambda: (folder / "cluster.run" / "worker-2-1").exists() or killed.poll())
             killed.kill()
+        assert "replica 1 is joining" in succeed(start("status", "--dir", folder))
         succeed(start("rollout", "--dir", folder, "--model", model, "--replicas=1"))
         assert len(workers(folder)) == 2
         expected.change_model(model.read_bytes())
@@ -96,6 +99,22 @@ def test_a_rollout_that_is_refused_or_killed_harms_nothing(folder: Path, tmp_pat
     local.down(folder)
     succeed(start("up", "--dir", folder, "--model", model, "--replicas=1"))
     expected.check_and_write(folder)
+
+
+def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path):
+    def stop_once_joining(activity: str, _: float | None) -> None:
+        if (folder / "cluster.run" / "worker-1-0").exists():
+            local.down(folder)
+
+    local.up(folder, local.Options(workers=1))
+    with pytest.raises(ClusterError, match="has been stopped"):
+        local.replace(folder, Wish(model=stand_in(seed=1)), stop_once_joining, timeout_s=60)
+    assert not processes_naming(folder)
+    local.up(folder)
+    assert workers(folder) == {"worker-0"}
+    assert not [warning for warning in local.status(folder).warnings if "replica" in warning]
+    with graphtide.connect(folder) as client:
+        assert client.read(IDS, timeout=60).model == model_name(stand_in())
 
 
 def test_after_a_rollout_is_killed_at_the_handover_every_command_knows_the_new_model(

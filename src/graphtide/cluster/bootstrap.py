@@ -167,12 +167,15 @@ def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER
 
 def require_model(access: Access, model: bytes, patience: Patience) -> None:
     """Raise unless a loaded cluster serves this model. After a rollout, only the log can tell."""
+    _require_serving(ask_lineup(access, patience), model)
 
+
+def ask_lineup(access: Access, patience: Patience) -> Lineup:
     async def ask() -> Lineup:
         async with connected(access) as log:
             return await current_lineup(Registry(log))
 
-    _require_serving(patience.wait(ask(), lambda: "waiting for the log"), model)
+    return patience.wait(ask(), lambda: "waiting for the log")
 
 
 def _require_serving(lineup: Lineup, model: bytes) -> None:

@@ -112,6 +112,11 @@ class ClusterFolder:
         return self.path / "operator.lock"
 
     @property
+    def stop_mark(self) -> Path:
+        """Exists from `down` until the next `up`. It tells a stopped cluster from a crashed one."""
+        return self.path / "stopped"
+
+    @property
     def model_file(self) -> Path:
         return self.path / "cluster.safetensors"
 

@@ -11,7 +11,7 @@ import asyncio
 import os
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -58,12 +58,16 @@ def up(
     """Start whatever is not running, and return once the cluster is healthy.
 
     If that fails or is interrupted, whatever this call started is stopped again.
+    A resize or rollout that `down` cut short is then undone, or finished if it had handed over.
     """
     folder = ClusterFolder.at(path)
     try:
         folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         with exclusive(folder.lock):
+            was_stopped = folder.stop_mark.exists()
             _up(folder, options, report, timeout_s)
+        if was_stopped:
+            _end_replacement(folder, report, timeout_s)
     except OSError as error:
         raise ClusterError(f"cannot start a cluster in {folder.path}: {error}") from error
 
@@ -97,6 +101,8 @@ def down(path: Path | str) -> None:
         raise ClusterError(f"there is no cluster in {folder.path}")
     with exclusive(folder.lock):
         if folder.config_file.exists():
+            with suppress(OSError):  # a full disk must not keep the cluster from stopping
+                folder.stop_mark.touch(0o600)
             _stop_all(folder)
 
 
@@ -106,8 +112,9 @@ def replace(
     """Resize the cluster or roll out a model, and return a replica that then serves."""
     folder = ClusterFolder.at(path)
     access = load_config(folder.config_file).access
-    patience = bootstrap.Patience(timeout_s, report)
-    return replace_replicas(access, wish, LocalNodes(folder), patience)
+    nodes = LocalNodes(folder)
+    patience = bootstrap.Patience(timeout_s, report, nodes.require_up)
+    return replace_replicas(access, wish, nodes, patience)
 
 
 def rotate_tokens(
@@ -174,6 +181,17 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         else:
             _stop(folder, missing)
         raise
+    folder.stop_mark.unlink(missing_ok=True)
+
+
+def _end_replacement(folder: ClusterFolder, report: Report, timeout_s: float) -> None:
+    """Leave only the serving replicas, and their nodes."""
+    config = load_config(folder.config_file)
+    lineup = bootstrap.ask_lineup(config.access, bootstrap.Patience(timeout_s, report))
+    replicas = {replica.number for replica in lineup.replicas}
+    replicas |= {node.seat[0] for node in config.worker_nodes if node.seat}
+    if replicas != {replica.number for replica in lineup.serving}:
+        replace(folder.path, Wish(), report, timeout_s)
 
 
 def _change_certificate(folder: ClusterFolder, certificate: Certificate) -> None:

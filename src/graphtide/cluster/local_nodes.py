@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from graphtide.cluster import processes
 from graphtide.cluster.config import ClusterConfig, Node, load_config, save_config
+from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.locks import exclusive
 from graphtide.cluster.ports import reserve_ports
@@ -25,6 +26,13 @@ class LocalNodes:
     def __init__(self, folder: ClusterFolder) -> None:
         self._folder = folder
 
+    def require_up(self) -> None:
+        if self._folder.stop_mark.exists():
+            raise ClusterError(
+                "the cluster has been stopped; `graphtide up` starts it again, and withdraws any "
+                "replicas that had not taken over"
+            )
+
     def of(self, replicas: Collection[int]) -> set[str]:
         nodes = load_config(self._folder.config_file).worker_nodes
         return {node.name for node in nodes if node.seat and node.seat[0] in replicas}
@@ -32,6 +40,7 @@ class LocalNodes:
     def fit(self, lineup: Lineup) -> None:
         folder = self._folder
         with exclusive(folder.lock):
+            self.require_up()
             old = load_config(folder.config_file)
             wanted = [
                 node for node in old.worker_nodes if not node.seat or lineup.replica(node.seat[0])

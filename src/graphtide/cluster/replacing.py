@@ -9,7 +9,7 @@ No replica leaves the lineup, either way, while a snapshot that counts has a cop
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Protocol, TypeVar
 
 from graphtide.cluster.bootstrap import Patience
@@ -91,7 +91,7 @@ def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: Patienc
     except BaseException:
         # A replica with a new size keeps the log from being trimmed, so none may be left behind.
         if progress.successors:
-            withdrawing = Patience(_WITHDRAWAL_PATIENCE_S, patience.report)
+            withdrawing = replace(patience, timeout_s=_WITHDRAWAL_PATIENCE_S)
             activity = "withdrawing the new replicas, which `resize` with no options does too"
             withdrawing.wait(carry_out(_Replacement.withdraw), lambda: activity)
         raise

@@ -49,7 +49,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
 class ClusterStatus(msgspec.Struct, kw_only=True):
     position: int  # the newest that any node reported; 0 if none answered
     amiss: str | None  # the first thing that keeps the cluster from being healthy
-    warnings: list[str] = []  # what keeps writes out, or soon will
+    warnings: list[str] = []  # what keeps writes out or soon will, and replicas in transition
     log_has_copies: bool  # all three of every stream: only then may another log node be lost
     shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     urls: list[str]
@@ -101,7 +101,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     return ClusterStatus(
         position=max(positions),
         amiss=next(iter(answers.health.problems().values()), None) or _amiss(answers, roster),
-        warnings=warnings_of(answers.sequencer, answers.workers),
+        warnings=warnings_of(answers.sequencer, answers.workers) + _replacements(answers.lineup),
         log_has_copies=_amiss_in_log(answers, excused=frozenset()) is None,
         shared_machines=_shared_machines(answers),
         urls=access.urls,
@@ -174,6 +174,16 @@ def _amiss_among_workers(lineup: Lineup, answers: Answers, roster: Roster) -> st
             if (replica.number, partition) not in fresh and replica.number not in held_up:
                 return f"fresh rows in replica {replica.number}, partition {partition}"
     return None
+
+
+def _replacements(lineup: Lineup | None) -> list[str]:
+    """The log cannot tell whether the command that began one is still running."""
+    return [
+        f"replica {replica.number} is {replica.state}; if no resize or rollout is running, "
+        "`graphtide resize` with no options removes it"
+        for replica in (lineup.replicas if lineup else ())
+        if replica.state != "serving"
+    ]
 
 
 def _shared_machines(answers: Answers) -> list[str]:
