@@ -22,3 +22,10 @@ the read server. CPU of the client for one direct get, on uvloop, two runs each 
 | 4 MB | 6.2, 6.0 ms | 8.9, 3.5 ms |
 
 What we give up: NATS's other ways to authenticate. At first also TLS, which [we added later](security.md#tls).
+
+## What a server refuses
+
+Our client dropped every `-ERR` line but the one about logging in, so a forbidden subject or an oversized message looked like
+a timeout. Now a refusal that names a subject ends the requests on it, and any other becomes the reason why the link was lost.
+Sizes are checked against the server's `max_payload` before sending, because the server's answer is to hang up on every request in flight.
+Callers still retry, since another server may be configured differently. So the reason is also logged, and added to `OutcomeUnknown`.

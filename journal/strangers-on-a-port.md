@@ -20,7 +20,7 @@ so the kernel's queue of 4,096 became the place where callers were crowded out.
 
 One process connected from another address as fast as it could, and held its last 3,000 connections. Meanwhile a caller with a
 token made a new connection for each request, for 10 s, with a timeout of 3 s. These are single runs, on cores so
-oversubscribed (load averages of 40 to 80, where noted) that only large differences mean anything. The old gateway had 20,000 descriptors, so it did not run out.
+oversubscribed (load averages of 40 to 80 on 16 cores, where noted) that only large differences mean anything. The old gateway had 20,000 descriptors, so it did not run out.
 
 | requests answered, and their median | store, silent flood | store, one byte each | gateway, silent | gateway, one byte each |
 |---|---|---|---|---|
@@ -28,6 +28,11 @@ oversubscribed (load averages of 40 to 80, where noted) that only large differen
 | a thread or transport at `accept` | none | | 40; 126 ms | |
 | only once the caller has spoken | 83; 37 ms | none | 99; 46 ms | 13; 590 ms |
 | and in a flood, 4 a turn, quiet addresses first | 82; 40 ms | 5 of 6; 1,512 ms | 83; 32 ms | 93; 28 ms |
+| 1 a turn | | none | | 41; 214 ms |
+| **4 a turn, and for threads always 1** | | 54; 140 ms | | 32; 259 ms |
+
+The gateway's code is the same in the last row and two rows above it, which shows the noise. The store had failed because it started
+threads so slowly that its table never filled, so it never took the flood for one.
 
 **What remains.** A flood still costs CPU. A caller that shares the flood's address, as behind a proxy, cannot be told from it until
 it has shown its token, and may be dropped first. Connections that have shown one are never dropped.

@@ -131,6 +131,7 @@ def test_after_a_rollout_is_killed_at_the_handover_every_command_knows_the_new_m
         eventually(lambda: client.read(IDS, timeout=60).model == model_name(new.read_bytes()), 300)
         killed.kill()
     local.down(folder)
+    (folder / "stopped").unlink()  # as after a crash, so that `up` leaves the old replica retiring
 
     expected.change_model(new.read_bytes())
     succeed(start("up", "--dir", folder, "--model", new))
