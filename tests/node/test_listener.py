@@ -4,8 +4,10 @@ import asyncio
 import resource
 import select
 import socket
+import struct
 import threading
 from contextlib import ExitStack, asynccontextmanager
+from itertools import product
 
 import pytest
 
@@ -138,6 +140,24 @@ async def test_strangers_are_bounded_and_keep_nobody_out(name, security, said, c
         assert CONNECTIONS[name].dropped_strangers == 3 * STRANGERS
         await use()
     await until(lambda: CONNECTIONS[name].strangers == CONNECTIONS[name].clients == 0)
+
+
+@pytest.mark.parametrize("security", TOKENS)
+@pytest.mark.parametrize("name", SERVERS)
+@on_loop
+async def test_a_stranger_who_leaves_at_any_moment_fails_no_callback(
+    name, security, connect, tmp_path
+):
+    """One that failed would crash a worker. `on_loop` looks for them."""
+    async with SERVERS[name](TOKENS[security], tmp_path) as (port, use), asyncio.timeout(20):
+        for said, turns, resets in product([b"", b"\x16", b"junk" * 30], range(6), range(2)):
+            stranger = connect(port, HOST, said)
+            stranger.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", resets, 0))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            stranger.close()
+        await use()
+        await until(lambda: CONNECTIONS[name].strangers == 0)
 
 
 @pytest.mark.parametrize("name", SERVERS)
