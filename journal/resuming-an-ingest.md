@@ -15,7 +15,7 @@ batch ends depends on timing.
 | The sequence is the batch's first row | Only one of those two counts, but the successor cannot tell which, so it does not know where to go on. |
 | A conditional commit: "only if my last sequence is 100" | Right, and would allow batches to overlap in flight. But it adds a rule to the sequencer, for one command. |
 | A file beside the input, synced before each batch | Right, until the job restarts on another machine, or two run at once. |
-| **That record in the registry** | Chosen. |
+| **That record in the registry** | Chosen. It has since [moved to the sequencer](deleting-registry-keys.md#bookmarks). |
 
 Before each batch, `ingest` moves a *bookmark* by compare-and-set: first row, length and checksum. The
 sequence is the first row. A successor skips to the bookmark, repeats exactly that batch, and goes on.

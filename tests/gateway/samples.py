@@ -18,7 +18,9 @@ def healthy_sample(workers: int, replicas: int, taken_s: float) -> Sample:
     design = Design(replicas, workers, "0123456789ab", 16)
     lineup = Lineup().with_load_begun().with_first_replicas(design, 0)
     is_current = dict.fromkeys(["log-0", "log-1", "log-2"], True)
-    streams = {s.name: StreamHealth(s.name, "log-0", 3, 1, 9, 1 << 28, is_current) for s in STREAMS}
+    streams = {
+        s.name: StreamHealth(s.name, "log-0", 3, 1, 9, 1 << 28, is_current, 7) for s in STREAMS
+    }
     statuses = [_worker(Seat(*seat), taken_s) for seat in lineup.seats()]
     relay = RelayStatus(name="app/0", host="app", pause_ms=12, counters=Counters())
     sequencer = SequencerStatus("log-1", 2**60, 0, True, Usage(names=12))

@@ -110,8 +110,9 @@ def test_counters_never_fall() -> None:
     assert overview(restarted, samples[0]).replicas[0].workers[0].rates is None
 
 
-def test_what_the_sequencer_holds_is_reported() -> None:
-    assert scrape(healthy_sample(2, 1, 1.0), Totals())["writer_names",] == 12
+def test_what_the_sequencer_and_the_registry_hold_is_reported() -> None:
+    found = scrape(healthy_sample(2, 1, 1.0), Totals())
+    assert (found["writer_names",], found["registry_keys",]) == (12, 7)
 
 
 def test_the_totals_of_a_retired_replica_are_dropped() -> None:
