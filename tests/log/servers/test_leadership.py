@@ -13,12 +13,13 @@ from graphtide.log.health import Fault
 from graphtide.log.servers.leadership import (
     CONFIRMATIONS,
     FAULT_MEMORY_S,
-    HANDOVER_S,
+    LONGEST_PAUSE_S,
+    RETRY_AFTER_S,
+    Abdication,
     FaultDetector,
-    Planner,
     SyncTimer,
 )
-from graphtide.log.servers.quorum import ELECTION_S, Presence, RaftGroup, SyncTimes
+from graphtide.log.servers.quorum import ELECTION_S, Elections, Presence, RaftGroup, SyncTimes
 
 TICK_S = 0.1
 QUICK, SLOW = SyncTimes(0.002, 0.002), SyncTimes(0.1, 0.1)
@@ -54,7 +55,7 @@ def test_a_slow_node_is_left_alone_while_the_others_need_it():
     assert watch(FaultDetector(), range(9), b={"is_whole": False}, c=slow) is None
     detector = FaultDetector()
     assert watch(detector, range(9), c=slow)
-    assert watch(detector, [9], a={"hears": "ac"}, c=slow) is None
+    assert watch(detector, [9], a={"hears": "ac"}, b={"is_whole": False}, c=slow) is None
 
 
 def test_a_link_that_is_cut_one_way_is_named_but_not_on_the_word_of_a_starved_node():
@@ -98,33 +99,28 @@ def test_a_slow_or_hung_disk_is_found_within_a_second(slow_s):
     assert all(faults[59:])
 
 
-def test_a_slow_leader_is_asked_to_hand_over_and_is_voted_out_if_it_does_not():
-    a, b, c, fault = (
-        presence("a"),
-        presence("b"),
-        presence("c", syncs=SLOW),
-        Fault("slow disk", ("c",)),
-    )
-    assert Planner().moves(fault, b, [a, c], 0.0) == ({}, {})
-    assert Planner().moves(Fault("slow disk", ("b",)), a, [b, c], 0.0) == ({}, {})
-    planner = Planner()
-    assert planner.moves(fault, a, [b, c], 0.0) == ({"order": "a"}, {})
-    assert planner.moves(fault, a, [b, c], HANDOVER_S) == ({}, {"order": 4})
-    hung = presence("c", syncs=SyncTimes(0.6, 0.6))
-    assert Planner().moves(fault, a, [b, hung], 0.0) == ({}, {"order": 4})
+def test_a_slow_leader_is_paused_until_another_is_elected_but_not_for_ever():
+    def is_paused(now_s, leader, fault=Fault("slow disk", ("c",))):  # noqa: B008
+        peers = [presence(node, leader=leader) for node in "ab"]
+        return abdication.is_due(fault, "c", peers, now_s)
+
+    abdication = Abdication()
+    assert not is_paused(0, leader="a")
+    assert not is_paused(0, leader="c", fault=Fault("slow disk", ("b",)))
+    assert [is_paused(1, leader) for leader in ("c", "", "a")] == [True, True, False]
+    assert is_paused(5, leader="c")
+    assert not is_paused(5, leader="c", fault=None)
+    assert is_paused(5, leader="c")
+    assert not is_paused(5 + LONGEST_PAUSE_S, leader="")
+    assert not is_paused(4 + LONGEST_PAUSE_S + RETRY_AFTER_S, leader="c")
+    assert is_paused(5 + LONGEST_PAUSE_S + RETRY_AFTER_S, leader="c")
 
 
-def test_with_a_link_cut_the_third_node_takes_over_and_calls_elections():
-    def moves(leader, now_s):
-        peers = [presence(node, hears=node + "c", leader=leader) for node in "ab"]
-        return planner.moves(
-            Fault("cut link", ("a", "b")), presence("c", leader=leader), peers, now_s
-        )
-
-    planner = Planner()
-    assert moves("a", 0.0) == ({"order": "c"}, {})
-    assert moves("c", 1.0) == moves("", 2.0) == ({}, {})
-    assert moves("", 2.1 + ELECTION_S) == ({}, {"order": 4})
+def test_the_hub_calls_an_election_that_the_others_cannot_agree_on():
+    hub, elections = presence("c", leader=""), Elections()
+    peers = [presence(node, hears=node + "c", leader="") for node in "ab"]
+    assert elections.due(hub, peers, 0.0, is_hub=True) == {}
+    assert elections.due(hub, peers, ELECTION_S, is_hub=True) == {"order": 4}
 
 
 def test_real_nodes_give_up_leading_and_are_named(tmp_path):

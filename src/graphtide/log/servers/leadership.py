@@ -8,26 +8,23 @@ A disk is slow only in comparison with both others, so load that they all share 
 leadership is never moved back, so it moves only as often as the fault does.
 """
 
-import math
 import statistics
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import cycle
-from typing import NamedTuple
 
 from graphtide.log.health import Fault
-from graphtide.log.servers.quorum import Elections, Presence, SyncTimes
+from graphtide.log.servers.quorum import Presence, SyncTimes
 from graphtide.log.streams import COPIES
 
 SLOW_SYNC_S = 0.03
 SLOW_RATIO = 4
 CONFIRMATIONS = 3  # new heartbeats from every node: one that is starved sends none
 FAULT_MEMORY_S = 5.0
-HANDOVER_SYNC_S = 0.25  # a leader with a slower disk is not asked to hand over
-HANDOVER_S = 1.0  # nor one that has not done so by then
+LONGEST_PAUSE_S = 3.0
+RETRY_AFTER_S = 30.0
 
-_HANDOVER_INTERVAL_S = 0.5
+_STALE_VIEW_S = 1.0  # for so long a follower may be said to follow the old leader
 _RECENT_S = 0.3
 _TYPICAL_S = 2.0
 
@@ -68,12 +65,9 @@ class FaultDetector:
         self._suspected_at: dict[str, int] = {}  # each node's heartbeat
 
     def look(self, own: Presence, peers: Sequence[Presence], now_s: float) -> None:
-        """Bring `fault` up to date. There is none while a node is down: the rest must do."""
+        """Bring `fault` up to date. There is none without the nodes that would lead instead."""
         nodes = [own, *peers]
-        if len(own.hears) < COPIES or len(nodes) < COPIES:
-            self.fault = self._suspected = None
-            return
-        seen = _cut_link(peers) or _slow_disk(nodes)
+        seen = (_cut_link(own, peers) or _slow_disk(nodes)) if len(nodes) == COPIES else None
         if seen != self._suspected:
             self._suspected = seen
             self._suspected_at = {each.node: each.heartbeat for each in nodes}
@@ -81,70 +75,56 @@ class FaultDetector:
             each.heartbeat - self._suspected_at[each.node] >= CONFIRMATIONS for each in nodes
         ):
             self.fault, self._seen_s = seen, now_s
-        elif now_s - self._seen_s > FAULT_MEMORY_S:
-            self.fault = None
+        elif self.fault:
+            has_lost_fit_node = len(own.hears.union(self.fault.nodes)) < COPIES
+            if has_lost_fit_node or now_s - self._seen_s > FAULT_MEMORY_S:
+                self.fault = None
 
 
-def _cut_link(peers: Sequence[Presence]) -> Fault | None:
+def _cut_link(own: Presence, peers: Sequence[Presence]) -> Fault | None:
     """Only the third node can tell this from a node that is down."""
     one, other = sorted(peers, key=lambda peer: peer.node)
-    is_cut = one.node not in other.hears or other.node not in one.hears
-    if is_cut and all(len(peer.hears) >= COPIES - 1 for peer in peers):
+    is_hub = len(own.hears) == COPIES and all(own.node in peer.hears for peer in peers)
+    if is_hub and (one.node not in other.hears or other.node not in one.hears):
         return Fault("cut link", (one.node, other.node))
     return None
 
 
 def _slow_disk(nodes: Sequence[Presence]) -> Fault | None:
-    *others, slowest = sorted(nodes, key=lambda each: each.syncs.best_s)
-    limit_s = max(SLOW_SYNC_S, *(SLOW_RATIO * each.syncs.typical_s for each in others))
-    if slowest.syncs.best_s > limit_s and all(each.is_whole for each in others):
+    one, other, slowest = sorted(nodes, key=lambda each: each.syncs.best_s)
+    limit_s = max(SLOW_SYNC_S, SLOW_RATIO * max(one.syncs.typical_s, other.syncs.typical_s))
+    can_do_without = all(
+        each.is_whole and each.hears >= {one.node, other.node} for each in (one, other)
+    )
+    if slowest.syncs.best_s > limit_s and can_do_without:
         return Fault("slow disk", (slowest.node,))
     return None
 
 
-class Moves(NamedTuple):
-    """What one node should ask for now."""
+class Abdication:
+    """Decides when a node with a slow disk pauses its server, so that others are elected.
 
-    handovers: dict[str, str]  # the node that should lead, by group
-    elections: dict[str, int]  # as `Elections.due`
-
-
-class Planner:
-    """Keeps every group led by a node that is up and fit. The first fit node does the asking.
-
-    A handover is better than an election, which the old leader is well placed to win. But it takes
-    that leader several syncs, so a very slow one is voted out as if it were down.
+    It is too slow to hand over. And while it runs, its entries put off the others' elections, and
+    its longer log wins those that are held.
     """
 
     def __init__(self) -> None:
-        self._elections = Elections()
-        self._misled_s: dict[str, float] = {}  # since when each group has had an unfit leader
-        self._asked_s = -math.inf
+        self._paused_s: float | None = None
+        self._not_before_s = 0.0
 
-    def moves(
-        self, fault: Fault | None, own: Presence, peers: Sequence[Presence], now_s: float
-    ) -> Moves:
-        """Call it with each heartbeat."""
-        fit = [each for each in [own, *peers] if not (fault and each.node in fault.nodes)]
-        caller = min(each.node for each in fit) if fault else None
-        if fault is None or own.node != caller:
-            self._misled_s.clear()
-            return Moves({}, self._elections.due(own, peers, now_s, caller))
-        fit_ids = {group.id for each in fit for group in each.groups.values()}
-        self._misled_s = {
-            name: self._misled_s.get(name, now_s)
-            for name, group in sorted(own.groups.items())
-            if group.leader and group.leader not in fit_ids
-        }
-        if fault.kind == "slow disk" and not self._may_hand_over(peers, now_s):
-            return Moves({}, self._elections.due(own, fit[1:], now_s, caller))
-        handovers = {}
-        if self._misled_s and now_s - self._asked_s >= _HANDOVER_INTERVAL_S:
-            self._asked_s = now_s
-            handovers = dict(zip(self._misled_s, cycle(each.node for each in fit)))
-        return Moves(handovers, self._elections.due(own, peers, now_s, caller))
-
-    def _may_hand_over(self, peers: Sequence[Presence], now_s: float) -> bool:
-        if not self._misled_s or now_s - min(self._misled_s.values()) >= HANDOVER_S:
-            return False
-        return all(peer.syncs.best_s <= HANDOVER_SYNC_S for peer in peers)
+    def is_due(
+        self, fault: Fault | None, node: str, peers: Sequence[Presence], now_s: float
+    ) -> bool:
+        """Whether the server of `node` should be paused now. Call it with each heartbeat."""
+        views = [(name, group) for peer in peers for name, group in peer.groups.items()]
+        if fault != Fault("slow disk", (node,)):
+            self._paused_s = None
+        elif self._paused_s is None:
+            peer_ids = {"", *(group.id for _, group in views)}
+            if now_s >= self._not_before_s and any(g.leader not in peer_ids for _, g in views):
+                self._paused_s = now_s
+        elif {name for name, group in views if group.state == "LEADER"} == dict(views).keys():
+            self._paused_s, self._not_before_s = None, now_s + _STALE_VIEW_S
+        elif now_s - self._paused_s >= LONGEST_PAUSE_S:  # a slow leader is better than none
+            self._paused_s, self._not_before_s = None, now_s + RETRY_AFTER_S
+        return self._paused_s is not None

@@ -151,18 +151,18 @@ class Elections:
         self._leaderless: dict[str, tuple[float, float]] = {}  # when to call, and the next wait
 
     def due(
-        self, own: Presence, peers: Sequence[Presence], now_s: float, caller: str | None = None
+        self, own: Presence, peers: Sequence[Presence], now_s: float, is_hub: bool = False
     ) -> dict[str, int]:
         """The groups to call an election in, each with a term that is newer than any in use.
 
-        The first node calls them, once all agree on who is present, unless a `caller` is named.
+        A hub is the only node that hears both others, so it needs no agreement.
         """
         # One that is heard but hears nobody is as good as gone, though its heartbeats go on.
         deaf = {peer.node for peer in peers if peer.hears == {peer.node}}
         witnesses = [own, *(peer for peer in peers if peer.groups and peer.node not in deaf)]
         present = own.hears - deaf
         agreed = len(witnesses) > 1 and all(each.hears - deaf == present for each in witnesses)
-        if own.node != (caller or (agreed and min(present))):
+        if not (is_hub or (agreed and own.node == min(present))):
             self._leaderless.clear()
             return {}
         calls = {}

@@ -1,4 +1,4 @@
-"""Looking into one NATS server's Raft groups, hurrying their elections, and moving their leaders.
+"""Looking into one NATS server's Raft groups, hurrying elections, and asking for handovers.
 
 This is the only module that knows anything of NATS's internals, and all it can do with them is
 what any member with an empty log could: ask for votes, and be refused. If a later version of the
@@ -14,6 +14,7 @@ from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.servers.accounts import ACCOUNT
 from graphtide.log.servers.quorum import Holding, RaftGroup
 from graphtide.log.servers.setup import SYSTEM_ACCOUNT
+from graphtide.log.streams import STREAMS
 
 _VOTE_REQUEST = struct.Struct("<QQQ8s")  # term, last term, last index, candidate
 _NOBODY = b"graphtid"
@@ -25,14 +26,9 @@ class _RaftReport(msgspec.Struct):
     data: dict[str, dict[str, RaftGroup]] = {}  # by account, then by group
 
 
-class _Cluster(msgspec.Struct, frozen=True):
-    raft_group: str = ""
-
-
 class _StreamDetail(msgspec.Struct):
     name: str
     state: Holding
-    cluster: _Cluster = _Cluster()
 
 
 class _AccountDetail(msgspec.Struct):
@@ -49,19 +45,9 @@ class _StorageReport(msgspec.Struct):
 
 async def holdings(system: Log, node: str) -> dict[str, Holding]:
     """What the server called `node` holds of each stream. Raises `NoAnswer`."""
-    return {each.name: each.state for each in await _stream_details(system, node)}
-
-
-async def streams_by_group(system: Log, node: str) -> dict[str, str]:
-    """The name of the stream that each Raft group serves. Raises `NoAnswer`."""
-    details = await _stream_details(system, node)
-    return {each.cluster.raft_group: each.name for each in details if each.cluster.raft_group}
-
-
-async def _stream_details(system: Log, node: str) -> list[_StreamDetail]:
     answer = await _inspect(system, node, "JSZ", account=ACCOUNT, streams=True)
     accounts = msgspec.json.decode(answer, type=_StorageReport).data.account_details
-    return [each for account in accounts for each in account.stream_detail]
+    return {each.name: each.state for account in accounts for each in account.stream_detail}
 
 
 async def raft_groups(system: Log, node: str) -> dict[str, RaftGroup]:
@@ -105,18 +91,12 @@ def call_election(system: Log, group: str, term: int) -> None:
     system.publish(f"$NRG.V.{group}", _VOTE_REQUEST.pack(term, 0, 0, _NOBODY), _NO_REPLY)
 
 
-def hand_over_stream(log: Log, stream: str, node: str) -> None:
-    """Ask the stream's leader to make way for `node`."""
-    log.publish(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream}", _preferring(node), _NO_REPLY)
-
-
-def hand_over_meta_group(system: Log, node: str) -> None:
-    """Likewise for JetStream's own group."""
-    system.publish("$JS.API.META.LEADER.STEPDOWN", _preferring(node), _NO_REPLY)
-
-
-def _preferring(node: str) -> bytes:
-    return msgspec.json.encode({"placement": {"preferred": node}})
+def hand_over_all(system: Log, log: Log, node: str) -> None:
+    """Ask the leader of every group to make way for `node`. That is JetStream's public API."""
+    wish = msgspec.json.encode({"placement": {"preferred": node}})
+    system.publish("$JS.API.META.LEADER.STEPDOWN", wish, _NO_REPLY)
+    for stream in STREAMS:
+        log.publish(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream.name}", wish, _NO_REPLY)
 
 
 async def _inspect(system: Log, node: str, report: str, **options: object) -> bytes:

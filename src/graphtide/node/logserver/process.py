@@ -114,7 +114,8 @@ class LogServer:
 
     def _presence(self) -> Presence:
         node = self._config.node
-        groups = self._groups if self._now() - self._answered_s < SILENCE_S else {}
+        answers = self._now() - self._answered_s < SILENCE_S and not self._steering.is_paused
+        groups = self._groups if answers else {}
         hears = {peer.node for peer in self._neighbours.present() if peer.groups}
         return Presence(
             node=node,
@@ -143,10 +144,10 @@ class LogServer:
         while True:
             self._heartbeat += 1
             own, peers = self._presence(), self._neighbours.present()
-            self._neighbours.tell(own)
+            self._steering.steer(log, own, peers, self._now())
+            self._neighbours.tell(self._presence())
             if self._system:
                 self._system.ping(self._note_answer)
-            self._steering.steer(self._system, log, own, peers, self._now())
             disks = {each.node: each.disk for each in [own, *peers]}
             publish_report(log, HealthReport(disks, self._steering.fault, own.node))
             await asyncio.sleep(TICK_S)
@@ -225,7 +226,10 @@ class LogServer:
         server = await _spawn(config, servers_end)
         os.close(servers_end)
         try:
-            with vouching(self._system, config.node, self._is_verified):
+            with (
+                vouching(self._system, config.node, self._is_verified),
+                self._steering.running(server, self._system),
+            ):
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._relay_output(server, output))
                     tasks.create_task(self._sample(self._system))
@@ -281,7 +285,6 @@ class LogServer:
             await asyncio.sleep(_HOLDINGS_INTERVAL_S if is_whole else _DOUBTFUL_INTERVAL_S)
             try:
                 self._holdings = await holdings(system, self._config.node)
-                await self._steering.learn_groups(system, self._config.node)
             except NoAnswer as error:
                 logger.debug("the server does not answer: %s", error)
                 self._holdings = {}

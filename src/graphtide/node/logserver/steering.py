@@ -1,55 +1,75 @@
-"""Acting on what `leadership` decides about who leads. None of it bears on safety."""
+"""Acting on what `quorum` and `leadership` decide about who leads. None of it bears on safety."""
 
+import asyncio
+import contextlib
 import logging
-from collections.abc import Sequence
+import math
+import signal
+from collections.abc import Iterator, Sequence
 
 from graphtide.log.connection import HUB_SUBJECT, Log
 from graphtide.log.health import Fault
-from graphtide.log.servers import raft
-from graphtide.log.servers.leadership import FaultDetector, Planner
-from graphtide.log.servers.quorum import META_GROUP, Presence
-from graphtide.log.streams import STREAMS
+from graphtide.log.servers.leadership import Abdication, FaultDetector
+from graphtide.log.servers.quorum import Elections, Presence
+from graphtide.log.servers.raft import call_election, hand_over_all
+
+_HANDOVER_INTERVAL_S = 0.5
 
 logger = logging.getLogger(__name__)
 
 
 class Steering:
-    """One node's part in it. Its connections are to its own server."""
+    """One node's part in keeping every group led by a node that is up, and fit to lead."""
 
     def __init__(self) -> None:
+        self.is_paused = False  # its server, which the other nodes must then be told is silent
+        self._running: tuple[asyncio.subprocess.Process, Log] | None = None
         self._detector = FaultDetector()
-        self._planner = Planner()
-        self._streams: dict[str, str] = {}  # by group
+        self._abdication = Abdication()
+        self._elections = Elections()
+        self._asked_s = -math.inf
 
     @property
     def fault(self) -> Fault | None:
         return self._detector.fault
 
-    async def learn_groups(self, system: Log, node: str) -> None:
-        """Call it now and then. Raises `NoAnswer`."""
-        if len(self._streams) < len(STREAMS):
-            self._streams = await raft.streams_by_group(system, node)
+    @contextlib.contextmanager
+    def running(self, server: asyncio.subprocess.Process, system: Log) -> Iterator[None]:
+        """The node has this server, and a connection to its system account, for the block."""
+        self._running = server, system
+        try:
+            yield
+        finally:
+            self._running, self.is_paused = None, False
 
-    def steer(
-        self, system: Log | None, log: Log, own: Presence, peers: Sequence[Presence], now_s: float
-    ) -> None:
-        """Call it with each heartbeat. There is no `system` while the server is stopped."""
+    def steer(self, log: Log, own: Presence, peers: Sequence[Presence], now_s: float) -> None:
+        """Call it with each heartbeat. `log` is a connection to the node's own server."""
         before = self.fault
         self._detector.look(own, peers, now_s)
-        if system is None:
-            return
         if (fault := self.fault) and fault != before:
             logger.warning("unfit to lead, for a %s: %s", fault.kind, " and ".join(fault.nodes))
-        if fault and fault.kind == "cut link":
-            for connection in (system, log):
-                connection.publish(HUB_SUBJECT, own.node.encode())
-        moves = self._planner.moves(fault, own, peers, now_s)
-        for group, node in moves.handovers.items():
-            logger.info("asking for %s to be handed over to %s", group, node)
-            if group == META_GROUP:
-                raft.hand_over_meta_group(system, node)
-            elif group in self._streams:
-                raft.hand_over_stream(log, self._streams[group], node)
-        for group, term in moves.elections.items():
+        if self._running is None:
+            return
+        server, system = self._running
+        self._pause(server, self._abdication.is_due(fault, own.node, peers, now_s))
+        is_hub = fault is not None and fault.kind == "cut link"
+        if is_hub:
+            self._take_over(system, log, own, now_s)
+        for group, term in self._elections.due(own, peers, now_s, is_hub).items():
             logger.info("calling an election in %s, for term %d", group, term)
-            raft.call_election(system, group, term)
+            call_election(system, group, term)
+
+    def _pause(self, server: asyncio.subprocess.Process, is_due: bool) -> None:
+        if is_due != self.is_paused:
+            self.is_paused = is_due
+            with contextlib.suppress(ProcessLookupError):  # it has just ended
+                server.send_signal(signal.SIGSTOP if is_due else signal.SIGCONT)
+            logger.info("paused the server, for an election" if is_due else "resumed the server")
+
+    def _take_over(self, system: Log, log: Log, own: Presence, now_s: float) -> None:
+        for connection in (system, log):
+            connection.publish(HUB_SUBJECT, own.node.encode())
+        leads_all = all(group.state == "LEADER" for group in own.groups.values())
+        if not leads_all and now_s - self._asked_s >= _HANDOVER_INTERVAL_S:
+            self._asked_s = now_s
+            hand_over_all(system, log, own.node)
