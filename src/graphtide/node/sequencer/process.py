@@ -34,6 +34,7 @@ from graphtide.log.streams import ORDER, SHARDS, Conflict
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
+from graphtide.node.tuning import keep_freed_memory
 
 TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldom collide
 
@@ -212,4 +213,5 @@ def main() -> None:
     """Run the sequencer that the file named on the command line describes."""
     config = read_config(SequencerConfig)
     log_as_json(config.node, "sequencer")
+    keep_freed_memory()  # every parcel passes through, and would be given new pages each time
     uvloop.run(_run(config))
