@@ -9,11 +9,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.lab.bench.changes import Changes, last_features
+from graphtide import Op
+from graphtide.lab.bench.changes import Changes
 from graphtide.lab.bench.compiled import AHEAD, BLOCK, Threads, compiled, is_turn, will_need
 from graphtide.lab.bench.edge_table import KIND_COUNT, EdgeTable, Outgoing
 from graphtide.lab.oracle import SageLayer, read_model
-from graphtide.protocol.arrays import Float32s, Float64s, Int32s, Int64s
+from graphtide.protocol.arrays import Bytes, Float32s, Float64s, Int32s, Int64s
+
+_SET_FEATURES, _REMOVE_VERTEX = int(Op.SET_FEATURES), int(Op.REMOVE_VERTEX)
 
 
 class _Incoming(NamedTuple):
@@ -37,8 +40,8 @@ class LargeOracle:
     def apply(self, changes: Changes) -> None:
         """Apply the updates, in order."""
         self._edges.apply(changes, rows=changes.src)
-        vertices, features = last_features(changes, self._model.width)
-        self._features[vertices] = features
+        rows = changes.features.reshape(-1, self._model.width)
+        _set_features(changes.op, changes.src, rows, self._features)
 
     def embeddings(self, numbers: Int32s) -> Float64s:
         """The embeddings, [n, output width], of these vertices."""
@@ -74,6 +77,18 @@ class LargeOracle:
         graph, model = (self._edges.outgoing, incoming), (weights, layer.bias, floor)
         self._threads.run(_convolve, *graph, inputs, *model, vertices, scratch, outputs)
         return outputs
+
+
+@compiled
+def _set_features(ops: Bytes, vertices: Int32s, rows: Float32s, features: Float32s) -> None:
+    row = 0
+    for update, op in enumerate(ops):
+        if op == _SET_FEATURES:
+            for column in range(rows.shape[1]):
+                features[vertices[update], column] = rows[row, column]
+            row += 1
+        elif op == _REMOVE_VERTEX:
+            features[vertices[update]] = 0
 
 
 @compiled

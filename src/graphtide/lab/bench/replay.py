@@ -1,10 +1,12 @@
 """Checks answers against the large oracle, at the positions that they were tagged with.
 
 The batches are made again from the seed, and applied in the order of the positions that their
-writers were told. Only a few seconds of them are ever in memory.
+writers were told. Under half a minute of them is ever in memory.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import islice
@@ -25,6 +27,7 @@ from graphtide.protocol.arrays import Float32s, Float64s
 
 _BATCHES_AT_ONCE = 800
 _BATCHES_PER_MESSAGE = 50
+_MESSAGES_AHEAD = 16  # so that batches go on being made while the oracle works
 
 
 @dataclass
@@ -116,6 +119,7 @@ def _send_batches(
     made = enumerate(map(open_stream(scenario, writer).batch, ticks))
     were_saved = set(order)
     waiting: dict[int, Changes] = {}
+    sender, sending = ThreadPoolExecutor(1), deque[Future[None]]()
     for start in range(0, len(order), _BATCHES_PER_MESSAGE):
         wanted = order[start : start + _BATCHES_PER_MESSAGE]
         while not waiting.keys() >= set(wanted):
@@ -123,7 +127,12 @@ def _send_batches(
             if batch in were_saved:
                 waiting[batch] = changes
         batches = [waiting.pop(batch) for batch in wanted]
-        pipe.send((concatenate(batches), [(len(each.op), len(each.features)) for each in batches]))
+        sizes = [(len(each.op), len(each.features)) for each in batches]
+        sending.append(sender.submit(pipe.send, (concatenate(batches), sizes)))
+        if len(sending) > _MESSAGES_AHEAD:
+            sending.popleft().result()
+    for each in sending:
+        each.result()
 
 
 def _receive_batches(pipe: Connection) -> Iterator[Changes]:
