@@ -56,6 +56,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [nats-client.md](nats-client.md): why we have a client of our own
 - [snapshot-catalogue.md](snapshot-catalogue.md): which snapshot counts
 - [snapshots-beside-the-log.md](snapshots-beside-the-log.md): saving without slowing anything
+- [around-a-large-worker.md](around-a-large-worker.md): 1.5M updates a second and a snapshot of 1 GB: trimming in steps, congestion, and how often to save
 - [stores-on-every-node.md](stores-on-every-node.md): placing, repairing and pacing snapshots at 250 workers
 - [replacing-replicas.md](replacing-replicas.md): resizing and rolling out a model
 - [loading-a-graph.md](loading-a-graph.md): from Parquet to snapshot 0

@@ -82,3 +82,17 @@ a NaN, and right rows tagged one batch too early.
 
 It does not see a row that was wrong only between the sampled moments, or only at a sample's rarer
 positions, and then healed. `graphtide chaos` is the check for those, on a small graph.
+
+## At 1.5M updates and 4M reads a second
+
+We doubted that `purge` could be made that fast. It can: a writer needs 4.2 ms of each 20 ms tick (8.9 on
+a crowded core), where the other workloads need about 1. What fell short was the check, and the readers.
+
+Checking ten minutes of `purge`, on 14 cores that other work also used, took 475 s. The processes that
+make the batches and the oracle took turns, since a pipe holds less than one message. With 16 messages
+made ahead, and features set by a loop instead of by sorting, it takes 249 s and 4 GiB in the oracle.
+
+A reader took 0.38 of a core for 100,000 ids a second, and 4M would have had 40 of them. About half of
+that was a dozen NumPy calls that judge each answer. Those are now two compiled loops, and there are
+no more readers than cores. Four readers of 287,000 ids a second each, on four cores, used to fall 6 s
+behind in 20 s. Now each takes 0.53 of a core, and sends 5.8 ms late at p99. We did not run all 14.

@@ -89,3 +89,19 @@ into Python. That did not cover `graphtide load`.
 So we then removed the cause, and that remedy with it. A loader's threads now look between steps whether the load is over,
 and are waited for. So are those that hand out its records. The price is that a failed loader ends only after
 the step in hand: a batch, a partition's sort, or up to 30 s if it is talking to a frozen machine.
+
+## One partition of eight shares
+
+One loader builds each partition, so a single large one was built by one thread, from all its records
+at once. Now loaders route into up to 32 ranges of each partition, and the builder's threads each
+fetch a slice of about a million edges. They number neighbours in one shared index, keep 10 bytes for
+each arc, and sort once all the neighbours are known. The snapshots' checksums did not change.
+
+| eight shares on eight cores, single runs | until loaded | all loaders' peak memory |
+|---|---|---|
+| before, eight partitions | 14.0 s | 9.0 GiB |
+| before, one partition | 45.7 s | 6.9 GiB |
+| slices, with the index behind a lock: eight, two, and one partition | 12.8, 13.8, 19.3 s | 6.0 GiB, not measured, 6.4 GiB |
+| **and only new ids take the lock**: one partition | 14.5-15.1 s | 4.5-4.7 GiB, without shared libraries |
+
+Fetching still keeps only about four of the eight cores busy. We suspect the interpreter lock.
