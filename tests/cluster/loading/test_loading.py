@@ -286,7 +286,9 @@ def test_a_failed_loader_stops_its_threads_and_waits_for_them(cluster, tmp_path,
 def test_a_scratch_file_takes_48_bytes_for_each_edge(tmp_path):
     ends, zeros = np.arange(10_000), np.zeros(10_000, np.uint8)
     with (tmp_path / "scratch").open("wb") as file:
-        Spill(file, 4, 16).write([Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))])
+        Spill(file, 4, 16, PARTITIONER).write(
+            [Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))]
+        )
         assert file.tell() == pytest.approx(48 * len(ends), rel=0.001)
 
 

@@ -34,7 +34,9 @@ def record(lag_s=0.2):
 def unmet(recording, outage=None, replicas=1, live=RIGHT, final=RIGHT, audit_failures=0):
     recovery = outage and figures.recovery(SCENARIO, recording, outage)
     traffic = figures.traffic(SCENARIO, tally(SCENARIO, recording))
-    found = Measurements(0, traffic, None, None, outage, recovery, live, final, 0, audit_failures)
+    found = Measurements(
+        0, traffic, None, None, None, outage, recovery, live, final, 0, audit_failures
+    )
     return {each.name for each in conditions(found, replicas) if not each.is_met}
 
 
