@@ -18,7 +18,7 @@ import numpy as np
 import psutil
 
 from graphtide import Op
-from graphtide.dataflow.packing import Cargo, largest_bytes, pack
+from graphtide.dataflow.exchange.packing import Cargo, largest_bytes, pack
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.blocks import NUMBER_SHIFT

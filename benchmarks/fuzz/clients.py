@@ -14,7 +14,7 @@ from benchmarks.fuzz.mutation import Target
 from benchmarks.fuzz.samples import SCHEMA, TOKEN
 from graphtide.client.floors import Floors
 from graphtide.client.lookup import Cohort
-from graphtide.dataflow.routing import route
+from graphtide.dataflow.exchange.routing import route
 from graphtide.gateway import arrow_streams, requests
 from graphtide.log import messages, parcels
 from graphtide.log.messages import Claim, Commit, Enquiry, Identity, Location, Withdraw

@@ -12,10 +12,10 @@ from benchmarks.fuzz.mutation import Target
 from benchmarks.fuzz.samples import SCHEMA
 from graphtide.cluster.loading import spill
 from graphtide.dataflow import packing
-from graphtide.dataflow.grid import Grid
+from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.exchange.routing import merge
+from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled, Round
-from graphtide.dataflow.rounds import Table, scatter
-from graphtide.dataflow.routing import merge
 from graphtide.graph.changes import Changes
 from graphtide.lab.simulator.models import random_model
 from graphtide.log import link, messages

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from graphtide.dataflow.routing import Routed, route
+from graphtide.dataflow.exchange.routing import Routed, route
 from graphtide.graph.partition import Partition
 from graphtide.protocol.updates import Batch, Schema, Updates, check
 

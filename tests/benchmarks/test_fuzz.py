@@ -7,7 +7,7 @@ import pytest
 
 import graphtide
 from benchmarks.fuzz.running import TARGETS, fuzz
-from graphtide.dataflow.routing import Routed
+from graphtide.dataflow.exchange.routing import Routed
 
 
 @pytest.mark.parametrize("name", TARGETS)

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from graphtide.cluster.backup import back_up
-from graphtide.dataflow.routing import route
+from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.lab.simulator.trial import churn

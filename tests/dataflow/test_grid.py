@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
-from graphtide.dataflow.grid import LARGEST_GROUP, Grid
-from graphtide.dataflow.packing import Cargo, largest_bytes, pack, unpack
+from graphtide.dataflow.exchange.grid import LARGEST_GROUP, Grid
+from graphtide.dataflow.exchange.packing import Cargo, largest_bytes, pack, unpack
 from graphtide.dataflow.ports import Garbled
 
 

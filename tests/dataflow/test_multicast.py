@@ -1,6 +1,6 @@
 import numpy as np
 
-from graphtide.dataflow.multicast import _Order
+from graphtide.dataflow.exchange.multicast import _Order
 
 
 def order_for(*audiences: int) -> _Order:

@@ -8,8 +8,8 @@ import pytest
 from graphtide import Op, Updates
 from graphtide.dataflow import multicast
 from graphtide.dataflow import worker as worker_module
-from graphtide.dataflow.layer import Layer
-from graphtide.dataflow.packing import pack
+from graphtide.dataflow.exchange.packing import pack
+from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.recovery import Trust, owed
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.changes import Changes

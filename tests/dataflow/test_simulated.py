@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow import deltas, mirrors, multicast, reading, rounds
-from graphtide.dataflow.layer import Layer
+from graphtide.dataflow.exchange.routing import Router
+from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import UNLIMITED
-from graphtide.dataflow.routing import Router
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import index as index_module
 from graphtide.graph import partition

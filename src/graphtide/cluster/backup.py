@@ -20,10 +20,11 @@ import pyarrow.parquet as pq
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.graph_files import TABLES
 from graphtide.cluster.loading.spill import Spill
-from graphtide.dataflow.routing import merge
+from graphtide.dataflow.exchange.routing import merge
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.spread import Seniority
 from graphtide.log.asking import newest_position
 from graphtide.log.connection import Log
@@ -148,11 +149,12 @@ class _Attempt(NamedTuple):
         self._copy_of(partition).unlink()
         later = [merge(*routed, after=image.position) for routed in self.spill.read([partition])]
         if any(len(routed.records) for routed in later):
-            graph = Partition(self.description.schema.width)
-            graph.restore(image)
+            width, partitioner = self.description.schema.width, self.description.partitioner
+            graph = Partition(width, self.replica.workers, partition, partitioner)
+            restore(graph, image)
             for routed in later:
                 graph.apply(*routed)
-            image = graph.image(image.position)
+            image = take_image(graph, image.position)
         for name, table in (("vertices", _vertices(image)), ("edges", _edges(image, seniority))):
             path = self.draft / name / f"{partition:05}.parquet"
             pq.write_table(table, path, _ROW_GROUP_ROWS, write_page_checksum=True)

@@ -10,7 +10,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphtide.dataflow.routing import Routed, merge
+from graphtide.dataflow.exchange.routing import Routed, merge
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.records import OP_SHIFT, POSITION_SHIFT, TAG_MASK, VERTEX, ops_of, positions_of

@@ -4,7 +4,7 @@ A mirror equals its owner's row unless the owner has that row on a list: it was 
 last window, it was sent in the last exchange, or the peer has only lately begun to mirror it. An
 owner shortens these lists only after it has heard that every peer finished the window. Rows are
 values, so sending all that is listed makes every mirror right, however much of it had arrived.
-Aggregators are not trusted: a scan of the mirrors needs no network, and sets them again.
+Aggregators are not trusted: a scan of the rows needs no network, and sets them again.
 """
 
 from collections.abc import Sequence
@@ -13,7 +13,6 @@ from enum import IntEnum
 import numpy as np
 
 from graphtide.graph.changes import Changes
-from graphtide.graph.index import FREE
 from graphtide.graph.partition import Partition
 
 _MOST_NEWCOMERS = 0.25  # of the workers. Beyond that it is cheaper to send every row to all.
@@ -40,10 +39,9 @@ def newcomers(everyone: Sequence[int]) -> list[int]:
     return [index for index, trust in enumerate(everyone) if trust <= Trust.NOTHING]
 
 
-def owed(graph: Partition, unconfirmed: Changes, new_workers: Sequence[int]) -> Changes:
-    """The introductions to make now: those that may not have arrived, and all for `new_workers`."""
-    changes = unconfirmed.only_introductions(graph.homes.ids != FREE)
-    homes = np.arange(len(graph.homes.ids))
+def introduce_to_newcomers(graph: Partition, changes: Changes, new_workers: Sequence[int]) -> None:
+    """They need the rows of their vertices' neighbours here, and those of spread vertices."""
     for peer in new_workers:
-        changes.introduce(graph.subscribers.audiences(homes, range(peer, peer + 1))[0], peer)
-    return changes
+        mirrors = np.flatnonzero(graph.vertices.keepers == peer)
+        changes.introduce(graph.lists.arcs(mirrors).neighbours, peer)
+        changes.introduce(graph.spread_owned, peer)

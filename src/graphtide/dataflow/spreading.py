@@ -8,10 +8,11 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from graphtide.dataflow.grid import Grid
+from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import Round
-from graphtide.dataflow.rounds import Table, scatter
 from graphtide.graph.changes import Changes
+from graphtide.graph.hubs import SPREAD
 from graphtide.graph.partition import Partition
 from graphtide.graph.spread import LONGEST_LIST
 from graphtide.protocol.arrays import Int64s
@@ -53,10 +54,13 @@ class Spreading:
     def survey(self, changes: Changes) -> None:
         """After a window: look for hubs that have grown too large, or that it changed too much."""
         graph, busy = self._graph, self._giant_length // _BUSY_DIVISOR
-        hubs = np.flatnonzero(graph.is_hub.array)
-        is_wanted = graph.sources.lengths(hubs) > self._giant_length
+        if graph.workers == 1:
+            return
+        hubs = graph.hubs.vertices.array[graph.hubs.owned]
+        is_wanted = graph.lists.lengths(hubs) > self._giant_length
         if len(graph.seniority) < _ROOM_FOR_BUSY and changes.arc_count > busy:
-            homes = np.concatenate([arcs.homes for arcs in changes.arcs])
-            is_wanted |= np.bincount(homes, minlength=len(graph.homes.ids))[hubs] > busy
-        ids = graph.homes.ids[hubs[is_wanted & ~graph.is_spread.array[hubs]]]
+            slots = np.concatenate([graph.hubs.slots.array[arcs.vertices] for arcs in changes.arcs])
+            counts = np.bincount(slots, minlength=len(graph.hubs.vertices.array))
+            is_wanted |= counts[graph.hubs.owned] > busy
+        ids = graph.ids[hubs[is_wanted & (graph.flags[hubs] & SPREAD == 0)]]
         self.wanted = ids[: LONGEST_LIST - len(graph.seniority)]

@@ -1,11 +1,14 @@
 """Running every kernel once, so that none is compiled or loaded in the middle of a real window."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 
 import numpy as np
 
-from graphtide.dataflow.ports import Audit, Offer, Round
+from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer, Round
 from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import restore
 from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
 from graphtide.protocol.updates import Batch, Op, Updates, check
@@ -43,14 +46,15 @@ def compile_kernels(model: Model | None = None) -> None:
         check(Updates(np.full(len(ids), op), ids, ids // 8, features=features), model.schema)
         for op in (*[Op.ADD_EDGE] * 3, Op.SET_FEATURES, Op.REMOVE_EDGE)
     ]
-    feed, tuning = _Steps(batches), Tuning(hub_order=2, dense_fraction=100)
-    worker = Worker(model, 0, 1, None, tuning)
+    tuning = Tuning(hub_order=2, dense_fraction=100, most_direct=1)
+    workers = [Worker(model, index, 2, None, tuning) for index in range(2)]
+    feeds: list[Feed] = [_Steps(batches), EmptyFeed()]
     for _ in batches:
-        _run_alone(worker.window(feed))
-        worker.read(ids)
-        worker.spreading.learn(ids[1:2])  # not at first: a lone worker then packs no row
-    worker.graph.mirrors.release_in_place(ids[:0])
-    _run_alone(Worker(model, 0, 1, worker.image(), tuning).join(feed))
+        _run_together([worker.window(feed) for worker, feed in zip(workers, feeds, strict=True)])
+        workers[0].read(ids)
+        workers[0].spreading.learn(ids[1:2])
+    workers[0].graph.release(ids[:0])
+    restore(Partition(model.schema.width, 2), workers[0].image())
 
 
 def compile_for(model: Model) -> None:
@@ -59,7 +63,9 @@ def compile_for(model: Model) -> None:
         compile_kernels(model)
 
 
-def _run_alone(rounds: Iterator[Round]) -> None:
-    for exchange in rounds:
-        for chunk in exchange.outgoing(0):
-            exchange.receive(0, chunk)
+def _run_together(workers: Sequence[Iterator[Round]]) -> None:
+    for rounds in zip_longest(*workers):
+        for sender, exchange in enumerate(rounds):
+            for peer in exchange.peers:
+                for chunk in exchange.outgoing(peer):
+                    rounds[peer].receive(sender, chunk)

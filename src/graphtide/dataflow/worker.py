@@ -12,32 +12,28 @@ ever replayed, so none can be applied twice or lost. Meanwhile the last view is 
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
-from itertools import pairwise
 from typing import NamedTuple
 
-import numpy as np
-
-from graphtide.dataflow.agreement import Plan, Standing, agree
 from graphtide.dataflow.audit import audit
 from graphtide.dataflow.counters import Counters
-from graphtide.dataflow.folding import View
-from graphtide.dataflow.grid import MOST_DIRECT, Grid
-from graphtide.dataflow.layer import Layer
-from graphtide.dataflow.memo import MEMO_BYTES
-from graphtide.dataflow.mirrors import Mirrors, Undo
-from graphtide.dataflow.outputs import blank_rows
+from graphtide.dataflow.exchange.grid import MOST_DIRECT, Grid
+from graphtide.dataflow.exchange.routing import Router
+from graphtide.dataflow.exchange.tables import tell_all
+from graphtide.dataflow.operators.layer import build_layers
+from graphtide.dataflow.operators.scan import Inputs
 from graphtide.dataflow.patchwork import Patchwork
 from graphtide.dataflow.ports import Audit, AuditReport, Feed, Round
-from graphtide.dataflow.reading import Reader
-from graphtide.dataflow.recovery import Trust, newcomers, owed
-from graphtide.dataflow.rounds import tell_all
-from graphtide.dataflow.routing import Router
+from graphtide.dataflow.progress import Plan, Standing, agree
+from graphtide.dataflow.recovery import Trust, introduce_to_newcomers, newcomers
+from graphtide.dataflow.serving.reader import Reader
+from graphtide.dataflow.serving.view import MEMO_BYTES, View
 from graphtide.dataflow.spreading import Spreading
 from graphtide.graph.changes import Changes
-from graphtide.graph.columns import ReadableRows, Rows
 from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
+from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.spread import giant_length
+from graphtide.model.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
@@ -50,16 +46,17 @@ class Tuning(NamedTuple):
 
     hub_order: int = HUB_ORDER
     dense_fraction: float = 0.08
-    memo_bytes: int = MEMO_BYTES
+    memo_bytes: int = MEMO_BYTES  # for each core
     most_direct: int = MOST_DIRECT  # workers; the same for all of a replica
     giant_length: int | None = None  # by default, according to the number of workers
+    hash_key: int | None = None  # of hubs' lists; by default, a secret one
 
 
 class Worker:
     """Partition `index` of `workers`, starting from an image, a patchwork or an empty graph.
 
     Call `join` first, and again after any interruption. Then call `window` and `audit` by turns, in
-    step with all.
+    step with all. Those use the threads of `pool`, and `read` uses those of `read_pool`.
     """
 
     def __init__(
@@ -71,29 +68,43 @@ class Worker:
         tuning: Tuning | None = None,
         *,
         partitioner: Partitioner = UNKEYED,
+        pool: Pool | None = None,
+        read_pool: Pool | None = None,
     ) -> None:
-        tuning = tuning or Tuning()
+        tuning, pool, read_pool = tuning or Tuning(), pool or Pool(), read_pool or Pool()
         self._patchwork = start if isinstance(start, Patchwork) else None
         image = start.image if isinstance(start, Patchwork) else start
         self.index = index
         self.grid = Grid(index, workers, tuning.most_direct)
-        self.graph = Partition(model.schema.width, workers, tuning.hub_order, index, partitioner)
+        self.graph = Partition(
+            model.schema.width,
+            workers,
+            index,
+            partitioner,
+            pool=pool,
+            hub_order=tuning.hub_order,
+            hash_key=tuning.hash_key,
+        )
         self.spreading = Spreading(
             self.grid, self.graph, tuning.giant_length or giant_length(workers)
         )
         self.position = image.position if image else 0
         self._unrestored = image
         self.counters = Counters()
-        self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.audits: deque[AuditReport] = deque(maxlen=_AUDITS_KEPT)
         self._due_audit: Audit | None = None
         self._trust = Trust.NOTHING
         self._changes = Changes()  # since the last window that every worker is known to have ended
+        self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.dump_ticket = 0  # set it on any worker, and after the next window all have it
-        self._reader = Reader(model, self.graph.sources.blocks, tuning.memo_bytes)
+        self._reader = Reader(
+            model, tuning.hub_order, read_pool, tuning.memo_bytes * read_pool.cores
+        )
         # For audits and dumps, which thus take no lock that a client's read waits for.
-        self._own_reader = Reader(model, self.graph.sources.blocks, 0)
-        self.layers = self._build_layers(model, tuning)
+        self._own_reader = Reader(model, tuning.hub_order, pool, 0)
+        self.layers = build_layers(
+            model, self.grid, self.graph, self.counters, tuning.dense_fraction
+        )
         self._agreed_to = self.position  # the same on every worker; a graph may be ahead of it
         self._router = Router(self.graph, [self.position] * workers)
         self._whole_at = self.position  # before which some graph is ahead, or a patchwork
@@ -114,19 +125,21 @@ class Worker:
 
     def image(self) -> Image:
         """A copy of the graph at `position`."""
-        return self._unrestored or self.graph.image(self.position)
+        return self._unrestored or take_image(self.graph, self.position)
 
     def embeddings(self) -> tuple[int, Int64s, Float32s]:
         """The published position, and the ids and embeddings of all live vertices there.
 
         Call it between windows, and not while recovering. It holds up no read.
         """
-        ids = self.graph.homes.ids[self.graph.live_homes()]
+        owned = self.graph.owned()
+        ids = self.graph.ids[owned[self.graph.are_live(owned)]]
         position, embeddings = self._own_reader.read(ids)
         return position, ids, embeddings
 
     def join(self, feed: Feed) -> Iterator[Round]:
         """Begin a generation: go back in the log to the graph that is furthest behind."""
+        self.graph.pool.abandon()  # what was left of the interrupted round
         self._trust, self._due_audit = min(self._trust, Trust.MIRRORS), None
         whole_at = self._patchwork.whole_at if self._patchwork else self.position
         positions, wholes = yield from tell_all(self.grid, self.position, whole_at)
@@ -134,15 +147,13 @@ class Worker:
         self._router = Router(self.graph, positions)
         feed.seek(self._agreed_to)
         if self._unrestored:  # only now, so that every worker's feed fills meanwhile
-            self.graph.restore(self._unrestored)
-            self.graph.spread(self._unrestored.spread_ids, Changes())
+            restore(self.graph, self._unrestored)
             self._unrestored = None
 
     def claim_memory(self) -> None:
         """Before the first window: touch what it will need, so that it waits for no fresh page."""
         for layer in self.layers:
-            layer.extend()
-            layer.mirrored.claim_memory()
+            layer.claim_memory()
         self.image()  # the allocator keeps what this frees, for the first snapshot
 
     def window(self, feed: Feed) -> Iterator[Round]:
@@ -177,14 +188,14 @@ class Worker:
         """Check a stripe of the vertices, if the last window passed a mark."""
         mark, self._due_audit = self._due_audit, None
         if mark:
-            report = yield from audit(mark, self.grid, self.graph, self.layers, self._own_reader)
+            report = yield from audit(mark, self.graph, self.layers, self._read_own)
             self.audits.append(report)
             if report.wrong_aggregators or report.wrong_mirrors:
                 self._trust = Trust.REFUTED
 
     def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
         self.on_phase("route")
-        is_dense, spread_length = self.layers[-1].is_dense, len(self.spreading.known)
+        is_dense, spread_length = self.layers[-1].hubs.is_dense, len(self.spreading.known)
         standing = Standing(self._trust, is_dense, spread_length, self.dump_ticket)
         plan = yield from agree(self.grid, feed, self._router, standing)
         self._trust, self.dump_ticket = self._trust.among(plan.trusts), plan.dump_ticket
@@ -196,56 +207,51 @@ class Worker:
         routed = self._router.release(self.position, end)
         if len(routed.records):
             routed = self._patchwork.mend(routed) if self._patchwork else routed
-            self.graph.apply(*routed, self._changes)
+            self.graph.apply(*routed, self._changes, is_symmetric=not self._patchwork)
             self.counters.records += len(routed.records)
         self._agreed_to, self.position = end, max(end, self.position)
         if self._patchwork and self.position >= self._patchwork.whole_at:
             self._patchwork = None
 
     def _run_layers(self, new_workers: list[int]) -> Iterator[Round]:
+        if self._trust is Trust.MIRRORS:
+            introduce_to_newcomers(self.graph, self._changes, new_workers)
+        self.graph.classify(self._changes, from_scratch=self.recovering)
         for layer in self.layers:
             layer.extend()
-        if self._trust is Trust.EVERYTHING:
-            self._write_features(self._changes.featured)
-            for layer in self._timed_layers():
-                yield from layer.run(self._changes)
-        elif self._trust is Trust.MIRRORS:
-            self._write_features(self._changes.featured)
-            changes = owed(self.graph, self._changes, new_workers)
-            for layer in self._timed_layers():
-                yield from layer.resume(changes)
-        else:
-            self._write_features(np.arange(len(self.graph.homes.ids)))
-            for layer in self._timed_layers():
-                yield from layer.rebuild()
-
-    def _timed_layers(self) -> Iterator[Layer]:
         for number, layer in enumerate(self.layers, 1):
             self.on_phase(f"layer {number}")
-            yield layer
-
-    def _write_features(self, homes: Int64s) -> None:
-        """Copy them to the first layer's own rows, which may be wider."""
-        features, own = self.graph.features.array, self.layers[0].own
-        own.array[homes, : features.shape[1]] = features.take(homes, axis=0)
-        own.written[homes] = True
+            yield from layer.run(self._trust, self._changes)
 
     def _publish(self) -> None:
         """Move the readers on, and only then reuse what their last view was made of."""
-        graph, last = self.graph, self.layers[-1]
-        sources = graph.sources.freeze()
-        view = View(graph.homes.table, last.inputs._replace(sources=sources), last.outputs.array)
-        self._reader.publish(self.position, view)
+        graph, hubs, last = self.graph, self.graph.hubs, self.layers[-1]
+        of_hubs = (hubs.slots.array, hubs.vertices.array != 0, last.hub_outputs.array.copy())
+        with self._reader.lock:
+            versions = [layer.rows.publish() for layer in self.layers]
+            inputs = Inputs(last.inputs.weights, graph.lists.publish(), versions[-1])
+            view = View(0, graph.index.table, inputs, *of_hubs)
+            self._reader.publish(self.position, view)
         self._own_reader.publish(self.position, view)
         self._count_window()
         self._trust = Trust.EVERYTHING
-        graph.sources.settle(sources)
+        graph.lists.settle(self._changes.touched)
+        self._changes.arcs.clear()
+        hubs.settle()
         for layer in self.layers:
-            layer.own.settle()
-            layer.mirrored.settle()
-        last.outputs.settle()
-        graph.sweep()
+            layer.rows.settle()
+        self._sweep()
         self._count_holdings()
+
+    def _sweep(self) -> None:
+        if len(idle := self.graph.idle_vertices()):
+            with self._reader.lock:
+                self.graph.release(idle)
+            for layer in self.layers:
+                layer.rows.reset(idle)
+
+    def _read_own(self, ids: Int64s) -> Float32s:
+        return self._own_reader.read(ids)[1]
 
     def _count_window(self) -> None:
         self.counters.windows += 1
@@ -254,33 +260,9 @@ class Worker:
 
     def _count_holdings(self) -> None:
         graph, counters = self.graph, self.counters
-        counters.vertices, counters.mirrors = len(graph.homes), len(graph.mirrors)
-        counters.hubs = int(np.count_nonzero(graph.is_hub.array)) - len(graph.seniority)
-        counters.arcs = graph.sources.copies
-        counters.spread = len(graph.spread_homes)
-
-    def _build_layers(self, model: Model, tuning: Tuning) -> list[Layer]:
-        """Chain the layers. The last one's own rows and outputs are read, so are kept twice."""
-        depth = len(model.layers)
-        rows = [
-            (ReadableRows if stage >= depth - 1 else Rows)(blank)
-            for stage, blank in enumerate(blank_rows(model))
-        ]
-        return [
-            Layer(
-                weights,
-                self.grid,
-                self.graph,
-                own,
-                Mirrors(weights.aggregation, self._warn if outputs is rows[-1] else None),
-                outputs,
-                self.counters,
-                is_last=outputs is rows[-1],
-                dense_fraction=tuning.dense_fraction,
-            )
-            for weights, (own, outputs) in zip(model.layers, pairwise(rows), strict=True)
-        ]
-
-    def _warn(self, undo: Undo) -> None:
-        self._reader.warn(undo)
-        self._own_reader.warn(undo)
+        counters.vertices, counters.mirrors = (
+            graph.owned_count,
+            len(graph.index) - graph.owned_count,
+        )
+        counters.arcs, counters.hubs = graph.lists.copies, len(graph.hubs.owned)
+        counters.spread = len(graph.spread_owned)

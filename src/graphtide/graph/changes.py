@@ -1,29 +1,12 @@
 """What applying records did to a partition, as the layers need to know it."""
 
-from itertools import pairwise
-from typing import NamedTuple
-
 import numpy as np
 
-from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.graph.columns import distinct
+from graphtide.graph.lists import Arcs
+from graphtide.protocol.arrays import Int64s
 
-_WORKER_SHIFT = 32
-_HOME_MASK = (1 << _WORKER_SHIFT) - 1
-
-
-class Arcs(NamedTuple):
-    """Copies of arcs, negative where they are removed. A key packs a mirror number and a tag."""
-
-    homes: Int64s
-    keys: Int64s
-    copies: Int64s
-
-    def select(self, which: Bools) -> "Arcs":
-        """Only the arcs flagged in `which`."""
-        if which.all():
-            return self
-        chosen = np.flatnonzero(which)
-        return Arcs(self.homes[chosen], self.keys[chosen], self.copies[chosen])
+WORKER_BITS = 16
 
 
 class Changes:
@@ -35,30 +18,22 @@ class Changes:
     def __init__(self) -> None:
         none = np.zeros(0, np.int64)
         self.arcs: list[Arcs] = []
-        self.featured: Int64s = none  # homes whose features changed
-        self.reshaped: Int64s = none  # homes that were promoted or demoted, or hubs that resized
-        self._introduced = [none]
+        self.introduced = [none]  # vertex << WORKER_BITS | worker
+        # `Partition.classify` sets these two.
+        self.touched: Int64s = none  # the vertices whose lists changed
+        self.rehashed: Int64s = none  # those of them that became hubs, or whose table was resized
 
     @property
     def arc_count(self) -> int:
         """How many entries `arcs` has in all."""
-        return sum(len(some.homes) for some in self.arcs)
+        return sum(len(some.copies) for some in self.arcs)
 
-    def introduce(self, homes: Int64s, workers: Int64s | int) -> None:
-        """Note that these workers may lack these homes' rows. The two are broadcast."""
-        self._introduced.append((workers << _WORKER_SHIFT | homes).ravel())
+    def introduce(self, vertices: Int64s, workers: Int64s | int) -> None:
+        """Note that these workers may lack these vertices' rows. The two are broadcast."""
+        self.introduced.append((vertices << WORKER_BITS | workers).ravel())
 
-    def only_introductions(self, in_use: Bools) -> "Changes":
-        """New changes, with nothing but the introductions of the homes that are flagged."""
-        pairs, kept = np.concatenate(self._introduced), Changes()
-        kept._introduced = [pairs[in_use[pairs & _HOME_MASK]]]
-        return kept
-
-    def introductions(self, sent_anyway: Bools, workers: int) -> list[Int64s]:
-        """For each worker, the homes to introduce, except those flagged. Empty if there is none."""
-        pairs = np.concatenate(self._introduced)
-        if not (pairs := np.unique(pairs[~sent_anyway[pairs & _HOME_MASK]])).size:
-            return []
-        bounds = np.searchsorted(pairs >> _WORKER_SHIFT, np.arange(workers + 1)).tolist()
-        homes = pairs & _HOME_MASK
-        return [homes[first:stop] for first, stop in pairwise(bounds)]
+    def introductions(self) -> tuple[Int64s, Int64s]:
+        """The distinct pairs of a vertex and a worker, in order."""
+        if len(self.introduced) > 1:
+            self.introduced = [distinct(np.concatenate(self.introduced))]
+        return self.introduced[0] >> WORKER_BITS, self.introduced[0] & (1 << WORKER_BITS) - 1

@@ -1,4 +1,4 @@
-"""Arrays that grow, and arrays that can be read while their next version is being written.
+"""Arrays that grow.
 
 A small column grows by doubling. A large one reserves address space once and grows in place, since
 copying hundreds of megabytes to fresh pages would hold up a window for a second. Either way,
@@ -13,15 +13,24 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from graphtide.model.compiling import kernel
-from graphtide.model.lanes import aligned_zeros, copy_row, prefetch_row
-from graphtide.protocol.arrays import Bools, Floats, Int64s
+from graphtide.model.lanes import aligned_zeros
+from graphtide.model.threads import Pool, Work, claims
+from graphtide.protocol.arrays import Bools, Int64s
 
 _SMALL_BYTES = 1 << 21
 _RESERVED_BYTES = 1 << 36
 _MAP_NORESERVE = 0x4000
+_FLAGS_IN_A_BLOCK = 1 << 14
+_BLOCKS_AT_ONCE = 32
 
 
-def _room_for(length: int, like: NDArray[Any]) -> NDArray[Any]:
+def distinct(values: Int64s) -> Int64s:
+    """In order. `np.unique` would use a hash table, which chosen values can make quadratic."""
+    values = np.sort(values)
+    return values.take(np.flatnonzero(np.diff(values, prepend=values[:1] - 1)))
+
+
+def room_for(length: int, like: NDArray[Any]) -> NDArray[Any]:
     """Zeros with rows like those of `like`, and at least twice `length` of them."""
     row_bytes = int(np.prod(like.shape[1:])) * like.itemsize
     if length * row_bytes > _SMALL_BYTES:
@@ -47,70 +56,56 @@ class Column:
         if length <= used:
             return
         if length > len(self._space):
-            self._space = _room_for(length, self.array)
+            self._space = room_for(length, self.array)
             self._space[:used] = self.array
         self.array = self._space[:length]
         if self._blank is not None:
             self.array[used:] = self._blank
 
 
-class Rows:
-    """Rows, [length, width], that start as `blank`, and note which of them were written."""
+class Flags(Column):
+    """A set of numbers, which any thread adds to by setting `array[number]`."""
 
-    def __init__(self, blank: Floats) -> None:
-        self._working = Column(blank.dtype, len(blank), blank)
-        self._written = Column(np.bool_)
-
-    @property
-    def array(self) -> Floats:
-        """The rows as the dataflow has them now."""
-        return self._working.array
-
-    def differ_from(self, numbers: Int64s, rows: Floats) -> Bools:
-        """Between windows: which of the numbered rows are not `rows`, in any copy that is kept."""
-        differs: Bools = (self.array.take(numbers, axis=0) != rows).any(axis=1)
-        return differs
-
-    @property
-    def written(self) -> Bools:
-        """Whoever changes a row sets its flag here."""
-        return self._written.array
+    def __init__(self) -> None:
+        super().__init__(np.bool_)
 
     def extend_to(self, length: int) -> None:
-        """Make `array` at least this long."""
-        self._working.extend_to(length)
-        self._written.extend_to(length)
+        """The array is a whole number of 64-bit words."""
+        super().extend_to(length + -length % 8)
 
-    def settle(self) -> None:
-        """End the window: `array` has been published, and no row counts as written any more."""
-        self.written[:] = False
-
-
-class ReadableRows(Rows):
-    """Rows kept twice: readers have one copy while the dataflow writes the other."""
-
-    def __init__(self, blank: Floats) -> None:
-        super().__init__(blank)
-        self._published = Column(blank.dtype, len(blank), blank)
-
-    def differ_from(self, numbers: Int64s, rows: Floats) -> Bools:
-        """Between windows: which of the numbered rows are not `rows`, in either copy."""
-        published = self._published.array.take(numbers, axis=0)
-        differs: Bools = (published != rows).any(axis=1)
-        return differs | super().differ_from(numbers, rows)
-
-    def settle(self) -> None:
-        """Leave `array` to the readers, who must have let go of the other copy, and take that."""
-        self._working, self._published = self._published, self._working
-        self._working.extend_to(len(self._published.array))
-        _copy_rows(self._published.array, self.array, np.flatnonzero(self.written))
-        super().settle()
+    def numbers(self, pool: Pool, *, clear: bool = False) -> Int64s:
+        """Those that are in the set, in order."""
+        words, blocks = self.array.view(np.int64), -(-len(self.array) // _FLAGS_IN_A_BLOCK)
+        starts = np.zeros(blocks + 1, np.int64)
+        pool.share(blocks, _BLOCKS_AT_ONCE, _count_flags, words, starts[1:])
+        numbers = np.empty(starts.cumsum(out=starts)[-1], np.int64)
+        if len(numbers):
+            pool.share(blocks, _BLOCKS_AT_ONCE, _list_flags, self.array, starts, numbers, clear)
+        return numbers
 
 
 @kernel
-def _copy_rows(source: Floats, target: Floats, rows: Int64s) -> None:
-    for i in range(len(rows)):
-        ahead = rows[min(i + 24, len(rows) - 1)]
-        prefetch_row(source, ahead)
-        prefetch_row(target, ahead)
-        copy_row(source, rows[i], target, rows[i])
+def _count_flags(work: Work, words: Int64s, counts: Int64s) -> None:
+    for blocks in claims(work):
+        for block in blocks:
+            count, first = 0, block * _FLAGS_IN_A_BLOCK // 8
+            for at in range(first, min(first + _FLAGS_IN_A_BLOCK // 8, len(words))):
+                count += words[np.uint64(at)] * 0x0101010101010101 >> 56  # the sum of its bytes
+            counts[block] = count
+
+
+@kernel
+def _list_flags(work: Work, flags: Bools, starts: Int64s, numbers: Int64s, clear: bool) -> None:
+    words = flags.view(np.int64)
+    for blocks in claims(work):
+        for block in blocks:
+            at, number, stop = starts[block], block * _FLAGS_IN_A_BLOCK, starts[block + 1]
+            while at < stop:
+                if words[np.uint64(number >> 3)]:
+                    for each in range(number, number + 8):
+                        if at < stop:
+                            numbers[np.uint64(at)] = each
+                        at += flags[np.uint64(each)]
+                    if clear:
+                        words[np.uint64(number >> 3)] = 0
+                number += 8

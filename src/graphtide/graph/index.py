@@ -1,9 +1,14 @@
 """Dense numbers for sparse vertex ids, so that all other state is plain arrays.
 
-Number 0 stands for every id that is not in the index, and is never given out. A cell of the hash
-table is written once, so another thread may look ids up meanwhile: it finds a new id's number, or
-0. To grow or to forget ids, a new table is built beside the old one.
+Number 0 stands for every id that is not in the index, and is never given out. Another thread may
+look ids up while some are added: it finds a new id's number, or 0. To grow, a new table is built
+beside the old one.
+
+Ids come from outsiders, who could choose them to collide. So the hash is keyed: its multipliers
+are random, differ for each index, and are kept in the table's last row.
 """
+
+import secrets
 
 import numpy as np
 
@@ -11,7 +16,6 @@ from graphtide.graph.columns import Column
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.lanes import LANES, aligned_zeros, first_lane, load, prefetch, splat
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.partition import UNKEYED, Partitioner
 
 FREE = -1
 
@@ -25,15 +29,14 @@ _KEY, _NUMBER = range(2)  # the key is the id's complement, so that zero means a
 
 
 class Index:
-    """Numbers ids from 1 up, and reuses the numbers that are released."""
+    """Numbers ids from 1 up, in the order in which they come, and reuses released numbers."""
 
-    def __init__(self, partitioner: Partitioner = UNKEYED) -> None:
-        self._scramble = partitioner.scramble
+    def __init__(self) -> None:
         self._ids = Column(np.int64, blank=FREE)
         self._ids.extend_to(1)
         self._free: Int64s = np.zeros(0, np.int64)
-        self.table: Int64s = aligned_zeros((16, 2), np.int64)
-        self._capacity = 9  # ids, beyond which the table is too full
+        self._multipliers = np.frombuffer(secrets.token_bytes(16), np.int64) | 1
+        self._rebuild(0)
 
     @property
     def ids(self) -> Int64s:
@@ -58,57 +61,47 @@ class Index:
     def add(self, ids: Int64s) -> Int64s:
         """The number of each id, int64 [n], after giving one to those that had none."""
         numbers = self.find(ids)
-        missing = np.flatnonzero(numbers == 0)
-        if len(missing):
-            # In scrambled order, so that each worker's ids are together, and in its own order.
-            distinct, repeats = np.unique(self._scramble(ids[missing]), return_inverse=True)
-            new_ids = np.empty(len(distinct), np.int64)
-            new_ids[repeats] = ids[missing]
-            numbers[missing] = self._add_new(new_ids)[repeats]
+        if (missing := np.flatnonzero(numbers == 0)).size:
+            numbers[missing] = self.add_missing(ids[missing])
+        return numbers
+
+    def add_missing(self, ids: Int64s) -> Int64s:
+        """As `add`, for ids that are known to have no number. They may repeat."""
+        if len(self) + len(ids) > self._capacity:
+            self._rebuild(len(self) + len(ids))
+        reused = self._free[: len(ids)]
+        unused = np.append(reused, len(self.ids) + np.arange(len(ids) - len(reused)))
+        numbers = np.empty(len(ids), np.int64)
+        given = _insert(self.table, ids, unused, numbers)
+        self._free = self._free[given:]
+        self._ids.extend_to(len(self.ids) + given - len(reused))
+        self.ids[numbers] = ids
         return numbers
 
     def release(self, numbers: Int64s) -> None:
-        """Forget the ids that have these numbers. It costs as much as building the index."""
-        self._free_up(numbers)
-        self._rebuild()
-
-    def release_in_place(self, numbers: Int64s) -> None:
-        """As `release`, at a cost for each id, for an index that no other thread looks at."""
+        """Forget the ids that have these numbers. No other thread may be looking ids up."""
         _delete(self.table, self.ids[numbers])
-        self._free_up(numbers)
-
-    def _free_up(self, numbers: Int64s) -> None:
         self.ids[numbers] = FREE
         self._free = np.concatenate([self._free, numbers])
 
-    def _add_new(self, ids: Int64s) -> Int64s:
-        reused, self._free = self._free[: len(ids)], self._free[len(ids) :]
-        unused = np.arange(len(self.ids), len(self.ids) + len(ids) - len(reused))
-        numbers = np.concatenate([reused, unused])
-        self._ids.extend_to(len(self.ids) + len(unused))
-        self.ids[numbers] = ids
-        if len(self) > self._capacity:
-            self._rebuild()
-        else:
-            _insert(self.table, ids, numbers)
-        return numbers
-
-    def _rebuild(self) -> None:
+    def _rebuild(self, count: int) -> None:
+        """Make a table for `count` ids and some more."""
+        least, most = _TIGHT_LOADS if count > _MOST_WITH_LOOSE_LOADS else _LOOSE_LOADS
+        table = aligned_zeros((17 + int(count / least), 2), np.int64)
+        table[-1] = self._multipliers
         numbers = np.flatnonzero(self.ids != FREE)
-        least, most = _TIGHT_LOADS if len(numbers) > _MOST_WITH_LOOSE_LOADS else _LOOSE_LOADS
-        table = aligned_zeros((16 + int(len(numbers) / least), 2), np.int64)
-        self._capacity = int(most * len(table))
-        _insert(table, self.ids[numbers], numbers)
-        self.table = table
+        _insert(table, self.ids[numbers], numbers, np.empty_like(numbers))
+        self.table: Int64s = table
+        self._capacity = int(most * (len(table) - 1))
 
 
 @inline
 def first_cell(table: Int64s, vertex_id: int) -> int:
-    """Where in a table, of any length, the search for an id begins."""
-    # Not the scramble that picks the owner: a worker's own ids all share its top bits.
-    bits = np.uint64(vertex_id) * np.uint64(0xD6E8FEB86659FD93)
-    bits = (bits ^ (bits >> np.uint64(29))) * np.uint64(0x9E3779B97F4A7C15)
-    return np.int64((bits >> np.uint64(32)) * np.uint64(len(table)) >> np.uint64(32))  # type: ignore[return-value]
+    """Where in a table the search for an id begins."""
+    cells, half = np.uint64(len(table) - 1), np.uint64(32)
+    bits = np.uint64(vertex_id) * np.uint64(table[cells, 0])
+    bits = (bits ^ (bits >> half)) * np.uint64(table[cells, 1])
+    return np.int64((bits >> half) * cells >> half)  # type: ignore[return-value]
 
 
 @inline
@@ -120,13 +113,13 @@ def _cell(table: Int64s, ids: Int64s, i: int) -> int:
         prefetch(table, ahead + 4)  # two cells on, which may be in the next line
     cell, key = first_cell(table, ids[i]), ~ids[i]
     while table[cell, _KEY] != key and table[cell, _KEY] != 0:
-        cell = cell + 1 if cell + 1 < len(table) else 0
+        cell = cell + 1 if cell + 2 < len(table) else 0
     return cell
 
 
 @kernel
 def look_up(table: Int64s, ids: Int64s, numbers: Int64s) -> None:
-    """Set `numbers[i]` to the number of `ids[i]` in an index's table."""
+    """Set `numbers[i]` to the number of `ids[i]` in an index's table. They may be one array."""
     for i in range(min(_AHEAD, len(ids))):
         prefetch(table, 2 * first_cell(table, ids[i]))
     for i in range(len(ids)):
@@ -186,23 +179,29 @@ def _follow(table: Int64s, known: Int64s, ids: Int64s, numbers: Int64s, missed: 
 
 
 @kernel
-def _insert(table: Int64s, ids: Int64s, numbers: Int64s) -> None:
+def _insert(table: Int64s, ids: Int64s, unused: Int64s, numbers: Int64s) -> int:
+    """Give each id that is new the next of the `unused` numbers. Returns how many it gave."""
+    given = 0
     for i in range(len(ids)):
         cell = _cell(table, ids, i)
-        table[cell, _KEY] = ~ids[i]
-        table[cell, _NUMBER] = numbers[i]
+        if table[cell, _KEY] == 0:
+            table[cell, _KEY], table[cell, _NUMBER] = ~ids[i], unused[given]
+            given += 1
+        numbers[i] = table[cell, _NUMBER]
+    return given
 
 
 @kernel
 def _delete(table: Int64s, ids: Int64s) -> None:
     """Close each gap, so that no search meets an empty cell before its id."""
+    cells = len(table) - 1
     for i in range(len(ids)):
         gap = _cell(table, ids, i)
-        cell = (gap + 1) % len(table)
+        cell = (gap + 1) % cells
         while table[cell, _KEY]:
-            displacement = (cell - first_cell(table, ~table[cell, _KEY])) % len(table)
-            if displacement >= (cell - gap) % len(table):
+            displacement = (cell - first_cell(table, ~table[cell, _KEY])) % cells
+            if displacement >= (cell - gap) % cells:
                 table[gap, _KEY], table[gap, _NUMBER] = table[cell, _KEY], table[cell, _NUMBER]
                 gap = cell
-            cell = (cell + 1) % len(table)
+            cell = (cell + 1) % cells
         table[gap, _KEY] = table[gap, _NUMBER] = 0

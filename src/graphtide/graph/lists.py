@@ -1,32 +1,134 @@
-"""A family of multisets, one for each number, sharing one pool of memory.
+"""Adjacency lists: a multiset for each number, all in one pool of memory.
 
-This is the only container that the graph is made of; `graphtide.graph.blocks` has its layout.
-Freed blocks are reused, so the pool follows the graph's size and not its history.
+`graphtide.graph.blocks` has the layout. Freed blocks are reused, so the pool follows the graph's
+size and not its history.
+
+Readers have the heads as they were last published. The short blocks that those point to are copied
+on write, and freed after the next publication. Hashed blocks change in place, and are never read.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph import blocks as layout
-from graphtide.graph.blocks import MAX_LENGTH, START_SHIFT, TOP, Blocks, order_of
-from graphtide.graph.columns import Column
-from graphtide.model.compiling import uncompiled
-from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.graph.blocks import (
+    ALLOCATOR_CELLS,
+    ARENA_START,
+    ARENA_STOP,
+    COPY_BITS,
+    MAX_COPIES,
+    MAX_LENGTH,
+    NUMBER_SHIFT,
+    ORDER_SHIFT,
+    START_SHIFT,
+    TAG_BITS,
+    Blocks,
+    add,
+    first_cell,
+    is_hashed,
+    is_same_block,
+    length_of,
+    order_for,
+    order_of,
+    prefetch_list,
+    release,
+    remove,
+    start_of,
+    stop_of,
+)
+from graphtide.graph.columns import Column, Flags
+from graphtide.graph.records import TAG_MASK
+from graphtide.model.compiling import inline, kernel, uncompiled
+from graphtide.model.lanes import prefetch
+from graphtide.model.threads import (
+    PICKED_AT_ONCE,
+    Pool,
+    Shard,
+    Work,
+    claims,
+    fetch_add,
+    pick,
+    shard_of,
+)
+from graphtide.protocol.arrays import Bools, Bytes, Int64s
 
+MAX_POOL_CELLS = 1 << (63 - START_SHIFT)
+
+_AHEAD = 16
 _SPARE_CELLS = 1 << 12
+_ARCS_FOR_THREADS = 1 << 12
+_LISTS_AT_ONCE = 256
+_TOO_LONG = -1
+
+
+class Arcs(NamedTuple):
+    """Copies of arcs into vertices, negative where they are removed.
+
+    A key packs the number of the vertex that the arc comes from, and a tag.
+    """
+
+    vertices: Int64s
+    keys: Int64s
+    copies: Int64s
+
+    @property
+    def neighbours(self) -> Int64s:
+        """Where each arc comes from."""
+        return self.keys >> TAG_BITS
+
+    def select(self, which: Bools) -> "Arcs":
+        """Only the arcs flagged in `which`."""
+        chosen = np.flatnonzero(which)
+        return Arcs._make(column.take(chosen) for column in self)
+
+    def reversed(self) -> "Arcs":
+        """The same edges, as their other ends list them. The lowest bit of a tag is the side."""
+        keys = self.vertices << TAG_BITS | (self.keys & TAG_MASK ^ 1)
+        return Arcs(self.neighbours, keys, self.copies.copy())
+
+    def negated(self) -> "Arcs":
+        """The removal of these arcs."""
+        return self._replace(copies=-self.copies)
+
+    @staticmethod
+    def join(*some: "Arcs") -> "Arcs":
+        """One after another."""
+        return Arcs._make(map(np.concatenate, zip(*some, strict=True)))
+
+
+class Filter(NamedTuple):
+    """Passes the entries for which `flags[number] & mask == value`, and all if `mask` is 0."""
+
+    flags: Bytes
+    mask: int
+    value: int
+
+
+EVERY_ENTRY = Filter(np.zeros(0, np.uint8), 0, 0)
+
+
+class _Bookkeeping(NamedTuple):
+    allocators: Int64s  # [cores, ALLOCATOR_CELLS]
+    top: Int64s  # [1]: where the part of the pool begins that is in no arena
+    published: Int64s  # heads
+    touched: Bools
+    rehashed: Bools
 
 
 class Lists:
     """Multisets of keys. Those of up to 2^`short_order` entries are short, the others hashed."""
 
-    def __init__(self, short_order: int) -> None:
+    def __init__(self, short_order: int, threads: Pool, hash_key: int) -> None:
         self.copies = 0  # of all keys, in all lists
-        self._short_order = short_order
-        self._heads = Column(np.int64)
-        self._moved = Column(np.bool_)
-        self._pool = Column(np.int64)
-        self._free = np.zeros(TOP + 1, np.int64)
-        self._free[TOP] = 8  # no block starts at 0, which means "none"
-        self._published: Int64s = np.zeros(0, np.int64)
+        self.touched = Flags()  # the lists that have changed since `publish`
+        self.rehashed = (
+            Flags()
+        )  # those that got, changed or lost a hashed block; its user clears it
+        self._short_order, self._threads = short_order, threads
+        self._multiplier = hash_key * 0x9E3779B97F4A7C15 % 2**63 | 1
+        self._heads, self._published, self._pool = (Column(np.int64) for _ in range(3))
+        self._allocators = np.zeros((threads.cores, ALLOCATOR_CELLS), np.int64)
+        self._top = np.array([8])  # no block starts at 0, which means "none"
 
     @property
     def heads(self) -> Int64s:
@@ -34,55 +136,37 @@ class Lists:
         return self._heads.array
 
     @property
-    def moved(self) -> Bools:
-        """Set for a list when it gets, changes or loses a hashed block. Its user clears it."""
-        return self._moved.array
-
-    @property
     def blocks(self) -> Blocks:
         """The lists as kernels see them, until the next change."""
-        return Blocks(self.heads, self._pool.array, self._free, self._short_order)
+        return Blocks(self.heads, self._pool.array, self._short_order, self._multiplier)
 
     @property
-    def fullness(self) -> float:
-        """How much has been handed out of the largest pool that heads can address."""
-        return int(self._free[TOP]) / (1 << (63 - START_SHIFT))
+    def cells(self) -> int:
+        """How much of the pool has ever been given out, of `MAX_POOL_CELLS`."""
+        return int(self._top[0])
 
     def extend_to(self, count: int) -> None:
         """Make sure that there are `count` lists."""
-        self._heads.extend_to(count)
-        self._moved.extend_to(count)
+        for column in (self._heads, self._published, self.touched, self.rehashed):
+            column.extend_to(count)
 
     def reserve(self, lengths: Int64s) -> None:
         """Size the lists, empty where `lengths` is not 0, for entries about to be added."""
-        self._make_room(3 * int(lengths.sum()))
-        layout.reserve(self.blocks, lengths)
+        self._top[0] = _reserve(self.blocks, self._bookkeeping, lengths)
+        self._make_room()
 
-    def fill(self, lists: Int64s, keys: Int64s, copies: Int64s) -> None:
-        """Add `copies[i]` of `keys[i]` to `lists[i]`, for which room has been reserved."""
-        layout.fill(self.blocks, lists, keys, copies)
-        self.copies += int(copies.sum())
-
-    def make_hashed(self, lists: Int64s) -> None:
-        """Give these lists, which are empty and are to stay so, the smallest hashed block."""
-        lengths = np.zeros(len(self.heads), np.int64)
-        lengths[lists] = (1 << self._short_order) + 1
-        self.reserve(lengths)
-        self.moved[lists] = True
-
-    def change(self, lists: Int64s, keys: Int64s, copies: Int64s) -> None:
-        """In order, add `copies[i]` of `keys[i]` to `lists[i]`, or remove them if negative.
-
-        Leaves in `copies` what really changed.
-        """
-        self._require_countable(lists, copies)
-        done = 0
-        while done < len(lists):
-            self._make_room(2 << uncompiled(order_of)(int(self.heads[lists[done]])))
-            done = layout.change(
-                self.blocks, self._published, lists, keys, copies, self.moved, done
-            )
-        self.copies += int(copies.sum())
+    def change(self, arcs: Arcs) -> None:
+        """Add or remove each arc, in order for each list. Leaves in `copies` what changed."""
+        done, count = np.zeros(self._threads.cores, np.int64), len(arcs.copies)
+        while True:
+            arguments = (self.blocks, self._bookkeeping, arcs, done, MAX_LENGTH)
+            added = self._threads.shard(count, _ARCS_FOR_THREADS, _change, *arguments)
+            self.copies += sum(added)
+            if (done == _TOO_LONG).any():
+                raise MemoryError(f"a vertex has too many distinct edges: about {MAX_LENGTH:,}")
+            if (done[: len(added)] == count).all():
+                return
+            self._make_room()
 
     def lengths(self, lists: Int64s) -> Int64s:
         """How many entries each of these lists has."""
@@ -90,36 +174,180 @@ class Lists:
 
     def are_hashed(self, lists: Int64s) -> Bools:
         """Which of these lists are hash tables."""
-        hashed: Bools = uncompiled(order_of)(self.heads[lists]) > self._short_order
+        hashed: Bools = uncompiled(order_of)(self.heads.take(lists)) > self._short_order
         return hashed
 
-    def gather(self, lists: Int64s) -> tuple[Int64s, Int64s]:
-        """The lengths of these lists, and all their entries, one list after another."""
-        heads = self.heads[lists]
-        lengths = heads & MAX_LENGTH
-        entries = np.empty(lengths.sum() + 1, np.int64)
-        layout.gather(self.blocks, heads, entries)
-        return lengths, entries[:-1]
+    def gather(self, lists: Int64s, wanted: Filter = EVERY_ENTRY) -> tuple[Int64s, Int64s]:
+        """How many wanted entries each of these lists has, and all those, list after list."""
+        lengths, blocks, share = self.lengths(lists), self.blocks, self._threads.share
+        if wanted.mask:
+            share(len(lists), _LISTS_AT_ONCE, _count_wanted, blocks, lists, wanted, lengths)
+        starts = np.append(0, lengths.cumsum())
+        entries = np.empty(starts[-1], np.int64)
+        share(len(lists), _LISTS_AT_ONCE, _gather, blocks, lists, wanted, starts, entries)
+        return lengths, entries
 
-    def freeze(self) -> Blocks:
-        """The lists as they are now. The short ones stay readable there once `settle` is called."""
-        return self.blocks._replace(heads=self.heads.copy())
+    def arcs(self, lists: Int64s, wanted: Filter = EVERY_ENTRY) -> Arcs:
+        """What `gather` finds, as arcs."""
+        lengths, entries = self.gather(lists, wanted)
+        return Arcs(lists.repeat(lengths), entries >> COPY_BITS, entries & MAX_COPIES)
 
-    def settle(self, frozen: Blocks) -> None:
-        """Readers have moved on to `frozen`: protect its blocks, and free those that they left."""
-        old, self._published = self._published, frozen.heads
-        layout.release_short(self.blocks, old[(old ^ frozen.heads[: len(old)]) > MAX_LENGTH])
+    def publish(self) -> Blocks:
+        """The lists as they are now, for readers. No read may be running. `settle` must follow."""
+        published = self.blocks
+        self._heads, self._published = self._published, self._heads
+        return published
 
-    def _require_countable(self, lists: Int64s, copies: Int64s) -> None:
-        """A length that overflowed would spill into the head's order, and corrupt the pool."""
-        if self.copies + len(lists) > MAX_LENGTH:
-            longest = int(self.lengths(lists).max(initial=0))
-            if longest + np.count_nonzero(copies > 0) > MAX_LENGTH:
-                raise MemoryError(f"a vertex has too many distinct edges: about {longest:,}")
+    def settle(self, touched: Int64s) -> None:
+        """Given all of `touched`: bring `heads` up to date, and free what readers have left."""
+        arguments = (self.blocks, self._bookkeeping, touched)
+        self._threads.shard(len(touched), _ARCS_FOR_THREADS, _settle, *arguments)
 
-    def _make_room(self, cells: int) -> None:
-        needed = int(self._free[TOP]) + cells
-        if needed >> (63 - START_SHIFT):
+    @property
+    def _bookkeeping(self) -> _Bookkeeping:
+        flags = (self.touched.array, self.rehashed.array)
+        return _Bookkeeping(self._allocators, self._top, self._published.array, *flags)
+
+    def _make_room(self) -> None:
+        if self.cells >= MAX_POOL_CELLS:
             raise MemoryError("a partition's lists have outgrown their pool; use more workers")
-        if needed > len(self._pool.array):
-            self._pool.extend_to(needed + needed // 16 + _SPARE_CELLS)
+        self._pool.extend_to(min(self.cells + self.cells // 16 + _SPARE_CELLS, MAX_POOL_CELLS - 1))
+
+
+@kernel
+def _reserve(blocks: Blocks, books: _Bookkeeping, lengths: Int64s) -> int:
+    top: int = books.top[0]
+    for number in range(len(lengths)):
+        if lengths[number]:
+            order = order_for(blocks, lengths[number])
+            blocks.heads[number] = top << START_SHIFT | order << ORDER_SHIFT
+            books.touched[number], books.rehashed[number] = True, order > blocks.short_order
+            top += 1 << order
+    return top
+
+
+@inline
+def _has_room(blocks: Blocks, books: _Bookkeeping, allocator: Int64s, cells: int) -> bool:
+    """Give the allocator a new arena if it needs one, and say whether the pool reaches its end."""
+    if allocator[ARENA_STOP] - allocator[ARENA_START] < cells:
+        size = max(2 * cells, books.top[0] >> 9)
+        allocator[ARENA_START] = fetch_add(books.top, 0, size)
+        allocator[ARENA_STOP] = allocator[ARENA_START] + size
+    return allocator[ARENA_STOP] <= len(blocks.pool)  # type: ignore[no-any-return]
+
+
+@inline
+def _prefetch_for(blocks: Blocks, arcs: Arcs, i: int) -> None:
+    head = blocks.heads[arcs.vertices[i]]
+    if is_hashed(blocks, head):
+        prefetch(blocks.pool, start_of(head) + first_cell(blocks, head, arcs.keys[i]))
+    elif arcs.copies[i] > 0:
+        prefetch(blocks.pool, start_of(head) + length_of(head))
+    else:
+        prefetch_list(blocks, head, 256)
+
+
+@inline
+def _change_one(blocks: Blocks, books: _Bookkeeping, allocator: Int64s, arcs: Arcs, i: int) -> None:
+    number, key, copies = arcs.vertices[i], arcs.keys[i], arcs.copies[i]
+    before = blocks.heads[number]
+    shared = is_same_block(books.published[number], before)
+    shared = shared and before != 0 and not is_hashed(blocks, before)
+    if copies > 0:
+        head = add(blocks, allocator, before, key, copies, shared)
+    else:
+        head, removed = remove(blocks, allocator, before, key, -copies, shared)
+        if removed != -copies:  # seldom, so threads do not fight over this array's cache lines
+            arcs.copies[i] = -removed
+    blocks.heads[number], books.touched[number] = head, True
+    if max(order_of(head), order_of(before)) > blocks.short_order:
+        books.rehashed[number] |= not is_same_block(head, before)
+
+
+@kernel
+def _change(
+    shard: Shard, blocks: Blocks, books: _Bookkeeping, arcs: Arcs, done: Int64s, longest: int
+) -> int:
+    """Go on from `done[shard]`, and leave there where it stopped: early, if the pool must grow.
+
+    Returns how many copies it added, less those that it removed.
+    """
+    added = 0
+    for first in range(done[shard.number], len(arcs.vertices), PICKED_AT_ONCE):
+        own = shard.picked[: pick(shard, arcs.vertices, first)]
+        for at in range(len(own)):
+            far = own[min(at + 2 * _AHEAD, len(own) - 1)]
+            prefetch(blocks.heads, arcs.vertices[far])
+            prefetch(books.published, arcs.vertices[far])
+            prefetch(books.touched, arcs.vertices[far])
+            prefetch(arcs.keys, far)
+            prefetch(arcs.copies, far)
+            _prefetch_for(blocks, arcs, own[min(at + _AHEAD, len(own) - 1)])
+            i, number = own[at], arcs.vertices[own[at]]
+            if arcs.copies[i] == 0:
+                continue
+            allocator = books.allocators[shard_of(number, len(books.allocators))]
+            if arcs.copies[i] > 0 and length_of(blocks.heads[number]) >= longest:
+                done[shard.number] = _TOO_LONG  # the length would spill into the head's order
+                return added
+            if not _has_room(blocks, books, allocator, 2 << order_of(blocks.heads[number])):
+                done[shard.number] = i
+                return added
+            _change_one(blocks, books, allocator, arcs, i)
+            added += arcs.copies[i]
+    done[shard.number] = len(arcs.vertices)
+    return added
+
+
+@kernel
+def _settle(shard: Shard, blocks: Blocks, books: _Bookkeeping, touched: Int64s) -> None:
+    for first in range(0, len(touched), PICKED_AT_ONCE):
+        own = shard.picked[: pick(shard, touched, first)]
+        for at in range(len(own)):
+            far = touched[own[min(at + 2 * _AHEAD, len(own) - 1)]]
+            prefetch(blocks.heads, far)
+            prefetch(books.published, far)
+            prefetch(
+                blocks.pool, start_of(blocks.heads[touched[own[min(at + _AHEAD, len(own) - 1)]]])
+            )
+            number = touched[own[at]]
+            old, new = blocks.heads[number], books.published[number]
+            if old and not is_hashed(blocks, old) and not is_same_block(old, new):
+                release(blocks, books.allocators[shard_of(number, len(books.allocators))], old)
+            blocks.heads[number], books.touched[number] = new, False
+
+
+@inline
+def is_wanted(wanted: Filter, entry: int) -> bool:
+    """Whether a cell of a list holds an entry that passes the filter."""
+    if wanted.mask == 0:
+        return entry != 0
+    flags = wanted.flags[np.uint64(entry >> NUMBER_SHIFT)]
+    return (entry != 0) & (flags & wanted.mask == wanted.value)  # type: ignore[no-any-return]
+
+
+@kernel
+def _count_wanted(
+    work: Work, blocks: Blocks, lists: Int64s, wanted: Filter, lengths: Int64s
+) -> None:
+    for some in claims(work):
+        for i in some:
+            prefetch_list(blocks, blocks.heads[lists[min(i + _AHEAD, some.stop - 1)]], 64)
+            head, count = blocks.heads[lists[i]], 0
+            for at in range(start_of(head), stop_of(blocks, head)):
+                count += is_wanted(wanted, blocks.pool[np.uint64(at)])
+            lengths[i] = count
+
+
+@kernel
+def _gather(
+    work: Work, blocks: Blocks, lists: Int64s, wanted: Filter, starts: Int64s, entries: Int64s
+) -> None:
+    for some in claims(work):
+        for i in some:
+            prefetch_list(blocks, blocks.heads[lists[min(i + _AHEAD, some.stop - 1)]], 64)
+            at, filled, stop = start_of(blocks.heads[lists[i]]), starts[i], starts[i + 1]
+            while filled < stop:
+                entry = entries[np.uint64(filled)] = blocks.pool[np.uint64(at)]
+                filled += is_wanted(wanted, entry)
+                at += 1

@@ -1,43 +1,64 @@
-"""One worker's part of the graph: its vertices, their features and every edge that reaches them.
+"""One worker's part of the graph: its vertices, their features, and every edge that it keeps.
 
-A vertex that the worker owns has a *home* number. A vertex whose messages arrive here, whoever
-owns it, has a *mirror* number. An *arc* is one direction of an edge, from a mirror to a home.
+Every vertex that the worker knows has one *number*, whether it is *owned* here or is a *mirror* of
+one that is owned elsewhere. Each has one row in each layer, and one list.
 
-- `sources[home]` holds the arcs into a vertex. If that list is hashed, the vertex is a *hub*.
-- Every arc is also in `hub_targets[mirror]` or `plain_targets[mirror]`, by what its home is.
-- `subscribers` knows which workers mirror each home.
-- A vertex on the spread list has a mirror and a part everywhere, and no arcs into its own home.
-  Both of its homes count as hubs.
+An edge is in the lists of both its ends, as an *arc* into each. So an owned vertex lists all of its
+neighbours, a mirror lists its neighbours that are owned here, and the same list serves to gather
+messages and to push changes. `graphtide.graph.spread` has the exception, for very large vertices.
 
 Features and arcs are a pure function of the records applied, however those were grouped.
 """
 
-import numpy as np
+import secrets
+from typing import NamedTuple
 
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS
-from graphtide.graph.changes import Arcs, Changes
-from graphtide.graph.columns import Column
-from graphtide.graph.image import Image
-from graphtide.graph.index import FREE, Index
-from graphtide.graph.lists import Lists
-from graphtide.graph.records import TAG_MASK, VERTEX, Edges, edges_of, ops_of, outlast_removals
-from graphtide.graph.restoring import fill_sources, fill_targets, require_sound
-from graphtide.graph.spread import UNLISTED, Seniority, are_parts, part_ids
-from graphtide.graph.subscribers import Subscribers
+import numpy as np
+from numpy.typing import NDArray
+
+from graphtide.graph.blocks import NUMBER_SHIFT, TAG_BITS
+from graphtide.graph.changes import WORKER_BITS, Changes
+from graphtide.graph.columns import Column, distinct
+from graphtide.graph.hubs import OWNED, SPREAD, Hubs
+from graphtide.graph.index import FREE, Index, look_up
+from graphtide.graph.lists import MAX_POOL_CELLS, Arcs, Filter, Lists
+from graphtide.graph.records import (
+    DETAIL,
+    NEIGHBOUR,
+    OP_MASK,
+    OP_SHIFT,
+    TAG_MASK,
+    VERTEX,
+    ops_of,
+    outlast_removals,
+)
+from graphtide.graph.rows import Rows
+from graphtide.graph.spread import LONGEST_LIST, Seniority
 from graphtide.model.compiling import kernel
-from graphtide.protocol.arrays import Bools, Float32s, Int64s
+from graphtide.model.lanes import padded
+from graphtide.model.threads import Pool, Work, claims
+from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Op
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
-MAX_VERTICES = 1 << (63 - NUMBER_SHIFT)  # homes, and mirrors
+MAX_VERTICES = 1 << (63 - NUMBER_SHIFT)  # mirrors included
 MAX_NEIGHBOURS = 100_000_000  # entries of one list
 MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
 
-_ARCS_AT_ONCE = 1 << 16  # bounds temporary arrays, and keeps them in the cache
-_TARGETS_ORDER = 5
+_RECORDS_AT_ONCE = 1 << 12
+_ARCS_REMOVED_AT_ONCE = 1 << 18  # bounds temporary arrays, as removals must work when memory is low
 _SWEEP_SLACK = 64
-_MIRRORS_SWEPT = 1 << 15  # at least, after each window
+_LEAST_SWEPT = 1 << 15  # numbers, after each window
+_MOST_RELEASED = 1 << 16  # at once, since reads wait meanwhile
+
+
+class Vertices(NamedTuple):
+    """What kernels need to know of each vertex besides its list."""
+
+    flags: Bytes  # `OWNED`, `HUB` and `SPREAD`
+    keepers: NDArray[np.uint16]  # the other worker that keeps its edges here, or this one
+    priorities: NDArray[np.uint16]  # higher for one that outranks; 0 unless it is spread
 
 
 class Partition:
@@ -47,263 +68,248 @@ class Partition:
         self,
         width: int,
         workers: int = 1,
-        hub_order: int = HUB_ORDER,
         index: int = 0,
         partitioner: Partitioner = UNKEYED,
+        *,
+        pool: Pool | None = None,
+        hub_order: int = HUB_ORDER,
+        hash_key: int | None = None,
     ) -> None:
-        self.workers, self._index, self.partitioner = workers, index, partitioner
-        self.homes, self.mirrors = Index(partitioner), Index(partitioner)
-        self.sources = Lists(hub_order)
-        self.subscribers = Subscribers(workers)
-        self.plain_targets, self.hub_targets = Lists(_TARGETS_ORDER), Lists(_TARGETS_ORDER)
-        self.features = Column(np.float32, width)
-        self.degrees = Column(np.int64)  # a listed vertex's is set by whoever adds up its parts
-        self.is_hub = Column(np.bool_)
+        self.width, self.workers, self.worker, self.partitioner = width, workers, index, partitioner
+        self.pool = pool or Pool()
+        hash_key = secrets.randbits(63) if hash_key is None else hash_key
+        self.index, self.lists = Index(), Lists(hub_order, self.pool, hash_key)
+        self.features = Rows(np.zeros(padded(width), np.float32), self.pool)
+        self._columns = (Column(np.uint8), Column(np.uint16), Column(np.uint16))
+        self.hubs = Hubs(self.lists, self._columns[0], self.pool, hash_key)
         self.seniority = Seniority(np.zeros(0, np.int64))
-        self.is_spread = Column(np.bool_)  # the homes of listed vertices, and their parts
-        self.spread_homes: Int64s = np.zeros(0, np.int64)  # those homes, in the order of the list
-        self._keepers = Column(np.uint16)  # by mirror: who has its edges' arcs the other way
-        self._homes_after_sweep = self._swept_to = 0
-        self._extend()
+        self.spread_owned: Int64s = np.zeros(0, np.int64)  # numbers, in the order of the list
+        self.owned_count = self._swept_to = 0
+        self.add_vertices(np.zeros(0, np.int64))
 
-    def apply(self, records: Int64s, features: Float32s, changes: Changes | None = None) -> None:
-        """Apply records, [n, 3], in order, and add to `changes` what that did.
+    @property
+    def ids(self) -> Int64s:
+        """The id that has each number, or `FREE`."""
+        return self.index.ids
 
-        `features` has a row for each record that sets them.
-        """
-        changes = changes or Changes()
-        ops = ops_of(records)
-        is_edge, sets_features = ops <= Op.REMOVE_EDGE, ops == Op.SET_FEATURES
-        ids, rows = records[sets_features, VERTEX], features
-        if (removals := np.flatnonzero(ops == Op.REMOVE_VERTEX)).size:
-            # Removing vertices first comes to the same, if what they would have undone is skipped.
-            removed = self._remove_vertices(records[removals, VERTEX], changes)
-            lasting = outlast_removals(records, is_edge, removals)
-            is_edge &= lasting
-            ids = np.concatenate([removed, ids[lasting[sets_features]]])
-            zeros = np.zeros((len(removed), features.shape[1]), np.float32)
-            rows = np.concatenate([zeros, features[lasting[sets_features]]])
-        self._set_features(ids, rows, changes)
-        edges = np.flatnonzero(is_edge)
-        for first in range(0, len(edges), _ARCS_AT_ONCE):
-            some = records.take(edges[first : first + _ARCS_AT_ONCE], axis=0)
-            self._change_edges(edges_of(some), changes)
-        changes.reshaped = np.union1d(changes.reshaped, self._reclassify())
+    @property
+    def flags(self) -> Bytes:
+        """`OWNED`, `HUB` and `SPREAD`, for each number."""
+        return self._columns[0].array
 
-    def spread(self, ids: Int64s, changes: Changes) -> None:
-        """Append these vertices to the spread list: take out their edges, and place them anew."""
-        edges = self._take_out(ids, changes)
-        ranks = len(self.seniority) + np.arange(len(ids))
-        self.seniority = Seniority(np.concatenate([self.seniority.ids, ids]))
-        homes = self.homes.add(ids[self.partitioner.owners(ids, self.workers) == self._index])
-        self.spread_homes = np.append(self.spread_homes, homes)
-        parts = self.homes.add(part_ids(ranks))
-        self._add_mirrors(ids)
-        self.is_spread.array[homes] = self.is_spread.array[parts] = self.is_hub.array[parts] = True
-        self.sources.make_hashed(homes)  # which is how a read knows that the output is ready
-        self.subscribers.add_all(homes)
-        changes.introduce(homes, np.arange(self.workers)[:, np.newaxis])
-        self._change_edges(edges, changes)
-        changes.reshaped = np.union1d(changes.reshaped, np.append(parts, self._reclassify()))
+    @property
+    def vertices(self) -> Vertices:
+        """The vertices as kernels see them, until one is added."""
+        return Vertices._make(column.array for column in self._columns)
 
-    def parts(self, ids: Int64s) -> Int64s:
-        """The homes of the parts of those of the ids that are listed."""
-        ranks = self.seniority.ranks(ids)
-        return self.homes.find(part_ids(ranks[ranks != UNLISTED]))
+    def owned(self) -> Int64s:
+        """The numbers of all vertices that are owned here."""
+        return np.flatnonzero((self.flags & OWNED).view(np.bool_))
 
-    def sweep(self) -> None:
-        """After a window: free some numbers of vertices that have nothing left here."""
-        self._sweep_mirrors()
-        if len(self.homes) >= 1.25 * self._homes_after_sweep + _SWEEP_SLACK:
-            self._sweep_homes()
-
-    def is_mirrored(self, mirrors: Int64s | slice) -> Bools:
-        """Which of these mirrors have an arc. The rows of the others mean nothing."""
-        return (self.plain_targets.heads[mirrors] | self.hub_targets.heads[mirrors]).astype(bool)
-
-    def live_homes(self) -> Int64s:
-        """The homes of the vertices that have an edge, or features other than zeros."""
-        return np.flatnonzero(self._is_live() & ~are_parts(self.homes.ids))
+    def are_live(self, numbers: Int64s) -> Bools:
+        """Which of these owned vertices have an edge, or features other than zeros."""
+        live: Bools = self.lists.heads.take(numbers) != 0
+        spread = np.flatnonzero(self.flags.take(numbers) & SPREAD)
+        live[spread] = self.hubs.degrees.array[self.hubs.slots.array[numbers[spread]]] > 0
+        isolated = np.flatnonzero(~live)
+        live[isolated] = self.features.array[numbers[isolated]].any(axis=1)
+        return live
 
     def largest_hubs(self, count: int) -> dict[int, int]:
         """Their degrees, by id."""
-        hubs = np.flatnonzero(self.is_hub.array & ~are_parts(self.homes.ids))
-        hubs = hubs[np.argsort(-self.degrees.array[hubs])[:count]]
-        return {int(self.homes.ids[home]): int(self.degrees.array[home]) for home in hubs}
+        hubs, degrees = self.hubs, self.hubs.degrees.array
+        slots = hubs.owned[np.argsort(-degrees[hubs.owned])[:count]]
+        return {int(self.ids[hubs.vertices.array[slot]]): int(degrees[slot]) for slot in slots}
 
     def fullness(self) -> dict[str, float]:
         """The fraction that is used of each limit that no amount of memory would lift."""
-        hubs = np.flatnonzero(self.is_hub.array)
-        pools = (self.sources, self.plain_targets, self.hub_targets)
+        hubs = self.hubs.vertices.array
         return {
-            "vertices": max(len(self.homes), len(self.mirrors)) / MAX_VERTICES,
-            "arcs": max(lists.fullness for lists in pools),
-            "neighbours": int(self.sources.lengths(hubs).max(initial=0)) / MAX_NEIGHBOURS,
-            "degree": int(self.degrees.array[hubs].max(initial=0)) / MAX_DEGREE,
+            "vertices": len(self.index) / MAX_VERTICES,
+            "arcs": self.lists.cells / MAX_POOL_CELLS,
+            "neighbours": int(self.lists.lengths(hubs).max()) / MAX_NEIGHBOURS,
+            "degree": int(self.hubs.degrees.array[self.hubs.owned].max(initial=0)) / MAX_DEGREE,
         }
 
-    def image(self, position: int) -> Image:
-        """A copy of all that cannot be derived."""
-        plain, spread = np.flatnonzero(self._is_live() & ~self.is_spread.array), self.spread_homes
-        homes = np.concatenate([plain, spread])
-        ids, features = self.homes.ids[homes], self.features.array.take(homes, axis=0)
-        lengths, entries = self.sources.gather(np.append(plain, self.parts(ids[len(plain) :])))
-        # Of the parts' arcs, which come last, those from outranked vertices can be derived.
-        part_of = np.arange(len(spread)).repeat(lengths[len(plain) :])
-        first = len(entries) - len(part_of)
-        neighbours = self.mirrors.ids[entries[first:] >> NUMBER_SHIFT]
-        kept = np.flatnonzero(~self.seniority.outranks(ids[len(plain) + part_of], neighbours))
-        lengths[len(plain) :] = np.bincount(part_of[kept], minlength=len(spread))
-        entries[first : first + len(kept)] = entries[first + kept]
-        arcs = (lengths, self.mirrors.ids.copy(), entries[: first + len(kept)])
-        return Image(position, ids, features, *arcs, self.seniority.ids)
+    def add_vertices(self, ids: Int64s) -> Int64s:
+        """Number these ids, which have no number yet. They may repeat."""
+        given = len(self.index)
+        numbers, owners = self.index.add_missing(ids), self.partitioner.owners(ids, self.workers)
+        for by_number in (*self._columns, self.lists, self.features, self.hubs.slots):
+            by_number.extend_to(len(self.ids))
+        is_owned = owners == self.worker
+        self.vertices.keepers[numbers], self.flags[numbers] = owners, is_owned * OWNED
+        are_distinct = len(self.index) - given == len(ids)
+        self.owned_count += len(numbers[is_owned] if are_distinct else distinct(numbers[is_owned]))
+        return numbers
 
-    def restore(self, image: Image) -> None:
-        """Fill an empty partition from an image. Its `spread_ids` are yet to be `spread`."""
-        require_sound(image)
-        homes = self.homes.add(image.vertex_ids)
-        in_use = image.neighbour_ids != FREE
-        mirror_of = np.zeros(len(in_use), np.int64)
-        mirror_of[in_use] = self._add_mirrors(image.neighbour_ids[in_use])
-        self.features.array[homes] = image.features
-        for arc_homes, mirrors, copies in fill_sources(self.sources, image, homes, mirror_of):
-            _add_at(self.degrees.array, arc_homes, copies)
-            workers = self._keepers.array.take(mirrors).astype(np.int64)
-            self.subscribers.change(arc_homes, workers, copies)
-        self.is_hub.array[homes] = is_hub = self.sources.are_hashed(homes)
-        fill_targets(self.hub_targets, self.sources, homes[is_hub])
-        fill_targets(self.plain_targets, self.sources, homes[~is_hub])
-        self._homes_after_sweep = len(self.homes)
+    def apply(
+        self,
+        records: Int64s,
+        features: Float32s,
+        changes: Changes | None = None,
+        *,
+        is_symmetric: bool = True,
+    ) -> None:
+        """Apply records, [n, 3], in order, and add to `changes` what that did.
 
-    def _sweep_homes(self) -> None:
-        in_use = self._is_live() | self.is_spread.array
-        if (idle := np.flatnonzero(~in_use & (self.homes.ids != FREE))).size:
-            self.homes.release(idle)
-            self.subscribers.forget(idle)
-        self._homes_after_sweep = len(self.homes)
+        `features` has a row for each record that sets them. Lists are not symmetric while they come
+        from snapshots at different positions.
+        """
+        changes, count = changes or Changes(), len(records)
+        ends = np.empty(2 * count, np.int64)
+        unknown, sets_features = np.empty(2 * count, np.bool_), np.empty(count, np.bool_)
+        found = (self.index.table, records, ends, unknown, sets_features)
+        if any(self.pool.share(count, _RECORDS_AT_ONCE, _find_ends, *found)):
+            # Removing vertices first comes to the same, if what they would have undone is skipped.
+            ops = ops_of(records)
+            removals = np.flatnonzero(ops == Op.REMOVE_VERTEX)
+            self._remove_vertices(records[removals, VERTEX], changes, is_symmetric)
+            lasting = outlast_removals(records, ops <= Op.REMOVE_EDGE, removals)
+            self.apply(records[lasting], features[lasting[sets_features]], changes)
+            return
+        if (missing := np.flatnonzero(unknown)).size:
+            # A removal gives out no number. With number 0 it finds nothing to remove.
+            ids = records[missing >> 1, missing & 1]
+            self.add_vertices(ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE])
+            ends[missing] = self.index.find(ids)
+        self._set_features(ends.take(2 * np.flatnonzero(sets_features)), features)
+        self._change_edges(records, ends, changes)
 
-    def _sweep_mirrors(self) -> None:
-        """Mirrors are too many to sweep at once. A few idle ones stay, since they may come back."""
-        first, count = self._swept_to, len(self.mirrors.ids)
-        some = slice(first, min(count, first + max(_MIRRORS_SWEPT, count // 64)))
-        ids, self._swept_to = self.mirrors.ids[some], some.stop % count
-        idle = np.flatnonzero(~self.is_mirrored(some) & (ids != FREE))
-        if len(idle) > len(ids) // 16 + _SWEEP_SLACK:
-            self.mirrors.release_in_place(first + idle[self.seniority.ranks(ids[idle]) == UNLISTED])
+    def spread(self, ids: Int64s, changes: Changes) -> None:
+        """Append these vertices to the spread list, and keep only what it assigns here."""
+        self.add_vertices(ids[self.index.find(ids) == 0])
+        numbers, (flags, keepers, priorities) = self.index.find(ids), self.vertices
+        priorities[numbers] = LONGEST_LIST - len(self.seniority) - np.arange(len(ids))
+        keepers[numbers], self.lists.rehashed.array[numbers] = self.worker, True
+        flags[numbers] |= SPREAD
+        self.seniority = Seniority(np.concatenate([self.seniority.ids, ids]))
+        if (owned := numbers[flags[numbers] & OWNED != 0]).size:
+            self.spread_owned = np.append(self.spread_owned, owned)
+            changes.introduce(owned, np.arange(self.workers)[:, np.newaxis])
+            self._cut(owned, changes)
 
-    def _is_live(self) -> Bools:
-        live: Bools = self.degrees.array > 0
-        isolated = np.flatnonzero(~live)
-        live[isolated] = self.features.array[isolated].any(axis=1)
-        return live
+    def classify(self, changes: Changes, *, from_scratch: bool) -> None:
+        """Before the layers run: bring `hubs` up to date, and complete `changes`."""
+        changes.rehashed = self.hubs.rebuild() if from_scratch else self.hubs.update(changes.arcs)
+        changes.touched = self.lists.touched.numbers(self.pool)
 
-    def _extend(self) -> None:
-        columns = (self.features, self.degrees, self.is_hub, self.is_spread)
-        for by_home in (self.sources, self.subscribers, *columns):
-            by_home.extend_to(len(self.homes.ids))
-        for by_mirror in (self.plain_targets, self.hub_targets, self._keepers):
-            by_mirror.extend_to(len(self.mirrors.ids))
+    def idle_vertices(self) -> Int64s:
+        """After a window: some vertices that have nothing left here, or none if they are few.
 
-    def _add_mirrors(self, ids: Int64s) -> Int64s:
-        """Their numbers. Also makes room for all the homes that there are."""
-        mirrors = self.mirrors.add(ids)
-        self._extend()
-        self._keepers.array[mirrors] = self.partitioner.owners(ids, self.workers)
-        if self.seniority:
-            self._keepers.array[mirrors[self.seniority.ranks(ids) != UNLISTED]] = self._index
-        return mirrors
+        Each call looks at the next slice of the numbers.
+        """
+        first, count = self._swept_to, len(self.ids)
+        some = slice(first, min(count, first + max(_LEAST_SWEPT, count // 64)))
+        self._swept_to = some.stop % count
+        idle = first + np.flatnonzero(self.lists.heads[some] == 0)
+        idle = idle[(self.ids[idle] != FREE) & (self.flags[idle] & SPREAD == 0)]
+        least = (some.stop - first) // 16 + _SWEEP_SLACK
+        if len(idle) > least:
+            owned = np.flatnonzero(self.flags[idle])
+            idle = np.delete(idle, owned[self.are_live(idle[owned])])
+        return idle[: _MOST_RELEASED if len(idle) > least else 0]
 
-    def _change_edges(self, edges: Edges, changes: Changes) -> None:
-        """Only an addition gives out numbers. A removal with number 0 finds nothing to remove."""
-        vertices, neighbours, tags, copies = self.seniority.place(edges)
-        homes, mirrors = self.homes.find(vertices), self.mirrors.find(neighbours)
-        unknown = np.flatnonzero((homes == 0) | (mirrors == 0))
-        if (added := unknown[copies[unknown] > 0]).size:
-            self.homes.add(vertices[added])
-            self._add_mirrors(neighbours[added])
-            homes[unknown] = self.homes.find(vertices[unknown])
-            mirrors[unknown] = self.mirrors.find(neighbours[unknown])
-        self._change_arcs(Arcs(homes, mirrors << TAG_BITS | tags, copies), changes)
+    def release(self, numbers: Int64s) -> None:
+        """Forget these idle vertices. No read may be running."""
+        self.owned_count -= int(np.count_nonzero(self.flags[numbers]))
+        self.flags[numbers] = 0
+        self.index.release(numbers)
 
-    def _set_features(self, ids: Int64s, rows: Float32s, changes: Changes) -> None:
-        numbered = self.homes.add(ids)
-        self._extend()
-        homes, from_end = np.unique(numbered[::-1], return_index=True)
-        latest = rows.take(len(ids) - 1 - from_end, axis=0) + np.float32(0)  # no negative zeros
-        differ = (self.features.array.take(homes, axis=0) != latest).any(axis=1)
-        changes.featured = np.concatenate([changes.featured, homes[differ]])
-        self.features.array[homes] = latest
+    def _set_features(self, numbers: Int64s, features: Float32s) -> None:
+        rows = np.zeros((len(numbers), padded(self.width)), np.float32)
+        rows[:, : self.width] += features  # which leaves no negative zero
+        self.features.write(numbers, rows)
 
-    def _remove_vertices(self, ids: Int64s, changes: Changes) -> Int64s:
-        """Drop every arc into or out of these vertices. Returns those that are owned here."""
-        ids, _ = np.unique(ids, return_counts=True)  # which sorts. NumPy's hash has no key
-        arcs_before = np.cumsum(self.degrees.array[self.homes.find(ids)]) // _ARCS_AT_ONCE
-        for some in np.split(ids, np.flatnonzero(np.diff(arcs_before)) + 1):
-            self._take_out(some, changes)
-        return ids[np.flatnonzero(self.homes.find(ids))]
-
-    def _take_out(self, ids: Int64s, changes: Changes) -> Edges:
-        """Drop every arc into or out of these distinct vertices, and return them all."""
-        homes, mirrors = np.append(self.homes.find(ids), self.parts(ids)), self.mirrors.find(ids)
-        return Edges.join(
-            self._drop(self._arcs_into(homes), changes),
-            self._drop(_arcs_from(self.plain_targets, mirrors), changes),
-            self._drop(_arcs_from(self.hub_targets, mirrors), changes),
-        )
-
-    def _drop(self, arcs: Arcs, changes: Changes) -> Edges:
-        homes, keys, copies = arcs
-        self._change_arcs(Arcs(homes, keys, -copies), changes)
-        vertices = self.seniority.real_ids(self.homes.ids[homes])
-        return Edges(vertices, self.mirrors.ids[keys >> TAG_BITS], keys & TAG_MASK, copies)
-
-    def _arcs_into(self, homes: Int64s) -> Arcs:
-        lengths, entries = self.sources.gather(homes)
-        return Arcs(np.repeat(homes, lengths), entries >> COPY_BITS, entries & MAX_COPIES)
+    def _change_edges(self, records: Int64s, ends: Int64s, changes: Changes) -> None:
+        has_mirrors = self.workers > 1 or len(self.seniority) > 0
+        arcs = Arcs._make(np.empty((3, len(records) << has_mirrors), np.int64))
+        pairs = np.empty(len(records) * has_mirrors, np.int64)
+        placing = (self.vertices, self.worker, records, ends, arcs, pairs)
+        self.pool.share(len(records), _RECORDS_AT_ONCE, _place, *placing)
+        if has_mirrors:
+            changes.introduced.append(pairs.take(np.flatnonzero(pairs != 0)))
+        self._change_arcs(arcs, changes)
 
     def _change_arcs(self, arcs: Arcs, changes: Changes) -> None:
-        """Change `sources`, which finds what there is to remove, and then all that follows it."""
-        self.sources.change(*arcs)
-        arcs = arcs.select(arcs.copies != 0)
+        self.lists.change(arcs)
         changes.arcs.append(arcs)
-        _add_at(self.degrees.array, arcs.homes, arcs.copies)
-        self._subscribe(arcs.select(~self.is_spread.array[arcs.homes]), changes)
-        to_hub = self.is_hub.array[arcs.homes]
-        _change_targets(self.hub_targets, arcs.select(to_hub))
-        _change_targets(self.plain_targets, arcs.select(~to_hub))
 
-    def _subscribe(self, arcs: Arcs, changes: Changes) -> None:
-        workers = self._keepers.array[arcs.keys >> TAG_BITS].astype(np.int64)
-        new = np.flatnonzero(self.subscribers.change(arcs.homes, workers, arcs.copies))
-        changes.introduce(arcs.homes[new], workers[new])
+    def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
+        numbers = distinct(self.index.find(ids))
+        if not is_symmetric:
+            self._change_arcs(self._search_for_arcs_from(numbers).negated(), changes)
+        arcs_before = self.lists.lengths(numbers).cumsum() // _ARCS_REMOVED_AT_ONCE
+        for some in np.split(numbers, np.flatnonzero(np.diff(arcs_before)) + 1):
+            inbound = self.lists.arcs(some).negated()
+            self._change_arcs(Arcs.join(inbound, inbound.reversed()), changes)
+        owned = numbers[self.flags[numbers] & OWNED != 0]
+        self._set_features(owned, np.zeros((len(owned), self.width), np.float32))
 
-    def _reclassify(self) -> Int64s:
-        """Promote and demote hubs to match their lists. Returns the homes whose lists moved."""
-        reshaped = np.flatnonzero(self.sources.moved)
-        self.sources.moved[reshaped] = False
-        are_hubs = self.sources.are_hashed(reshaped) | self.is_spread.array[reshaped]
-        switched = reshaped[are_hubs != self.is_hub.array[reshaped]]
-        if len(switched):
-            self.is_hub.array[switched] ^= True
-            arcs = self._arcs_into(switched)
-            towards_hubs = np.where(self.is_hub.array[arcs.homes], arcs.copies, -arcs.copies)
-            _change_targets(self.plain_targets, arcs._replace(copies=-towards_hubs))
-            _change_targets(self.hub_targets, arcs._replace(copies=towards_hubs))
-        return reshaped
+    def _cut(self, spread: Int64s, changes: Changes) -> None:
+        """Leave these owned vertices' edges to the owners of the ends that they now outrank."""
+        flags, _, priorities = self.vertices
+        listed, found = self.lists.arcs(spread), self._search_for_arcs_from(spread)
+        dropped = listed.select(priorities[listed.vertices] > priorities[listed.neighbours])
+        at_mirrors = dropped.select(flags[dropped.neighbours] & OWNED == 0).reversed()
+        # Edges between two owned vertices stay, as the outranked end lists them. A snapshot has
+        # them only there.
+        is_outranked = priorities[found.vertices] < priorities[found.neighbours]
+        staying = found.select(is_outranked & (flags[found.vertices] & OWNED != 0)).reversed()
+        self._change_arcs(Arcs.join(dropped.negated(), at_mirrors.negated(), staying), changes)
+
+    def _search_for_arcs_from(self, numbers: Int64s) -> Arcs:
+        """It reads every list, and so does not rely on their being symmetric."""
+        is_sought = np.zeros(len(self.ids), np.uint8)
+        is_sought[numbers] = 1
+        return self.lists.arcs(np.flatnonzero(self.lists.heads), Filter(is_sought, 1, 1))
 
 
 @kernel
-def _add_at(totals: Int64s, numbers: Int64s, amounts: Int64s) -> None:
-    for i in range(len(numbers)):
-        totals[numbers[i]] += amounts[i]
+def _find_ends(
+    work: Work, table: Int64s, records: Int64s, ends: Int64s, unknown: Bools, sets_features: Bools
+) -> bool:
+    """Look up each record's vertex and neighbour. Says whether any record removes a vertex."""
+    removes_vertex = False
+    for some in claims(work):
+        for i in some:
+            ends[2 * i], ends[2 * i + 1] = records[i, VERTEX], records[i, NEIGHBOUR]
+        look_up(table, ends[2 * some.start : 2 * some.stop], ends[2 * some.start : 2 * some.stop])
+        for i in some:
+            op = records[i, DETAIL] >> OP_SHIFT & OP_MASK
+            removes_vertex |= op == Op.REMOVE_VERTEX
+            sets_features[i] = op == Op.SET_FEATURES
+            unknown[2 * i] = ends[2 * i] == 0
+            unknown[2 * i + 1] = (ends[2 * i + 1] == 0) & (op <= Op.REMOVE_EDGE)
+    return removes_vertex
 
 
-def _arcs_from(targets: Lists, mirrors: Int64s) -> Arcs:
-    lengths, entries = targets.gather(mirrors)
-    keys = np.repeat(mirrors, lengths) << TAG_BITS | entries >> COPY_BITS & TAG_MASK
-    return Arcs(entries >> NUMBER_SHIFT, keys, entries & MAX_COPIES)
-
-
-def _change_targets(targets: Lists, arcs: Arcs) -> None:
-    keys = arcs.homes << TAG_BITS | arcs.keys & TAG_MASK
-    targets.change(arcs.keys >> TAG_BITS, keys, arcs.copies)
+@kernel
+def _place(
+    work: Work,
+    vertices: Vertices,
+    worker: int,
+    records: Int64s,
+    ends: Int64s,
+    arcs: Arcs,
+    introductions: Int64s,
+) -> None:
+    """Turn each record into the arc into its vertex, and the arc into its neighbour if that has no
+    record here. An arc that is not wanted has no copies, and an introduction that is not is 0."""
+    flags, keepers, priorities = vertices
+    for some in claims(work):
+        for i in some:
+            vertex, neighbour, detail = ends[2 * i], ends[2 * i + 1], records[i, DETAIL]
+            op, tag = detail >> OP_SHIFT & OP_MASK, detail & TAG_MASK
+            copies = (1 - 2 * op) * ((op <= Op.REMOVE_EDGE) & (vertex != 0) & (neighbour != 0))
+            at = i
+            if len(introductions):
+                at, lead = 2 * i, np.int64(priorities[neighbour]) - priorities[vertex]
+                copies *= lead >= 0
+                back = copies * ((lead > 0) | (flags[neighbour] & OWNED == 0))
+                arcs.vertices[at + 1], arcs.copies[at + 1] = neighbour * (back != 0), back
+                arcs.keys[at + 1] = vertex << TAG_BITS | tag ^ 1
+                is_needed = (copies > 0) & (keepers[neighbour] != worker)
+                introductions[i] = (vertex << WORKER_BITS | keepers[neighbour]) * is_needed
+            arcs.vertices[at], arcs.copies[at] = vertex * (copies != 0), copies
+            arcs.keys[at] = neighbour << TAG_BITS | tag

@@ -9,8 +9,6 @@ The side is 1 where the vertex is the edge's src, so (a, b) and (b, a) stay diff
 The loop bit marks a self loop, which some models leave out.
 """
 
-from typing import NamedTuple
-
 import numpy as np
 
 from graphtide.graph.blocks import TAG_BITS
@@ -26,24 +24,6 @@ OP_MASK = 3
 POSITION_SHIFT = OP_SHIFT + 2
 
 
-class Edges(NamedTuple):
-    """Copies of edges as one end sees them, by id, negative where they are removed."""
-
-    vertices: Int64s
-    neighbours: Int64s
-    tags: Int64s
-    copies: Int64s
-
-    def select(self, which: Bools) -> "Edges":
-        """Only the edges flagged in `which`."""
-        return Edges(*(column[which] for column in self))
-
-    @staticmethod
-    def join(*some: "Edges") -> "Edges":
-        """One after another."""
-        return Edges(*map(np.concatenate, zip(*some, strict=True)))
-
-
 def ops_of(records: Int64s) -> Int64s:
     """The `Op` of each record."""
     return records[:, DETAIL] >> OP_SHIFT & OP_MASK
@@ -52,13 +32,6 @@ def ops_of(records: Int64s) -> Int64s:
 def positions_of(records: Int64s) -> Int64s:
     """The position of each record's batch."""
     return records[:, DETAIL] >> POSITION_SHIFT
-
-
-def edges_of(records: Int64s) -> Edges:
-    """What records that all add or remove an edge come to."""
-    vertices, neighbours, details = np.ascontiguousarray(records.T)
-    copies = 1 - 2 * (details >> OP_SHIFT & OP_MASK)
-    return Edges(vertices, neighbours, details & TAG_MASK, copies)
 
 
 def outlast_removals(records: Int64s, is_edge: Bools, removals: Int64s) -> Bools:

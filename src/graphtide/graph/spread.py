@@ -4,7 +4,7 @@ The *spread list* only ever grows, and is the same for every replica. A vertex *
 listed after it, and all that are not listed. An edge is kept only by the owner of its outranked
 end, in both directions, so the owner of a listed vertex holds none of its followers.
 
-Arcs into a listed vertex go to its *part*: a home that stands in for it on each worker.
+This is PowerGraph's vertex cut: each worker's list for a listed vertex is a *part* of the whole.
 
 Listing a vertex moves no edge between workers, since the other end's owner has it already. And
 whoever knows more of the list drops only edges that the other end keeps for good. So workers and
@@ -14,14 +14,12 @@ snapshots need not learn of a listing at the same position. That is also why non
 import numpy as np
 
 from graphtide.graph.index import Index
-from graphtide.graph.records import Edges
 from graphtide.protocol.arrays import Bools, Int64s
 
 LONGEST_LIST = 1 << 15
 UNLISTED = LONGEST_LIST  # as a rank
 
 _FEW_WORKERS = 16
-_FIRST_PART_ID = -2  # no vertex has a negative id, and -1 marks a free number
 
 
 def giant_length(workers: int) -> int:
@@ -30,16 +28,6 @@ def giant_length(workers: int) -> int:
     With few workers each mirrors most of the graph anyway, and there is little to gain.
     """
     return 1 << (24 if workers <= _FEW_WORKERS else 17)
-
-
-def part_ids(ranks: Int64s) -> Int64s:
-    """The ids under which the parts of these listed vertices have their homes."""
-    return _FIRST_PART_ID - ranks
-
-
-def are_parts(ids: Int64s) -> Bools:
-    """Which of these ids of homes are those of parts."""
-    return ids <= _FIRST_PART_ID
 
 
 class Seniority:
@@ -61,19 +49,3 @@ class Seniority:
     def outranks(self, ids: Int64s, others: Int64s) -> Bools:
         """Where an edge between the two is not for the owner of the first to keep."""
         return self.ranks(ids) < self.ranks(others)
-
-    def place(self, edges: Edges) -> Edges:
-        """The arcs that the owner of the edges' vertices keeps for them. Order is kept for each."""
-        if not self:
-            return edges
-        vertices, neighbours, tags, copies = edges
-        own, other = self.ranks(vertices), self.ranks(neighbours)
-        inbound = edges._replace(vertices=np.where(own == UNLISTED, vertices, part_ids(own)))
-        outbound = Edges(part_ids(other), vertices, tags ^ 1, copies)
-        return Edges.join(inbound.select(own >= other), outbound.select(own > other))
-
-    def real_ids(self, ids: Int64s) -> Int64s:
-        """These ids, with each part's replaced by its vertex's."""
-        real, is_part = ids.copy(), are_parts(ids)
-        real[is_part] = self.ids[_FIRST_PART_ID - ids[is_part]]
-        return real

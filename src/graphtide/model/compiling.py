@@ -46,7 +46,7 @@ def _cache_folder() -> str:
     # Numba notices a change to a kernel's own file, but not to one that lends it code or constants.
     package = Path(__file__).parent.parent
     digest = xxhash.xxh3_64()
-    for pattern in ("protocol/updates.py", "model/*.py", "graph/*.py", "dataflow/*.py"):
+    for pattern in ("protocol/updates.py", "model/*.py", "graph/*.py", "dataflow/**/*.py"):
         for source in sorted(package.glob(pattern)):
             digest.update(source.read_bytes())
     caches = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")

@@ -22,10 +22,10 @@ from graphtide.model.compiling import inline
 from graphtide.protocol.arrays import Bytes, Floats
 
 LANES = 16
+CACHE_LINE_BYTES = 64
 ROUNDER = 1.5 * 2.0**52  # a float64 of this size has no fraction, and room for 51 bits either way
 Lanes = Any  # such values exist only in compiled code
 
-_CACHE_LINE_BYTES = 64
 _INT32 = ir.IntType(32)
 _intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic
 
@@ -47,8 +47,8 @@ def aligned_empty(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
 
 def _aligned(make: Callable[..., Bytes], shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     size = math.prod(shape) * np.dtype(dtype).itemsize
-    raw = make(size + _CACHE_LINE_BYTES, np.uint8)
-    skip = -raw.ctypes.data % _CACHE_LINE_BYTES
+    raw = make(size + CACHE_LINE_BYTES, np.uint8)
+    skip = -raw.ctypes.data % CACHE_LINE_BYTES
     return raw[skip : skip + size].view(dtype).reshape(shape)
 
 
@@ -80,14 +80,17 @@ def _call(builder: Any, name: str, result: Any, args: Any) -> Any:
     return builder.call(cgutils.get_or_insert_function(builder.module, kind, name), args)
 
 
+def _prefetch(builder: Any, byte: Any) -> None:
+    _call(builder, "llvm.prefetch.p0", ir.VoidType(), [byte, _INT32(0), _INT32(2), _INT32(1)])
+
+
 @_intrinsic
 def prefetch(_: Any, array: Any, offset: Any) -> Any:
     """Start fetching element `offset` of a flattened array. Any offset is harmless."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
         address = _address(context, builder, signature, args, 1)
-        byte = builder.bitcast(address, ir.IntType(8).as_pointer())
-        _call(builder, "llvm.prefetch.p0", ir.VoidType(), [byte, _INT32(0), _INT32(2), _INT32(1)])
+        _prefetch(builder, builder.bitcast(address, ir.IntType(8).as_pointer()))
 
     return types.void(array, types.int64), emit
 
@@ -124,28 +127,39 @@ def store(_: Any, rows: Any, row: Any, column: Any, lanes: Any) -> Any:
     return types.void(rows, types.int64, types.int64, _LanesType(rows.dtype)), emit
 
 
-@_intrinsic
-def stream(_: Any, rows: Any, row: Any, column: Any, lanes: Any) -> Any:
-    """As `store`, but past the caches, to aligned rows. Other cores see it after `fence`."""
-
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        address = builder.bitcast(
-            _address(context, builder, signature, args, 2), args[3].type.as_pointer()
-        )
-        instruction = builder.store(args[3], address, align=_CACHE_LINE_BYTES)
-        instruction.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
-
-    return types.void(rows, types.int64, types.int64, _LanesType(rows.dtype)), emit
+@inline
+def address_of(rows: Any, row: int) -> int:
+    """Where `rows[row]` is in memory, so that one loop can take rows from several arrays."""
+    return np.int64(rows.ctypes.data) + row * rows.strides[0]  # type: ignore[no-any-return]
 
 
 @_intrinsic
-def fence(_: Any) -> Any:
-    """Wait until all that was streamed is in memory."""
+def load_at(_: Any, address: Any, column: Any, example: Any) -> Any:
+    """As `load`, from the row at an address. It holds numbers of the type of `example`."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        row = builder.inttoptr(args[0], args[2].type.as_pointer())
+        pointer = context.get_value_type(signature.return_type).as_pointer()
+        return builder.load(builder.bitcast(builder.gep(row, [args[1]]), pointer), align=4)
+
+    return _LanesType(example)(types.int64, types.int64, example), emit
+
+
+@_intrinsic
+def size_of(_: Any, number: Any) -> Any:
+    """How many bytes a number of this type takes, as a constant."""
+    size = number.bitwidth // 8
+    return types.int64(number), lambda context, builder, signature, args: ir.IntType(64)(size)
+
+
+@_intrinsic
+def prefetch_at(_: Any, address: Any) -> Any:
+    """Start fetching the cache line at an address. Any address is harmless."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        builder.fence("seq_cst")
+        _prefetch(builder, builder.inttoptr(args[0], ir.IntType(8).as_pointer()))
 
-    return types.void(), emit
+    return types.void(types.int64), emit
 
 
 @_intrinsic
@@ -177,11 +191,11 @@ def _in_every_lane(builder: Any, number: Any) -> Any:
 
 @_intrinsic
 def convert(_: Any, lanes: Any, to: Any) -> Any:
-    """The lanes as another NumPy type. From float64 to int64, the bits stay as they are."""
+    """The lanes as another NumPy type. Between float64 and int64, the bits stay as they are."""
     instruction = {
         (types.float64, types.int64): "bitcast",
         (types.float64, types.float64): "bitcast",
-        (types.int64, types.float64): "sitofp",
+        (types.int64, types.float64): "bitcast",
         (types.float32, types.float64): "fpext",
         (types.float64, types.float32): "fptrunc",
     }[lanes.dtype, to.dtype]
@@ -294,15 +308,16 @@ def fixed_point(lanes: Lanes, scale: float) -> Lanes:
 
     Adding `ROUNDER` leaves the integer in a float64's low bits. Converting outright is one
     instruction only with AVX-512; elsewhere it goes lane by lane, and doubles the cost of a scan.
+    Larger numbers give nonsense, but always the same nonsense, and no more than 2^51.
     """
-    shifted = multiply_add(lanes, splat(scale), splat(ROUNDER))
-    return convert(shifted, np.int64) - convert(splat(ROUNDER), np.int64)
+    shifted = convert(multiply_add(lanes, splat(scale), splat(ROUNDER)), np.int64)
+    return (shifted & splat((1 << 52) - 1)) - splat(1 << 51)
 
 
 @inline
-def times(lanes: Lanes, copies: int) -> Lanes:
-    """Int64 lanes times a number that is nearly always 1: multiplying them is slow."""
-    return lanes if copies == 1 else lanes * splat(copies)
+def floating_point(lanes: Lanes) -> Lanes:
+    """Int64 lanes under 2^51 as float64, by the same trick."""
+    return convert(lanes + convert(splat(ROUNDER), np.int64), np.float64) - splat(ROUNDER)
 
 
 @inline
@@ -332,6 +347,8 @@ def _arithmetic(name: str) -> Callable[..., Any]:
 def _comparison(sign: str) -> Callable[..., Any]:
     def emit(builder: Any, dtype: Any, a: Any, b: Any) -> Any:
         is_float = isinstance(dtype, types.Float)
+        if is_float and sign == "!=":  # so that a NaN, which only damage can make, is overwritten
+            return builder.fcmp_unordered(sign, a, b)
         return (builder.fcmp_ordered if is_float else builder.icmp_signed)(sign, a, b)
 
     return emit
@@ -341,6 +358,7 @@ _define(operator.add, _arithmetic("add"))
 _define(operator.sub, _arithmetic("sub"))
 _define(operator.mul, _arithmetic("mul"))
 _define(operator.and_, _arithmetic("and_"))
+_define(operator.rshift, _arithmetic("ashr"))
 _define(operator.gt, _comparison(">"), _LanesType(types.boolean))
 _define(operator.eq, _comparison("=="), _LanesType(types.boolean))
 _define(operator.ne, _comparison("!="), _LanesType(types.boolean))

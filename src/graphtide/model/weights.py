@@ -9,16 +9,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import (
-    Lanes,
-    convert,
-    fixed_point,
-    multiply_add,
-    rounded,
-    splat,
-    splat_like,
-)
 from graphtide.protocol.arrays import Float64s, Int32s, Int64s
 from graphtide.protocol.updates import Schema
 
@@ -29,13 +19,9 @@ SHORTEST = 1e-12  # a shorter row is normalised as if it were this long, as torc
 class Aggregation(NamedTuple):
     """What a layer keeps of the rows that arrive at a vertex, for each relation.
 
-        counts  int64    [relations]
-        sums    int64    [relations, limbs, width]       flattened
-        peaks   as rows  [relations, extremes, width]    flattened
-
-    A sum is a fixed-point number, in as many limbs as its range needs, the lowest first. The first
-    extreme is the maximum, and the second is the maximum of the negated rows. So two sets of arcs
-    combine by adding their counts and sums, and taking the larger peaks.
+    That is their count, their sum and up to two extremes. A sum is a fixed-point number, in as many
+    limbs as its range needs, the lowest first. The first extreme is the maximum, and the second is
+    the maximum of the negated rows.
     """
 
     relation_of: Int32s  # [tags], or -1 where such arcs carry no message
@@ -49,16 +35,6 @@ class Aggregation(NamedTuple):
     def row_type(self) -> np.dtype[np.floating[Any]]:
         """Float32 where that is provably enough, or else float64. Kernels take it from `floor`."""
         return self.floor.dtype
-
-    @property
-    def sums_width(self) -> int:
-        """The length of one vertex's sums."""
-        return self.relations * len(self.scales) * self.width
-
-    @property
-    def peaks_width(self) -> int:
-        """The length of one vertex's peaks."""
-        return self.relations * self.extremes * self.width
 
 
 class Operation(IntEnum):
@@ -93,31 +69,3 @@ class Model(NamedTuple):
     layers: tuple[Weights, ...]
     schema: Schema
     output_width: int
-
-
-@inline
-def limb_of(row: Lanes, scale: float, is_top: bool) -> Lanes:
-    """What a row's lanes add to one limb of a sum: below the top, at most `LIMB` / 2 either way."""
-    value = convert(row, np.float64)
-    if not is_top:
-        carried = rounded(value * splat(scale / LIMB))
-        value = multiply_add(carried, splat(-LIMB / scale), value)
-    return fixed_point(value, scale)
-
-
-@inline
-def sign_of(aggregation: Aggregation, extreme: int) -> Lanes:
-    """What rows are multiplied by, for an extreme to be their maximum."""
-    return splat_like(aggregation.floor, -1.0 if extreme else 1.0)
-
-
-@inline
-def floor_of(aggregation: Aggregation, extreme: int) -> Lanes:
-    """An extreme's peak where there are no rows. A peak that is down here cannot be lost."""
-    return splat_like(aggregation.floor, -np.inf if extreme else aggregation.floor)
-
-
-def blank_peaks(aggregation: Aggregation) -> Float64s:
-    """The peaks of a vertex with no arcs."""
-    floors = np.array([aggregation.floor, -np.inf][: aggregation.extremes])
-    return np.tile(floors.repeat(aggregation.width), aggregation.relations)

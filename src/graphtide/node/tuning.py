@@ -8,7 +8,6 @@ import platform
 import struct
 import sys
 import threading
-from pathlib import Path
 
 M_TRIM_THRESHOLD = -1
 M_MMAP_MAX = -4
@@ -84,9 +83,3 @@ def lower_thread_priority() -> None:
     thread = threading.get_native_id()
     niceness = os.getpriority(os.PRIO_PROCESS, thread)
     os.setpriority(os.PRIO_PROCESS, thread, niceness + BACKGROUND_NICENESS)
-
-
-def waited_s() -> float:
-    """How long the calling thread has waited for a core. Zero where the kernel does not count."""
-    counts = Path("/proc/thread-self/schedstat")
-    return int(counts.read_text().split()[1]) / 1e9 if counts.exists() else 0.0

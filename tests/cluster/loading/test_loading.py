@@ -21,7 +21,7 @@ from graphtide.cluster.loading import loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
 from graphtide.cluster.loading.spill import Spill
-from graphtide.dataflow.routing import route
+from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition

@@ -5,7 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from graphtide.dataflow.routing import route
+from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import lists, partition
 from graphtide.graph.partition import Partition
 from graphtide.model.files import load_model, stand_in

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.dataflow.routing import Routed
+from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, TAG_BITS
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE, Index

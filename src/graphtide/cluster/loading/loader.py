@@ -43,7 +43,7 @@ from graphtide.cluster.loading.messages import (
     bulletin_interval_s,
 )
 from graphtide.cluster.loading.spill import Spill
-from graphtide.dataflow.routing import Routed
+from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.image import Image
 from graphtide.graph.spread import Seniority, giant_length
 from graphtide.log.connection import Log, NoAnswer, connect

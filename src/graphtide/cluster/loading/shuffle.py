@@ -28,7 +28,7 @@ import numpy as np
 
 from graphtide.cluster.loading.messages import SILENCE_S
 from graphtide.cluster.loading.spill import Spill, pack, unpack
-from graphtide.dataflow.routing import Routed
+from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.records import NEIGHBOUR, VERTEX, ops_of
 from graphtide.graph.spread import Seniority
 from graphtide.log.lineup import Layout

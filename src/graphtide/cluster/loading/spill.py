@@ -11,7 +11,7 @@ from typing import IO
 
 import numpy as np
 
-from graphtide.dataflow.routing import Routed, route
+from graphtide.dataflow.exchange.routing import Routed, route
 from graphtide.protocol.arrays import Bytes, Int64s
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Batch

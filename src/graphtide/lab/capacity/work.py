@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.grid import Grid
+from graphtide.dataflow.exchange.grid import Grid
 from graphtide.graph.spread import giant_length
 from graphtide.protocol.arrays import Float64s
 

@@ -8,16 +8,18 @@ import random
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import partial
 
 from graphtide.dataflow.patchwork import Patchwork
 from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer, Round
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
+from graphtide.model.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Bytes
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Batch
+
+_LARGEST_GRAIN = 24  # so that even a small graph is divided among threads
 
 
 @dataclass
@@ -94,11 +96,12 @@ class Replica:
         seed: int,
         tuning: Tuning | None = None,
         partitioner: Partitioner = UNKEYED,
+        cores: int = 1,
     ) -> None:
         self._model, self._chance = model, random.Random(seed)
-        self._new_worker = partial(Worker, tuning=tuning, partitioner=partitioner)
+        self._tuning, self._partitioner, self._cores = tuning, partitioner, cores
         self.log = Log()
-        self.workers = [self._new_worker(model, index, count, None) for index in range(count)]
+        self.workers = [self._new_worker(index, count, None) for index in range(count)]
         self.stopped: dict[int, bool] = {}  # whether it still sends
         self.new_generation()
 
@@ -106,6 +109,19 @@ class Replica:
         """Interrupt every worker wherever it is, lose all that is in flight, and join again."""
         self.stopped.clear()
         self._runners = [_Runner(worker, self._feed_of(worker)) for worker in self.workers]
+
+    def _new_worker(self, index: int, count: int, start: Image | Patchwork | None) -> Worker:
+        pool, read_pool = (Pool(self._cores, largest_grain=_LARGEST_GRAIN) for _ in range(2))
+        return Worker(
+            self._model,
+            index,
+            count,
+            start,
+            self._tuning,
+            partitioner=self._partitioner,
+            pool=pool,
+            read_pool=read_pool,
+        )
 
     def _feed_of(self, worker: Worker) -> Feed:
         """As on a real cluster, not all read the log once there are so many as to need carriers."""
@@ -116,7 +132,7 @@ class Replica:
 
     def replace(self, index: int, image: Image | Patchwork | None) -> None:
         """Start a worker afresh from an image, or from nothing, in a new generation."""
-        self.workers[index] = self._new_worker(self._model, index, len(self.workers), image)
+        self.workers[index] = self._new_worker(index, len(self.workers), image)
         self.new_generation()
 
     def step(self) -> Worker:

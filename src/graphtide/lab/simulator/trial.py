@@ -13,7 +13,6 @@ from graphtide.client.columns import edge_updates, vertex_updates
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
-from graphtide.graph.subscribers import MANY
 from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.models import random_model
 from graphtide.lab.simulator.replica import Replica
@@ -23,6 +22,7 @@ from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import MAX_ID, Op, Updates, check
 
 _MOST_STEPS = 3_000_000
+_MANY = 255
 
 
 class Violation(Exception):
@@ -45,6 +45,7 @@ class Setup:
     fatal_fraction: float = 0.7  # of the crashes; the others are pauses, which lose no state
     any_model: bool = False  # or else a GraphSAGE like the stand-in
     partitioner: Partitioner = UNKEYED
+    cores: int = 1  # with more, real threads take part, and only the answers repeat exactly
 
     @staticmethod
     def draw(seed: int) -> "Setup":
@@ -66,7 +67,9 @@ class Setup:
         )
         most_direct, giant_length = pick((2, 16)), pick((None, 16, 300))
         tuning = setup.tuning._replace(most_direct=most_direct, giant_length=giant_length)
-        return replace(setup, tuning=tuning)
+        return replace(
+            setup, tuning=tuning, cores=pick((1, 1, 1, 2, 3)) if setup.workers <= 4 else 1
+        )
 
 
 def churn(random: np.random.Generator, ids: Int64s, width: int, batches: int) -> list[Updates]:
@@ -89,10 +92,10 @@ def churn(random: np.random.Generator, ids: Int64s, width: int, batches: int) ->
 
 
 def flood(random: np.random.Generator, ids: Int64s, width: int) -> list[Updates]:
-    """Three pairs of vertices get more edges than a subscriber count holds, part, and meet again.
+    """Three pairs of vertices get hundreds of edges, part, and meet again.
 
     While they are apart, enough strangers come and go to bring on a sweep, which takes the mirrors
-    of them all and the home of one.
+    of them all and the number of one.
     """
     src, dst = ids.reshape(2, 3)
     strangers = random.integers(MAX_ID, size=(2, 1000))
@@ -107,8 +110,8 @@ def flood(random: np.random.Generator, ids: Int64s, width: int) -> list[Updates]
 
     return [
         features(),
-        edges(Op.ADD_EDGE, MANY + 5),
-        edges(Op.REMOVE_EDGE, MANY),
+        edges(Op.ADD_EDGE, _MANY + 5),
+        edges(Op.REMOVE_EDGE, _MANY),
         features(),
         edges(Op.REMOVE_EDGE, 5),
         vertex_updates(Op.REMOVE_VERTEX, src[:1]),
@@ -150,8 +153,8 @@ class Trial:
             oracle.apply(updates)
             self._references.append(oracle.reference(self._ids))
         # A memo with room for every row would hide what is folded in the middle of a window.
-        tuning = setup.tuning._replace(memo_bytes=256)
-        self.replica = Replica(model, setup.workers, seed, tuning, setup.partitioner)
+        tuning = setup.tuning._replace(memo_bytes=256, hash_key=seed)
+        self.replica = Replica(model, setup.workers, seed, tuning, setup.partitioner, setup.cores)
         self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
         self._spread_list: list[int] = []
         self._seen: dict[Worker, int] = {}
@@ -247,7 +250,7 @@ def run_trial(seed: int, any_model: bool = False) -> Counter[str]:
             dense_passes=counters.dense_passes,
             segments_repaired=counters.segments_repaired,
             resumptions=counters.resumptions,
-            spread=len(worker.graph.spread_homes),
+            spread=len(worker.graph.spread_owned),
             audits=len(worker.audits),
         )
     return trial.events

@@ -26,18 +26,13 @@ MOST_REUSED = 0.1  # of the limit: the most that removals are trusted to have fr
 _TRIM_BELOW = 0.98
 _ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fewer ends of edges
 _BOOKKEEPING_BYTES = 400  # for one end: indexes, lists, and the window's records
-_COPIES_OF_A_ROW = 4  # the owner's, a mirror, and at times one of each for readers or in transit
+_COPIES_OF_A_ROW = 4  # the owner's, a mirror, and at times one of each to undo or in transit
 
 
 def bytes_per_end(model: Model) -> int:
     """The most memory that one end of an edge takes: a new vertex, with a new neighbour."""
-    total = _BOOKKEEPING_BYTES + 4 * model.schema.width
-    for layer in model.layers:
-        aggregation = layer.aggregation
-        values = _COPIES_OF_A_ROW * layer.input_width + aggregation.peaks_width
-        total += aggregation.row_type.itemsize * values
-        total += 8 * (aggregation.sums_width + aggregation.relations)
-    return total + 2 * 4 * model.output_width
+    rows = (layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers)
+    return _BOOKKEEPING_BYTES + 4 * model.schema.width + _COPIES_OF_A_ROW * sum(rows)
 
 
 def ends_per_addition(workers: int) -> float:

@@ -2,18 +2,19 @@
 
 It is niced so that reads and the log go first. But beside one busy program a niced thread gets a
 tenth of a core, and its whole replica goes stale. A thread needs privileges to take its niceness
-back, so a starved one hands its work to a second thread, which was never niced, and waits for it.
-Only one of the two ever runs.
+back, so starved threads hand their work to a second set, which was never niced. Only one of the two
+sets ever runs.
 """
 
 import logging
-import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import NamedTuple, TypeVar
 
+from graphtide.model.threads import Pool
 from graphtide.node import tuning
+from graphtide.node.worker import threads
 
 LOOK_EVERY_S = 1.0
 INSIST_FOR_S = 60.0
@@ -28,8 +29,8 @@ class Usage(NamedTuple):
     """Running totals, in seconds."""
 
     clock: float
-    ran: float  # the niced thread
-    waited: float  # the niced thread, for a core
+    ran: float  # the niced threads
+    waited: float  # the niced threads, for a core
     process_ran: float  # all threads
 
 
@@ -41,16 +42,28 @@ def is_starved(before: Usage, after: Usage) -> bool:
 
 
 class DataflowThread:
-    """To be made on a thread of normal priority."""
+    """The thread that drives the dataflow, and the `pool` that helps it with the other cores.
 
-    def __init__(self) -> None:
-        self._niced = ThreadPoolExecutor(1, "dataflow", tuning.lower_thread_priority)
-        self._normal = ThreadPoolExecutor(1, "dataflow-insisting")
-        # A thread starts with its first task, and takes the niceness of whoever submits that.
-        threads = [each.submit(threading.get_native_id) for each in (self._niced, self._normal)]
-        self.native_ids = [thread.result() for thread in threads]  # of all that run the dataflow
+    To be made on a thread of normal priority.
+    """
+
+    def __init__(self, cores: int = 1) -> None:
+        self._niced = threads.Started(1, "dataflow", tuning.lower_thread_priority)
+        self._helpers = threads.Started(cores - 1, "dataflow-helper", tuning.lower_thread_priority)
+        self._normal = threads.Started(cores, "dataflow-insisting")
+        self.pool = Pool(cores, self._start_helper)
+        self._niced_ids = self._niced.native_ids + self._helpers.native_ids
+        self.native_ids = self._niced_ids + self._normal.native_ids  # of all that run the dataflow
+        self._run_queues = threads.RunQueues()
         self._last = Usage(time.monotonic(), 0.0, 0.0, time.process_time())
         self._insist_until_s = 0.0
+        self._is_insisting = False
+
+    @property
+    def cpu_s(self) -> list[float]:
+        """For each core, how long its thread has run, at either priority."""
+        pairs = zip(self._niced_ids, self._normal.native_ids, strict=True)
+        return [sum(map(threads.cpu_s, pair)) for pair in pairs]
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self._niced.submit(work)
@@ -59,9 +72,15 @@ class DataflowThread:
         """From inside submitted work: do a piece of it, at the priority that is now called for."""
         now_s = time.monotonic()
         if now_s - self._last.clock >= LOOK_EVERY_S:
-            usage = Usage(now_s, time.thread_time(), tuning.waited_s(), time.process_time())
+            ran_s = sum(map(threads.cpu_s, self._niced_ids))
+            waited_s = sum(map(self._run_queues.waited_s, self._niced_ids))
+            usage = Usage(now_s, ran_s, waited_s, time.process_time())
             if now_s >= self._insist_until_s and is_starved(self._last, usage):
-                logger.warning("other programs keep the core busy: computing at normal priority")
+                logger.warning("other programs keep the cores busy: computing at normal priority")
                 self._insist_until_s = now_s + INSIST_FOR_S
             self._last = usage
-        return self._normal.submit(work).result() if now_s < self._insist_until_s else work()
+        self._is_insisting = now_s < self._insist_until_s
+        return self._normal.submit(work).result() if self._is_insisting else work()
+
+    def _start_helper(self, work: Callable[[], None]) -> None:
+        (self._normal if self._is_insisting else self._helpers).submit(work)

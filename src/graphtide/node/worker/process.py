@@ -37,6 +37,7 @@ from graphtide.log.registry import (
 )
 from graphtide.log.snapshots.saving import Snapshots, open_storage
 from graphtide.model.files import load_model
+from graphtide.model.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
@@ -78,7 +79,7 @@ class WorkerProcess:
         self._registry = Registry(log)
         self._storage = open_storage(self._registry, description.storage, config.token)
         self._incarnation = secrets.token_hex(8)
-        self._thread = DataflowThread()
+        self._thread = DataflowThread(config.cores)
         self._view = ServedView()
         self._seat: Seat | None = None
         self._running: _Running | None = None
@@ -163,9 +164,12 @@ class WorkerProcess:
             self._registry, self._storage, replica.layout, partition, partitioner
         )
         await asyncio.wrap_future(compiling)
-        worker = await self._on_thread(
-            partial(Worker, model, partition, replica.workers, start, partitioner=partitioner)
+        cores = self._config.cores
+        read_pool = Pool(cores, threads.Started(cores - 1, "reads", tuning.wake_promptly).submit)
+        build = partial(
+            Worker, partitioner=partitioner, pool=self._thread.pool, read_pool=read_pool
         )
+        worker = await self._on_thread(partial(build, model, partition, replica.workers, start))
         tuning.exempt_from_collection()
         return worker
 
@@ -184,7 +188,7 @@ class WorkerProcess:
         )
         if self._running is not None:
             self._running.describe(status, self._view)
-            status.thread_cpu_s = list(map(threads.cpu_s, self._thread.native_ids))
+            status.thread_cpu_s = self._thread.cpu_s
         return msgspec.msgpack.encode(status)
 
 

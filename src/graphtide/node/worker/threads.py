@@ -1,8 +1,11 @@
-"""What Linux has counted for the threads of this process, by their native ids, and for its CPUs."""
+"""This process's threads by their native ids, and what Linux has counted for them and its CPUs."""
 
 import ctypes
 import os
+import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 _THREAD_CPU_CLOCK = 6  # the low bits of a clock's id; the rest is the thread's id, inverted
@@ -11,6 +14,20 @@ _STEAL_COLUMN = 8
 # Unlike `os.pread`, this keeps the interpreter lock, which a busy read server is slow to give back.
 _pread = ctypes.PyDLL(None).pread
 _pread.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
+
+
+class Started(ThreadPoolExecutor):
+    """Threads that all start now, since a thread takes its niceness from the one that starts it."""
+
+    def __init__(self, count: int, name: str, prepare: Callable[[], None] | None = None) -> None:
+        super().__init__(max(1, count), name, prepare)
+        together = threading.Barrier(max(1, count))
+
+        def report() -> int:
+            together.wait()
+            return threading.get_native_id()
+
+        self.native_ids = [each.result() for each in [self.submit(report) for _ in range(count)]]
 
 
 def cpu_s(native_id: int) -> float:

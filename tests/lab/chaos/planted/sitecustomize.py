@@ -18,7 +18,7 @@ def plant(applications: int) -> None:
     import numpy as np
 
     from graphtide.dataflow import deltas, worker
-    from graphtide.dataflow.layer import Layer
+    from graphtide.dataflow.operators.layer import Layer
     from graphtide.graph.blocks import MAX_LENGTH, TAG_BITS
 
     run, apply_arcs, calls, reshaped = Layer.run, deltas.apply_arcs, itertools.count(), []

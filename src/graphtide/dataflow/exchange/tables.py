@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.dataflow.grid import Grid
+from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled, Round
 from graphtide.protocol.arrays import Bools, Bytes, Int64s
 
@@ -42,11 +42,13 @@ def scatter(grid: Grid, *tables: Table) -> Generator[Round, None, list[NDArray[A
 
     One sender's rows stay together and in order, and senders come in one order in all the tables.
     """
+    numbers, places = range(len(tables)), len(grid.members)
     if grid.has_carriers:
-        carried = yield from _hop(grid.carrier_peers, grid.carriers, tables, len(grid.members))
-        tables = tuple(Table.sort(*each, len(grid.members)) for each in carried)
+        got = yield from _hop(grid, grid.carrier_peers, grid.carriers, tables, places)
+        tables = tuple(Table.sort(_rows_of(got, n), _places_of(got, n), places) for n in numbers)
     members = {member: range(place, place + 1) for place, member in enumerate(grid.members)}
-    return [rows for rows, _ in (yield from _hop(grid.members, members, tables, 1))]
+    got = yield from _hop(grid, grid.members, members, tables, 1)
+    return [_rows_of(got, number) for number in numbers]
 
 
 def tell_all(grid: Grid, *numbers: int) -> Generator[Round, None, list[list[int]]]:
@@ -68,64 +70,78 @@ def by_worker(announced: Int64s) -> list[list[int]]:
 
 
 def _hop(
-    peers: Sequence[int], carriers: Mapping[int, range], tables: Sequence[Table], places: int
-) -> Generator[Round, None, list[tuple[NDArray[Any], Int64s]]]:
+    grid: Grid,
+    peers: Sequence[int],
+    carriers: Mapping[int, range],
+    tables: Sequence[Table],
+    places: int,
+) -> Generator[Round, None, list["_Parts"]]:
     """Give each carrier the rows for its range of workers, and take in those for our `places`.
 
-    Returns each table's rows, and the place that each is for. A message is int64 counts
-    [tables, places], followed by the rows of each table in turn.
+    A message is int64 counts [tables, places], followed by the rows of each table in turn. This
+    worker's own is never written out, since with few workers that is most of the rows.
     """
     counts = np.stack([table.counts for table in tables])
     starts = [[0, *ends] for ends in counts.cumsum(axis=1).tolist()]
     messages = {}
     for peer, workers in carriers.items():
-        parts = [
+        rows = [
             table.rows[at[workers.start] : at[workers.stop]]
             for table, at in zip(tables, starts, strict=True)
         ]
-        if any(map(len, parts)):
-            messages[peer] = [counts[:, workers.start : workers.stop], *parts]
-    exchange = _Messages(peers, messages)
-    yield exchange
-    return _join(exchange.received(), [table.rows[:0] for table in tables], places)
+        if peer == grid.index or any(map(len, rows)):
+            messages[peer] = _Parts(counts[:, workers.start : workers.stop], rows)
+    own = messages.pop(grid.index)
+    yield (exchange := _Messages(peers, messages))
+    return [own, *(_parse(message, own.rows, places) for message in exchange.received())]
 
 
-def _join(
-    messages: Sequence[Bytes], empties: Sequence[NDArray[Any]], places: int
-) -> list[tuple[NDArray[Any], Int64s]]:
-    row_bytes = [empty.shape[1] * empty.itemsize for empty in empties]
-    counts = np.zeros((len(messages), len(empties), places), np.int64)
-    parts = [[empty] for empty in empties]
-    for message, own_counts in zip(messages, counts, strict=True):
-        at = own_counts.nbytes
-        if len(message) >= at:
-            own_counts.reshape(-1)[:] = message[:at].view(np.int64)
-        sizes = [
-            sum(each) * size for each, size in zip(own_counts.tolist(), row_bytes, strict=True)
-        ]
-        if own_counts.min() < 0 or at + sum(sizes) != len(message):
-            raise Garbled("a message's size does not match its counts")
-        for rows, size in zip(parts, sizes, strict=True):
-            rows.append(message[at : at + size].view(rows[0].dtype).reshape(-1, rows[0].shape[1]))
-            at += size
-    place_of = np.tile(np.arange(places), len(messages))
-    return [
-        (np.concatenate(rows), place_of.repeat(counts[:, table].reshape(-1)))
-        for table, rows in enumerate(parts)
+class _Parts(NamedTuple):
+    """One message: how many rows it has for each table and place, and each table's rows."""
+
+    counts: Int64s
+    rows: list[NDArray[Any]]
+
+
+def _parse(message: Bytes, examples: Sequence[NDArray[Any]], places: int) -> _Parts:
+    counts = np.zeros((len(examples), places), np.int64)
+    if len(message) >= (at := counts.nbytes):
+        counts.reshape(-1)[:] = message[:at].view(np.int64)
+    sizes = [
+        sum(each) * example.shape[1] * example.itemsize
+        for each, example in zip(counts.tolist(), examples, strict=True)
     ]
+    if counts.min() < 0 or at + sum(sizes) != len(message):
+        raise Garbled("a message's size does not match its counts")
+    rows = []
+    for example, size in zip(examples, sizes, strict=True):
+        rows.append(message[at : at + size].view(example.dtype).reshape(-1, example.shape[1]))
+        at += size
+    return _Parts(counts, rows)
+
+
+def _rows_of(messages: Sequence[_Parts], table: int) -> NDArray[Any]:
+    rows = [message.rows[table] for message in messages]
+    return rows[0] if len(rows) == 1 else np.concatenate(rows)
+
+
+def _places_of(messages: Sequence[_Parts], table: int) -> Int64s:
+    counts = np.array([message.counts[table] for message in messages])
+    return np.tile(np.arange(counts.shape[1]), len(counts)).repeat(counts.reshape(-1))
 
 
 class _Messages:
-    """A round in which a worker sends some of its peers one message each, given in parts."""
+    """A round in which a worker sends some of its peers one message each."""
 
-    def __init__(self, peers: Sequence[int], parts: Mapping[int, Sequence[NDArray[Any]]]) -> None:
+    def __init__(self, peers: Sequence[int], messages: Mapping[int, _Parts]) -> None:
         self.peers = peers
-        self._parts = parts
+        self._messages = messages
         self._chunks: dict[int, list[Bytes]] = {peer: [] for peer in peers}
 
     def outgoing(self, peer: int) -> Iterator[Bytes]:
-        if parts := self._parts.get(peer):
-            message = np.concatenate([part.ravel().view(np.uint8) for part in parts])
+        if parts := self._messages.get(peer):
+            arrays = (parts.counts, *parts.rows)
+            message = np.concatenate([array.ravel().view(np.uint8) for array in arrays])
             for first in range(0, len(message), MAX_CHUNK_BYTES):
                 yield message[first : first + MAX_CHUNK_BYTES]
 

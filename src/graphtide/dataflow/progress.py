@@ -7,11 +7,11 @@ The same rounds carry the records of all that each worker offers, ahead of the p
 from collections.abc import Generator
 from typing import NamedTuple
 
-from graphtide.dataflow.grid import Grid
+from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.exchange.routing import Routed, Router
+from graphtide.dataflow.exchange.tables import announcement, by_worker, scatter
 from graphtide.dataflow.ports import Audit, Feed, Round
 from graphtide.dataflow.recovery import Trust
-from graphtide.dataflow.rounds import announcement, by_worker, scatter
-from graphtide.dataflow.routing import Routed, Router
 
 _NO_MARK = Audit(-1, 0, 0)
 

@@ -1,0 +1,262 @@
+"""Turning batches into records for the owners of their vertices, and merging what arrives.
+
+Each batch is routed by one worker. Records keep their batch's position and their order within it,
+so an owner that sorts by position, stably, has them in the order of the log.
+
+Batches are routed before the window's end is agreed, and so by a spread list that may be about to
+grow. That only adds records, for the owner of an edge's senior end, who drops them.
+"""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.dataflow.exchange.tables import Table
+from graphtide.dataflow.ports import Feed, Garbled
+from graphtide.graph.partition import Partition
+from graphtide.graph.records import (
+    DETAIL,
+    LOOP_SHIFT,
+    NEIGHBOUR,
+    OP_MASK,
+    OP_SHIFT,
+    POSITION_SHIFT,
+    VERTEX,
+    ops_of,
+    positions_of,
+)
+from graphtide.graph.spread import Seniority
+from graphtide.model.compiling import inline, kernel
+from graphtide.model.threads import Pool, Work, claims
+from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.partition import UNKEYED, Partitioner
+from graphtide.protocol.updates import Batch, Op
+
+_NOBODY = -1
+_UPDATES_AT_ONCE = 1 << 15
+_RECORDS, _FEATURES = range(2)
+
+
+class Routed(NamedTuple):
+    """Records for one partition, as in `graphtide.graph.records`."""
+
+    records: Int64s  # [n, 3]
+    features: Float32s  # one row for each record that sets features, in order
+
+    def is_sound(self, pool: Pool | None = None) -> bool:
+        """Whether kernels may see it. Anything that was received must be asked first."""
+        records = np.require(self.records, np.int64, ["C", "W", "A"])
+        found = (pool or Pool()).share(len(records), _UPDATES_AT_ONCE, _inspect, records)
+        return (
+            all(featured >= 0 for featured in found)
+            and sum(found) == len(self.features)
+            and bool(np.isfinite(self.features).all())
+        )
+
+
+class Router:
+    """One generation's records, from the feed until a window takes them in.
+
+    Each batch is routed once. What arrives from beyond a window's end is held for a later one. It
+    is bounded, since its batches count towards their feed's offer until they are taken.
+    """
+
+    def __init__(self, graph: Partition, positions: Sequence[int]) -> None:
+        """`positions` are those of the workers' graphs, which need no record up to there."""
+        self._graph, self._positions = graph, np.array(positions)
+        self._routed_to = min(positions)
+        self._held = Routed(np.zeros((0, 3), np.int64), np.zeros((0, graph.width), np.float32))
+
+    def route(self, feed: Feed, reach: int) -> list[Table]:
+        """Each worker's records and features, of the batches up to `reach` not yet routed."""
+        graph, is_due = self._graph, self._positions < reach
+        batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._routed_to]
+        self._routed_to = max(self._routed_to, reach)
+        tasks = [partial(_join_and_address, graph, run) for run in _runs(batches)]
+        tables = _deal_all(graph.pool.run(tasks), graph.workers, graph.width, graph.pool)
+        return [table.only_for(is_due) for table in tables]
+
+    def hold(self, arrived: Routed) -> None:
+        """Keep what all routers had for this worker. Raises `Garbled` unless it is sound."""
+        if not arrived.is_sound(self._graph.pool):
+            raise Garbled("a peer's records are not those of any batch")
+        if len(self._held.records):
+            arrived = Routed(
+                np.concatenate([self._held.records, arrived.records]),
+                np.concatenate([self._held.features, arrived.features]),
+            )
+        self._held = arrived
+
+    def release(self, after: int, end: int) -> Routed:
+        """The records beyond `after` and up to `end`, in the order of the log."""
+        held = self._held if self._graph.workers == 1 else _sort(self._held, self._graph.pool)
+        due, self._held = _split(_split(held, after)[1], end)
+        return due
+
+
+def route(
+    batch: Batch, workers: int, positions: Int64s | int = 0, partitioner: Partitioner = UNKEYED
+) -> list[Routed]:
+    """What each partition gets of a batch, if no vertex is spread."""
+    batch = Batch._make(np.require(column, None, ["C", "W", "A"]) for column in batch)
+    addressed = _address(batch, positions + np.zeros_like(batch.src), workers, partitioner, None)
+    records, features = _deal_all([addressed], workers, batch.features.shape[1], Pool())
+    return [Routed(*part) for part in zip(records.split(), features.split(), strict=True)]
+
+
+def merge(records: Int64s, features: Float32s, after: int) -> Routed:
+    """The records from all routers whose position is beyond `after`, in the order of the log."""
+    if not Routed(records, features).is_sound():
+        raise Garbled("a peer's records are not those of any batch")
+    return _split(_sort(Routed(records, features), Pool()), after)[1]
+
+
+def _sort(routed: Routed, pool: Pool) -> Routed:
+    """Each router's records are in order already, so this only merges a few long runs."""
+    records, features = routed
+    positions, ordered = positions_of(records), np.empty_like(records)
+    order = np.argsort(positions, kind="stable")
+    pool.map(
+        len(order),
+        _UPDATES_AT_ONCE,
+        lambda some: records.take(order[some], axis=0, out=ordered[some], mode="clip"),
+    )
+    featured = positions.take(np.flatnonzero(ops_of(records) == Op.SET_FEATURES))
+    return Routed(ordered, features.take(np.argsort(featured, kind="stable"), axis=0))
+
+
+def _split(routed: Routed, position: int) -> tuple[Routed, Routed]:
+    """Sorted records up to a position, and those beyond it."""
+    records, features = routed
+    at = bisect_right(records, position, key=lambda record: record[DETAIL] >> POSITION_SHIFT)
+    if 2 * at < len(records):  # count in the shorter part, which is usually empty
+        featured = np.count_nonzero(ops_of(records[:at]) == Op.SET_FEATURES)
+    else:
+        featured = len(features) - np.count_nonzero(ops_of(records[at:]) == Op.SET_FEATURES)
+    return Routed(records[:at], features[:featured]), Routed(records[at:], features[featured:])
+
+
+class _Addressed(NamedTuple):
+    """Updates, with the position of each and the workers that are to have it."""
+
+    batch: Batch
+    positions: Int64s
+    owners: Int64s  # [2, n]: of src and of dst
+    counts: Int64s  # [2, workers]: records, and rows of features
+
+
+def _runs(batches: Sequence[tuple[int, Batch]]) -> list[list[tuple[int, Batch]]]:
+    """Consecutive batches with about as many updates as a thread should take at once."""
+    runs, room = list[list[tuple[int, Batch]]](), 0
+    for position, batch in batches:
+        if room <= 0:
+            runs.append([])
+            room = _UPDATES_AT_ONCE
+        runs[-1].append((position, batch))
+        room -= len(batch.op)
+    return runs
+
+
+def _join_and_address(graph: Partition, run: list[tuple[int, Batch]], thread: int) -> _Addressed:
+    positions, batches = zip(*run, strict=True)
+    joined = Batch._make(map(np.concatenate, zip(*batches, strict=True)))
+    of_each = np.repeat(positions, [len(batch.op) for batch in batches])
+    return _address(joined, of_each, graph.workers, graph.partitioner, graph.seniority)
+
+
+def _address(
+    batch: Batch,
+    positions: Int64s,
+    workers: int,
+    partitioner: Partitioner,
+    seniority: Seniority | None,
+) -> _Addressed:
+    owners = np.empty((2, len(batch.op)), np.int64)
+    _find_owners(batch, partitioner.multipliers, workers, owners)
+    if seniority:  # the owner of an edge's senior end keeps nothing of it
+        lead = seniority.ranks(batch.dst) - seniority.ranks(batch.src)
+        owners[0, (lead > 0) & (batch.op <= Op.REMOVE_EDGE)] = _NOBODY
+        owners[1, lead < 0] = _NOBODY
+    addressed = _Addressed(batch, positions, owners, np.zeros((2, workers), np.int64))
+    _deal(addressed, addressed.counts, np.empty((0, 3), np.int64), batch.features[:0])
+    return addressed
+
+
+def _deal_all(parts: Sequence[_Addressed], workers: int, width: int, pool: Pool) -> list[Table]:
+    """The tables of records and of features."""
+    counts = np.array([part.counts for part in parts], np.int64).reshape(-1, 2, workers)
+    totals = counts.sum(axis=0)
+    cursors = (totals.cumsum(axis=1) - totals) + (counts.cumsum(axis=0) - counts)
+    records = np.empty((totals[_RECORDS].sum(), 3), np.int64)
+    features = np.empty((totals[_FEATURES].sum(), width), np.float32)
+
+    def deal(part: int, thread: int) -> None:
+        _deal(parts[part], cursors[part].copy(), records, features)
+
+    pool.run(partial(deal, part) for part in range(len(parts)))
+    return [Table(records, totals[_RECORDS]), Table(features, totals[_FEATURES])]
+
+
+@inline
+def _owner(vertex_id: int, multipliers: tuple[np.uint64, ...], workers: int) -> int:
+    """As `Partitioner.owners`."""
+    half, bits = np.uint64(32), np.uint64(vertex_id) * multipliers[0]
+    bits = (bits ^ (bits >> half)) * multipliers[1]
+    bits = (bits ^ (bits >> half)) * multipliers[2]
+    return np.int64((bits >> half) * np.uint64(workers) >> half)  # type: ignore[return-value]
+
+
+@kernel
+def _find_owners(
+    batch: Batch, multipliers: tuple[np.uint64, ...], workers: int, owners: Int64s
+) -> None:
+    for i in range(len(batch.op)):
+        owners[0, i] = _owner(batch.src[i], multipliers, workers)
+        owners[1, i] = _owner(batch.dst[i], multipliers, workers)
+
+
+@inline
+def _give(records: Int64s, cursors: Int64s, owner: int, row: tuple[int, int, int]) -> None:
+    if owner == _NOBODY:
+        return
+    at = cursors[_RECORDS, owner]
+    cursors[_RECORDS, owner] += 1
+    if len(records):
+        records[at, VERTEX], records[at, NEIGHBOUR], records[at, DETAIL] = row
+
+
+@kernel
+def _deal(addressed: _Addressed, cursors: Int64s, records: Int64s, features: Float32s) -> None:
+    """Write each owner's records and rows from its cursors on. With no room, only count them."""
+    batch, owners, featured = addressed.batch, addressed.owners, 0
+    for i in range(len(batch.op)):
+        op, src, dst = np.int64(batch.op[i]), batch.src[i], batch.dst[i]
+        detail = addressed.positions[i] << POSITION_SHIFT | op << OP_SHIFT | batch.kind[i] << 1
+        if op == Op.REMOVE_VERTEX:  # any worker may hold its edges
+            for owner in range(cursors.shape[1]):
+                _give(records, cursors, owner, (src, 0, detail))
+            continue
+        detail |= (src == dst) << LOOP_SHIFT
+        _give(records, cursors, owners[0, i], (src, dst, detail | 1))
+        if op != Op.SET_FEATURES:
+            _give(records, cursors, owners[1, i], (dst, src, detail))
+            continue
+        at = np.uint64(cursors[_FEATURES, owners[0, i]])
+        for column in range(features.shape[1] if len(features) else 0):
+            features[at, column] = batch.features[np.uint64(featured), column]
+        cursors[_FEATURES, owners[0, i]] += 1
+        featured += 1
+
+
+@kernel
+def _inspect(work: Work, records: Int64s) -> int:
+    """How many of the records set features; or -1 if any has a negative number."""
+    featured = signs = 0
+    for some in claims(work):
+        for i in some:
+            signs |= records[i, VERTEX] | records[i, NEIGHBOUR] | records[i, DETAIL]
+            featured += records[i, DETAIL] >> OP_SHIFT & OP_MASK == Op.SET_FEATURES
+    return -1 if signs < 0 else featured

@@ -1,0 +1,122 @@
+"""The selecting aggregators, max and min. A minimum is kept as the maximum of the negated rows.
+
+    state   as the rows [relations, extremes, width]
+
+A maximum cannot retract a message. When the one that holds it falls or leaves, that lane becomes
+`LOST`, which absorbs all later deltas. It is found again once, at the end of the window, by
+`graphtide.dataflow.operators.segments`.
+"""
+
+import numpy as np
+
+from graphtide.model.compiling import inline
+from graphtide.model.lanes import (
+    LANES,
+    Lanes,
+    any_lane,
+    convert,
+    load,
+    load_at,
+    maximum,
+    splat,
+    splat_like,
+    store,
+    where,
+)
+from graphtide.model.weights import Aggregation, Weights
+from graphtide.protocol.arrays import Float64s, Floats, Int64s
+
+LOST = np.inf
+
+
+def state_width(aggregation: Aggregation) -> int:
+    """The length of one vertex's state."""
+    return aggregation.relations * aggregation.extremes * aggregation.width
+
+
+@inline
+def cell_of(aggregation: Aggregation, relation: int, extreme: int, column: int) -> int:
+    """Where in the state these lanes are."""
+    return (relation * aggregation.extremes + extreme) * aggregation.width + column
+
+
+@inline
+def floor_of(aggregation: Aggregation, extreme: int) -> Lanes:
+    """The peak of no messages. One that is down here cannot be lost, as is common after a ReLU."""
+    return splat_like(aggregation.floor, -np.inf if extreme else aggregation.floor)
+
+
+@inline
+def candidate(aggregation: Aggregation, address: int, extreme: int, column: int) -> Lanes:
+    """What the row at an address offers to a peak."""
+    lanes = load_at(address, column, aggregation.floor)
+    return lanes * splat_like(lanes, -1.0) if extreme else lanes
+
+
+@inline
+def clear(aggregation: Aggregation, state: Floats, row: int) -> None:
+    for relation in range(aggregation.relations):
+        for extreme in range(aggregation.extremes):
+            for column in range(0, aggregation.width, LANES):
+                cell = cell_of(aggregation, relation, extreme, column)
+                store(state, row, cell, floor_of(aggregation, extreme))
+
+
+@inline
+def add_rows(
+    aggregation: Aggregation, state: Floats, row: int, relation: int, rows: Int64s, run: range
+) -> None:
+    for extreme in range(aggregation.extremes):
+        for column in range(0, aggregation.width, LANES):
+            cell = cell_of(aggregation, relation, extreme, column)
+            peak = load(state, row, cell)
+            for i in run:
+                peak = maximum(candidate(aggregation, rows[np.uint64(i)], extreme, column), peak)
+            store(state, row, cell, peak)
+
+
+@inline
+def change(
+    aggregation: Aggregation, state: Floats, row: int, relation: int, old: int, new: int
+) -> bool:
+    """Says whether a lane was lost."""
+    is_lost = False
+    for extreme in range(aggregation.extremes):
+        floor = floor_of(aggregation, extreme)
+        for column in range(0, aggregation.width, LANES):
+            before = candidate(aggregation, old, extreme, column) if old else floor
+            after = candidate(aggregation, new, extreme, column) if new else floor
+            cell = cell_of(aggregation, relation, extreme, column)
+            peak = load(state, row, cell)
+            falls = (before == peak) & (before > after)
+            store(state, row, cell, where(falls, splat_like(peak, LOST), maximum(after, peak)))
+            is_lost |= any_lane(falls)
+    return is_lost
+
+
+@inline
+def merge(state: Floats, row: int, other: Floats, other_row: int) -> None:
+    for cell in range(0, state.shape[1], LANES):
+        store(state, row, cell, maximum(load(other, other_row, cell), load(state, row, cell)))
+
+
+@inline
+def finish(
+    weights: Weights,
+    state: Floats,
+    row: int,
+    relation: int,
+    count: int,
+    staged: Float64s,
+    into: int,
+    at: int,
+) -> int:
+    """Write the maximum and then the minimum, as far as they are wanted, from column `at` on."""
+    aggregation = weights.aggregation
+    for extreme in range(aggregation.extremes):
+        for column in range(0, aggregation.width, LANES):
+            peak = load(state, row, cell_of(aggregation, relation, extreme, column))
+            value = convert(peak, np.float64) * splat(-1.0 if extreme else 1.0)
+            store(staged, into, at + column, value if count else splat(0.0))
+        at += aggregation.width
+    return at

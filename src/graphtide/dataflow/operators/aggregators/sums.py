@@ -1,0 +1,148 @@
+"""The linear aggregators, sum and mean, as exact integer sums.
+
+Each message is rounded to fixed point, so a retraction cancels exactly and order does not matter.
+A term is under 2^51 and a vertex can have 2^32 of them, so a sum takes two words:
+
+    state   int64 [relations, limbs, width / LANES, 2, LANES]      sum = high * 2^32 + low
+
+The low word is always from 0 to 2^32 - 1, so equal sums have equal bits.
+"""
+
+import numpy as np
+
+from graphtide.model.compiling import inline
+from graphtide.model.lanes import (
+    CACHE_LINE_BYTES,
+    LANES,
+    Lanes,
+    convert,
+    fixed_point,
+    floating_point,
+    load,
+    load_at,
+    multiply_add,
+    prefetch_at,
+    rounded,
+    size_of,
+    splat,
+    store,
+)
+from graphtide.model.weights import LIMB, Aggregation, Weights
+from graphtide.protocol.arrays import Float64s, Int64s
+
+RUN = 64  # rows that are added in registers, and how far ahead rows are prefetched
+
+_LOW_BITS = 32
+_LOW_MASK = (1 << _LOW_BITS) - 1
+
+
+def state_width(aggregation: Aggregation) -> int:
+    """The length of one vertex's state."""
+    return 2 * aggregation.relations * len(aggregation.scales) * aggregation.width
+
+
+@inline
+def _cell(aggregation: Aggregation, relation: int, limb: int, column: int) -> int:
+    return 2 * ((relation * len(aggregation.scales) + limb) * aggregation.width + column)
+
+
+@inline
+def _term(aggregation: Aggregation, address: int, limb: int, column: int) -> Lanes:
+    """What a row's lanes add to one limb of a sum: below the top, at most `LIMB` / 2 either way."""
+    value = convert(load_at(address, column, aggregation.floor), np.float64)
+    scale = aggregation.scales[np.uint64(limb)]
+    if limb < len(aggregation.scales) - 1:
+        carried = rounded(value * splat(scale / LIMB))
+        value = multiply_add(carried, splat(-LIMB / scale), value)
+    return fixed_point(value, scale)
+
+
+@inline
+def _add(state: Int64s, row: int, cell: int, low: Lanes, high: Lanes) -> None:
+    low = load(state, row, cell) + low
+    store(state, row, cell, low & splat(_LOW_MASK))
+    high = high + (low >> splat(_LOW_BITS))
+    store(state, row, cell + LANES, load(state, row, cell + LANES) + high)
+
+
+@inline
+def clear(state: Int64s, row: int) -> None:
+    for cell in range(0, state.shape[1], LANES):
+        store(state, row, cell, splat(0))
+
+
+@inline
+def add_rows(
+    aggregation: Aggregation, state: Int64s, row: int, relation: int, rows: Int64s, run: range
+) -> None:
+    """It walks the run once for every `LANES` columns, and meanwhile prefetches the next run whole
+    row by whole row. Memory delivers consecutive lines much faster than scattered ones."""
+    step = LANES * size_of(aggregation.floor)
+    row_bytes = aggregation.width * size_of(aggregation.floor)
+    for limb in range(len(aggregation.scales)):
+        ahead, offset = run.start + RUN, 0
+        for column in range(0, aggregation.width, LANES):
+            total = splat(0)
+            for i in run:
+                for line in range(0, step, CACHE_LINE_BYTES):
+                    prefetch_at(rows[np.uint64(ahead)] + offset + line)
+                offset = offset + step if offset + step < row_bytes else 0
+                ahead += offset == 0
+                total = total + _term(aggregation, rows[np.uint64(i)], limb, column)
+            _add(state, row, _cell(aggregation, relation, limb, column), total, splat(0))
+
+
+@inline
+def change(
+    aggregation: Aggregation,
+    state: Int64s,
+    row: int,
+    relation: int,
+    old: int,
+    new: int,
+    copies: int,
+) -> None:
+    for limb in range(len(aggregation.scales)):
+        for column in range(0, aggregation.width, LANES):
+            low, high = _term(aggregation, new, limb, column) if new else splat(0), splat(0)
+            if old:
+                low = low - _term(aggregation, old, limb, column)
+            if copies != 1:  # seldom, and multiplying int64 lanes is slow
+                high = (low >> splat(_LOW_BITS)) * splat(copies)
+                low = (low & splat(_LOW_MASK)) * splat(copies)
+            _add(state, row, _cell(aggregation, relation, limb, column), low, high)
+
+
+@inline
+def merge(state: Int64s, row: int, other: Int64s, other_row: int) -> None:
+    for cell in range(0, state.shape[1], 2 * LANES):
+        _add(state, row, cell, load(other, other_row, cell), load(other, other_row, cell + LANES))
+
+
+@inline
+def finish(
+    weights: Weights,
+    state: Int64s,
+    row: int,
+    relation: int,
+    count: int,
+    staged: Float64s,
+    into: int,
+    at: int,
+) -> int:
+    """Write the sum and then the mean, as far as they are wanted, from column `at` on."""
+    aggregation = weights.aggregation
+    width, scale = aggregation.width, aggregation.scales[0]
+    for column in range(0, width, LANES):
+        total = splat(0.0)
+        for limb in range(len(aggregation.scales) - 1, -1, -1):
+            cell = _cell(aggregation, relation, limb, column)
+            low, high = load(state, row, cell), load(state, row, cell + LANES)
+            value = multiply_add(floating_point(high), splat(2.0**_LOW_BITS), floating_point(low))
+            total = multiply_add(total, splat(LIMB), value)
+        if weights.has_sum:
+            store(staged, into, at + column, total * splat(1 / scale))
+        if weights.has_mean:
+            mean = total * splat(1 / (max(count, 1) * scale))
+            store(staged, into, at + weights.has_sum * width + column, mean)
+    return at + (weights.has_sum + weights.has_mean) * width

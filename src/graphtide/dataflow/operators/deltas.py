@@ -1,0 +1,195 @@
+"""Following a change along its arcs: to hubs as deltas, and to other vertices as a dirty flag.
+
+In a window, a hub's aggregates go from the old arcs and old rows to the new ones in two steps. Arcs
+that came or went are applied with the old rows. Then each changed row is *pushed*, as new minus
+old, along the arcs that exist now. A delta costs the same whatever the hub's degree.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.dataflow.operators import aggregators
+from graphtide.dataflow.operators.aggregators import DEGREE, Totals, extrema, relation_of
+from graphtide.dataflow.operators.scan import Inputs
+from graphtide.dataflow.operators.segments import bound_of
+from graphtide.graph.blocks import (
+    COPY_BITS,
+    MAX_COPIES,
+    NUMBER_SHIFT,
+    TAG_BITS,
+    Blocks,
+    is_hashed,
+    prefetch_list,
+    start_of,
+    stop_of,
+)
+from graphtide.graph.hubs import HUB, OWNED
+from graphtide.graph.lists import Arcs, Filter, is_wanted
+from graphtide.graph.records import TAG_MASK
+from graphtide.graph.rows import published_address
+from graphtide.model.compiling import inline, kernel
+from graphtide.model.lanes import (
+    CACHE_LINE_BYTES,
+    address_of,
+    prefetch,
+    prefetch_at,
+    prefetch_row,
+    size_of,
+)
+from graphtide.model.threads import PICKED_AT_ONCE, Shard, Work, claims, fetch_add, pick
+from graphtide.model.weights import Aggregation
+from graphtide.protocol.arrays import Bools, Bytes, Floats, Int32s, Int64s
+
+_AHEAD = 12
+_OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
+
+
+class Neighbours(NamedTuple):
+    """Where a vertex's neighbours are found."""
+
+    blocks: Blocks
+    links: Blocks  # by slot: those of a hub that are hubs
+    flags: Bytes
+    slots: Int32s
+
+
+class HubState(NamedTuple):
+    """One layer's state. All but `bounds` are by slot."""
+
+    totals: Totals
+    bounds: Floats
+    takes_deltas: Bools  # in this window
+    lost: Bools
+
+
+@inline
+def _hub_candidates(graph: Neighbours, vertex: int) -> tuple[Int64s, range]:
+    """A pool, and cells of it that include all of the vertex's neighbours that are hubs."""
+    blocks, head = graph.blocks, graph.blocks.heads[vertex]
+    if graph.flags[vertex] & HUB:
+        blocks, head = graph.links, graph.links.heads[graph.slots[vertex]]
+    return blocks.pool, range(start_of(head), stop_of(blocks, head))
+
+
+@inline
+def _prefetch_lists(blocks: Blocks, vertices: Int64s, i: int, stop: int) -> None:
+    prefetch(blocks.heads, vertices[min(i + 2 * _AHEAD, stop - 1)])
+    prefetch_list(blocks, blocks.heads[vertices[min(i + _AHEAD, stop - 1)]], 64)
+
+
+@kernel
+def find_pushes(
+    work: Work, graph: Neighbours, changed: Int64s, targets: Filter, pushes: Arcs, count: Int64s
+) -> None:
+    """List the arcs from changed vertices to target hubs. It gives up once they do not fit."""
+    for some in claims(work):
+        found = 0
+        for i in some:
+            _prefetch_lists(graph.blocks, changed, i, some.stop)
+            pool, cells = _hub_candidates(graph, changed[i])
+            for cell in cells:
+                found += is_wanted(targets, pool[np.uint64(cell)])
+        at = fetch_add(count, 0, found)
+        stop = at + found
+        if stop > len(pushes.copies):
+            return
+        for i in some:
+            pool, cells = _hub_candidates(graph, changed[i])
+            for cell in cells:
+                if at == stop:
+                    break
+                entry = pool[np.uint64(cell)]
+                pushes.vertices[at], pushes.copies[at] = entry >> NUMBER_SHIFT, entry & MAX_COPIES
+                tag = (entry ^ _OTHER_SIDE) >> COPY_BITS & TAG_MASK
+                pushes.keys[at] = changed[i] << TAG_BITS | tag
+                at += is_wanted(targets, entry)
+
+
+@kernel
+def count_deltas(shard: Shard, slots: Int32s, arcs: Arcs, deltas: Int64s) -> None:
+    """Add to each hub's count."""
+    for first in range(0, len(arcs.vertices), PICKED_AT_ONCE):
+        for i in shard.picked[: pick(shard, arcs.vertices, first)]:
+            slot = slots[arcs.vertices[i]]
+            if slot:
+                deltas[slot] += arcs.copies[i] != 0
+
+
+@inline
+def _prefetch_delta(inputs: Inputs, state: HubState, slot: int, vertex: int, key: int) -> None:
+    aggregation, blocks, versions = inputs.weights.aggregation, inputs.blocks, inputs.versions
+    old = published_address(versions, key >> TAG_BITS)
+    for line in range(0, aggregation.width * size_of(aggregation.floor), CACHE_LINE_BYTES):
+        prefetch_at(old + line)
+    prefetch_row(state.totals.sums, slot)
+    prefetch_row(state.totals.peaks, slot)
+    prefetch_row(state.bounds, bound_of(blocks, blocks.heads[vertex], key))
+
+
+@inline
+def _apply(inputs: Inputs, state: HubState, slot: int, arcs: Arcs, i: int, is_push: bool) -> None:
+    aggregation, blocks, versions = inputs.weights.aggregation, inputs.blocks, inputs.versions
+    key, copies = arcs.keys[i], arcs.copies[i]
+    old, new = published_address(versions, key >> TAG_BITS), 0
+    if is_push:
+        new = address_of(versions.rows, key >> TAG_BITS)
+    else:
+        state.totals.counts[slot, DEGREE] += copies
+        old, new, copies = (0, old, copies) if copies > 0 else (old, 0, -copies)
+    relation = aggregation.relation_of[key & TAG_MASK]
+    if relation < 0:
+        return
+    if aggregators.change(aggregation, state.totals, slot, relation, old, new, copies):
+        state.lost[slot] = True
+    head = blocks.heads[arcs.vertices[i]]
+    if new and is_hashed(blocks, head):
+        extrema.change(aggregation, state.bounds, bound_of(blocks, head, key), relation, 0, new)
+
+
+@kernel
+def apply_deltas(
+    shard: Shard, inputs: Inputs, slots: Int32s, state: HubState, arcs: Arcs, are_pushes: bool
+) -> int:
+    """Apply arcs that came or went, or pushes, in order for each hub. Returns how many it did."""
+    applied = 0
+    for first in range(0, len(arcs.vertices), PICKED_AT_ONCE):
+        own, count = shard.picked[: pick(shard, arcs.vertices, first)], 0
+        for i in own:
+            own[count] = i
+            count += state.takes_deltas[slots[arcs.vertices[i]]] & (arcs.copies[i] != 0)
+        for at in range(count):
+            far, near = own[min(at + 2 * _AHEAD, count - 1)], own[min(at + _AHEAD, count - 1)]
+            prefetch(inputs.versions.slots, arcs.keys[far] >> TAG_BITS)
+            prefetch_row(inputs.versions.rows, arcs.keys[far] >> TAG_BITS)
+            vertex = arcs.vertices[near]
+            _prefetch_delta(inputs, state, slots[vertex], vertex, arcs.keys[near])
+            _apply(inputs, state, slots[arcs.vertices[own[at]]], arcs, own[at], are_pushes)
+        applied += count
+    return applied
+
+
+@kernel
+def mark_dirty(
+    work: Work,
+    aggregation: Aggregation,
+    graph: Neighbours,
+    changed: Int64s,
+    touched: Bools,
+    dirty: Bools,
+) -> None:
+    """Flag the owned vertices, other than hubs and `touched` ones, that a changed row reaches."""
+    blocks, flags = graph.blocks, graph.flags
+    for some in claims(work):
+        for i in some:
+            _prefetch_lists(blocks, changed, i, some.stop)
+            vertex, head = changed[i], blocks.heads[changed[i]]
+            if flags[vertex] == OWNED and not touched[vertex]:
+                dirty[vertex] = True
+            for at in range(start_of(head), stop_of(blocks, head) if aggregation.width else 0):
+                entry = blocks.pool[np.uint64(at)]
+                target = np.uint64(entry >> NUMBER_SHIFT)
+                is_reached = relation_of(aggregation, entry ^ _OTHER_SIDE) >= 0
+                # Looking first leaves the cache line shared, when another thread has set the flag.
+                if is_reached & (flags[target] == OWNED) & ~(touched[target] | dirty[target]):
+                    dirty[target] = True

@@ -1,0 +1,78 @@
+"""Adding up the aggregates of spread vertices, of which every worker has a part.
+
+A worker sends its whole *partial* whenever that may have changed, and the owner keeps the latest
+from each. So a partial that arrives twice changes nothing. Merging is exact, so the result has the
+bits that one worker with all the arcs would have found.
+
+A part of a vertex that is owned elsewhere has arcs only from vertices that are owned here. So its
+partial needs no row from a peer, and can travel in the same rounds as the layer's rows.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.exchange.tables import Table, scatter
+from graphtide.dataflow.operators import aggregators
+from graphtide.dataflow.operators.aggregators import Totals, TotalsTable
+from graphtide.dataflow.ports import Garbled, Round
+from graphtide.graph.partition import Partition
+from graphtide.model.compiling import kernel
+from graphtide.model.weights import Aggregation
+from graphtide.protocol.arrays import Int64s
+
+
+class Partials:
+    """One layer's latest partials: one for each owned spread vertex and each worker."""
+
+    def __init__(self, grid: Grid, graph: Partition, aggregation: Aggregation) -> None:
+        self._grid, self._graph, self._aggregation = grid, graph, aggregation
+        self._latest = TotalsTable(aggregation)
+        state = self._latest.totals._asdict().items()
+        fields = [(name, column.dtype, column.shape[1:]) for name, column in state]
+        self._message = np.dtype([("id", np.int64), ("sender", np.int64), *fields])
+
+    def send(self, totals: Totals, slots: Int64s) -> Iterator[Round]:
+        """Exchange the partials in these slots. Each must be sent once it exists."""
+        grid, partials = self._grid, self._messages(totals, slots)
+        owners = self._graph.partitioner.owners(partials["id"].copy(), grid.workers)
+        table = Table.sort(partials[:, np.newaxis], owners, grid.workers)
+        (arrived,) = yield from scatter(grid, table)
+        self._keep(arrived[:, 0])
+
+    def add_up(self, totals: Totals) -> Totals:
+        """The whole totals of `spread_owned`, in its order, given this worker's own by slot."""
+        graph = self._graph
+        self._keep(self._messages(totals, graph.hubs.slots.array[graph.spread_owned]))
+        whole = TotalsTable(self._aggregation, len(graph.spread_owned)).totals
+        _add_up(self._aggregation, self._latest.totals, self._grid.workers, whole)
+        return whole
+
+    def _messages(self, totals: Totals, slots: NDArray[Any]) -> NDArray[Any]:
+        graph, partials = self._graph, np.empty(len(slots), self._message)
+        partials["id"] = graph.ids[graph.hubs.vertices.array[slots]]
+        partials["sender"] = self._grid.index
+        for name, column in totals._asdict().items():
+            partials[name] = column[slots]
+        return partials
+
+    def _keep(self, partials: NDArray[Any]) -> None:
+        graph, workers, senders = self._graph, self._grid.workers, partials["sender"]
+        owned = graph.seniority.ranks(graph.ids[graph.spread_owned])
+        ranks = graph.seniority.ranks(partials["id"].copy())
+        if not np.isin(ranks, owned).all() or ((senders < 0) | (senders >= workers)).any():
+            raise Garbled("a partial is for a vertex that is not spread from here")
+        self._latest.extend_to(len(owned) * workers)
+        for name, column in self._latest.totals._asdict().items():
+            column[np.searchsorted(owned, ranks) * workers + senders] = partials[name]
+
+
+@kernel
+def _add_up(aggregation: Aggregation, latest: Totals, workers: int, whole: Totals) -> None:
+    for vertex in range(len(whole.counts)):
+        aggregators.clear(aggregation, whole, vertex)
+        for row in range(vertex * workers, (vertex + 1) * workers):
+            aggregators.merge(whole, vertex, latest, row)

@@ -1,0 +1,257 @@
+"""Computing rows from scratch, from the lists and rows that a worker holds.
+
+A scan costs one cache miss for each arc. So the entries of a whole group of vertices are first
+copied to one buffer, without holes, where their rows can be prefetched far ahead.
+
+A vertex that is not a hub keeps no aggregates. Its list is short, and a delta would lose one of its
+maxima about every other time, so it is scanned whenever any of its inputs has changed.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.dataflow.operators import aggregators
+from graphtide.dataflow.operators.aggregators import Totals, TotalsTable, relation_of
+from graphtide.dataflow.operators.aggregators.sums import RUN
+from graphtide.graph.blocks import (
+    MAX_COPIES,
+    NUMBER_SHIFT,
+    Blocks,
+    length_of,
+    prefetch_list,
+    start_of,
+)
+from graphtide.graph.hubs import OWNED
+from graphtide.graph.rows import Versions, has_undo, published_address, write_row
+from graphtide.model.compiling import inline, kernel
+from graphtide.model.lanes import (
+    CACHE_LINE_BYTES,
+    LANES,
+    address_of,
+    aligned_zeros,
+    convert,
+    load_at,
+    prefetch,
+    prefetch_at,
+    prefetch_row,
+    size_of,
+    store,
+)
+from graphtide.model.threads import Work, claims, fence
+from graphtide.model.update import GROUP, staging_space, update
+from graphtide.model.weights import Aggregation, Weights
+from graphtide.protocol.arrays import Bytes, Float64s, Floats, Int64s
+
+_AHEAD = 32
+
+
+class Inputs(NamedTuple):
+    """What a layer's outputs are computed from."""
+
+    weights: Weights
+    blocks: Blocks
+    versions: Versions
+
+
+class Scratch(NamedTuple):
+    """One thread's working space, for `GROUP` vertices or segments at a time."""
+
+    vertices: Int64s  # [GROUP]
+    entries: Int64s
+    addresses: Int64s  # of each entry's row
+    ends: Int64s  # [1 + GROUP * relations]: where the entries of each member and relation end
+    copies: Int64s  # [GROUP * relations]
+    totals: Totals  # one row
+    counts: Int64s  # [GROUP], for `update`
+    staged: Float64s
+    outputs: Floats  # [GROUP, output width]
+
+
+def empty_scratch(
+    weights: Weights, short_order: int, output_type: np.dtype[np.floating]
+) -> Scratch:
+    """Working space for the layer with these weights."""
+    entries, spans = (GROUP << short_order) + 2 * RUN + 1, GROUP * weights.aggregation.relations
+    return Scratch(
+        np.zeros(GROUP, np.int64),
+        np.zeros(entries, np.int64),
+        np.zeros(entries, np.int64),
+        np.zeros(1 + spans, np.int64),
+        np.zeros(spans, np.int64),
+        TotalsTable(weights.aggregation, 1).totals,
+        np.zeros(GROUP, np.int64),
+        staging_space(weights),
+        aligned_zeros((GROUP, weights.output_width), output_type),
+    )
+
+
+@inline
+def collect(aggregation: Aggregation, cells: Int64s, scratch: Scratch, member: int) -> int:
+    """Append a member's entries to the buffer, relation by relation. Returns all their copies."""
+    degree = 0
+    for relation in range(aggregation.relations):
+        span = member * aggregation.relations + relation
+        filled, count, degree = scratch.ends[span], 0, 0
+        for at in range(len(cells)):
+            entry = scratch.entries[np.uint64(filled)] = cells[np.uint64(at)]
+            copies = entry & MAX_COPIES if relation_of(aggregation, entry) == relation else 0
+            filled += copies != 0
+            count += copies
+            degree += entry & MAX_COPIES
+        scratch.ends[span + 1], scratch.copies[span] = filled, count
+    return degree
+
+
+@inline
+def entries_of(aggregation: Aggregation, scratch: Scratch, members: range) -> range:
+    """Where these members' entries are in the buffer."""
+    ends, relations = scratch.ends, aggregation.relations
+    return range(ends[members.start * relations], ends[members.stop * relations])
+
+
+@inline
+def locate(aggregation: Aggregation, rows: Floats, scratch: Scratch, span: range) -> None:
+    """Set the addresses of these entries' current rows, and start fetching the first ones."""
+    for i in span:
+        number = scratch.entries[np.uint64(i)] >> NUMBER_SHIFT
+        scratch.addresses[np.uint64(i)] = address_of(rows, number)
+    _prefetch_first(aggregation, scratch, span)
+
+
+@inline
+def _prefetch_first(aggregation: Aggregation, scratch: Scratch, span: range) -> None:
+    for i in range(span.start, min(span.stop, span.start + RUN)):
+        for line in range(0, aggregation.width * size_of(aggregation.floor), CACHE_LINE_BYTES):
+            prefetch_at(scratch.addresses[i] + line)
+
+
+@inline
+def _locate_published(versions: Versions, scratch: Scratch, span: range) -> bool:
+    """Set the addresses of these entries' published rows, and say whether any was different."""
+    moved = False
+    for i in span:
+        prefetch(versions.slots, scratch.entries[np.uint64(i + _AHEAD)] >> NUMBER_SHIFT)
+        address = published_address(versions, scratch.entries[np.uint64(i)] >> NUMBER_SHIFT)
+        moved |= address != scratch.addresses[np.uint64(i)]
+        scratch.addresses[np.uint64(i)] = address
+    fence()
+    return moved
+
+
+@inline
+def reduce(aggregation: Aggregation, scratch: Scratch, member: int) -> None:
+    """Set `scratch.totals` from one member's entries."""
+    totals, addresses = scratch.totals, scratch.addresses
+    aggregators.clear(aggregation, totals, 0)
+    for relation in range(aggregation.relations):
+        at = member * aggregation.relations + relation
+        span = range(scratch.ends[at], scratch.ends[at + 1])
+        aggregators.add_rows(aggregation, totals, 0, relation, addresses, span)
+        if scratch.copies[at] > len(span):
+            for i in span:
+                more = (scratch.entries[i] & MAX_COPIES) - 1
+                if more:
+                    aggregators.change(aggregation, totals, 0, relation, 0, addresses[i], more)
+
+
+@inline
+def stage(
+    weights: Weights, totals: Totals, row: int, own: int, scratch: Scratch, into: int
+) -> None:
+    """Ready a vertex for `update`, from a row of totals and the address of its own row."""
+    at = aggregators.finish(weights, totals, row, scratch.staged, into)
+    scratch.counts[into] = totals.counts[row, 0]
+    for column in range(0, weights.input_width, LANES):
+        lanes = load_at(own, column, weights.aggregation.floor)
+        store(scratch.staged, into, at + column, convert(lanes, np.float64))
+
+
+@kernel
+def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bool) -> None:
+    """Set `scratch.outputs` for the first `count` of `scratch.vertices`, whose lists are short.
+
+    With `as_published`, other threads may be writing the rows: see `graphtide.graph.rows`.
+    """
+    weights, blocks, versions = inputs
+    aggregation, vertices = weights.aggregation, scratch.vertices[:count]
+    for vertex in vertices:
+        prefetch(blocks.heads, vertex)
+        prefetch_row(versions.rows, vertex)
+    for vertex in vertices:
+        prefetch_list(blocks, blocks.heads[vertex], 1 << blocks.short_order)
+    for member in range(count):
+        head = blocks.heads[vertices[member]]
+        cells = blocks.pool[start_of(head) : start_of(head) + length_of(head)]
+        collect(aggregation, cells, scratch, member)
+    span = entries_of(aggregation, scratch, range(count))
+    if as_published and has_undo(versions):
+        _locate_published(versions, scratch, span)
+        _prefetch_first(aggregation, scratch, span)
+    else:
+        locate(aggregation, versions.rows, scratch, span)
+    for member in range(count):
+        own = address_of(versions.rows, vertices[member])
+        if as_published and has_undo(versions):
+            own = published_address(versions, vertices[member])
+        while True:
+            fence()
+            reduce(aggregation, scratch, member)
+            stage(weights, scratch.totals, 0, own, scratch, member)
+            fence()
+            if not (as_published and has_undo(versions)):
+                break
+            read, own = own, published_address(versions, vertices[member])
+            span = entries_of(aggregation, scratch, range(member, member + 1))
+            if not _locate_published(versions, scratch, span) and own == read:
+                break
+    update(weights, scratch.counts[:count], scratch.staged, scratch.outputs)
+
+
+@kernel
+def recompute(
+    work: Work, inputs: Inputs, flags: Bytes, vertices: Int64s, scratch: Scratch, outputs: Versions
+) -> tuple[int, int]:
+    """Write the outputs of those vertices that are owned and are not hubs.
+
+    Returns how many those were, and how many entries they had.
+    """
+    computed = scanned = 0
+    for some in claims(work):
+        i = some.start
+        while i < some.stop:
+            count = 0
+            while i < some.stop and count < GROUP:
+                scratch.vertices[count] = vertices[i]
+                count += flags[vertices[i]] == OWNED
+                i += 1
+            compute_group(inputs, count, scratch, False)
+            for vertex in scratch.vertices[:count]:
+                prefetch_row(outputs.rows, vertex)
+            for member in range(count):
+                write_row(outputs, work.thread, scratch.vertices[member], scratch.outputs, member)
+            computed += count
+            scanned += scratch.ends[count * inputs.weights.aggregation.relations]
+    return computed, scanned
+
+
+@kernel
+def compute_from_totals(
+    work: Work,
+    inputs: Inputs,
+    totals: Totals,
+    rows: Int64s,
+    vertices: Int64s,
+    scratch: Scratch,
+    outputs: Floats,
+) -> None:
+    """Set `outputs[i]` for `vertices[i]`, whose aggregates are in row `rows[i]` of `totals`."""
+    for some in claims(work):
+        for first in range(some.start, some.stop, GROUP):
+            count = min(GROUP, some.stop - first)
+            for i in range(first, first + count):
+                prefetch_row(inputs.versions.rows, vertices[i])
+            for i in range(first, first + count):
+                own = address_of(inputs.versions.rows, vertices[i])
+                stage(inputs.weights, totals, rows[i], own, scratch, i - first)
+            update(inputs.weights, scratch.counts[:count], scratch.staged, outputs[first:])

@@ -1,0 +1,1 @@
+"""Answering reads from the last window that was published."""

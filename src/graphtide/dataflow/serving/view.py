@@ -1,0 +1,127 @@
+"""The last layer at one position, and the kernel that reads embeddings from it.
+
+A hub's embedding is ready. Any other is *folded* from its neighbours' published rows, and then
+remembered in a memo, so that a popular vertex is folded once in each window.
+
+A view never changes, so a remembered row is the very row that a fold would give. Each is stamped
+with its view's edition, so publishing forgets them all at no cost. The first vertex to take a slot
+keeps it for the edition. So a row with a current stamp never changes, and threads need no lock.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
+from graphtide.graph.index import look_up
+from graphtide.model.compiling import inline, kernel
+from graphtide.model.lanes import aligned_zeros, copy_row, prefetch, prefetch_row
+from graphtide.model.threads import Work, claims, compare_and_swap, fence
+from graphtide.model.update import GROUP
+from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
+
+MEMO_BYTES = 8 << 20  # for each core
+LAST_EDITION = 2**31 - 1
+
+_EDITION_SHIFT = 32
+
+
+class View(NamedTuple):
+    """The index and the slots go on changing, in ways that `_hub_slot` and `fold` see through."""
+
+    edition: int  # counts views from 1: a repair publishes the same position again
+    table: Int64s  # of the index
+    inputs: Inputs
+    slots: Int32s  # by vertex
+    is_hub: Bools  # by slot
+    hub_outputs: Float32s  # by slot
+
+
+class Memo(NamedTuple):
+    """Embeddings that were folded, each in the slot that its vertex's number gives."""
+
+    stamps: Int64s  # the edition and the vertex, or the edition alone while the row is written
+    rows: Float32s
+
+
+def empty_memo(width: int, size_bytes: int) -> Memo:
+    """A memo for rows of `width`, which is a whole number of lanes."""
+    slots = 1 << max(0, (size_bytes // (4 * width)).bit_length() - 1)
+    return Memo(np.zeros(slots, np.int64), aligned_zeros((slots, width), np.float32))
+
+
+@inline
+def _hub_slot(view: View, vertex: int) -> int:
+    """0 unless the vertex was a hub when the view was published."""
+    slot: int = view.slots[vertex]
+    return slot if slot < len(view.is_hub) and view.is_hub[slot] else 0
+
+
+@inline
+def _stamp(view: View, vertex: int) -> int:
+    return view.edition << _EDITION_SHIFT | vertex + 1
+
+
+@inline
+def _recall(view: View, memo: Memo, vertex: int, embeddings: Float32s, i: int) -> bool:
+    """Set `embeddings[i]` if the vertex's is ready, and say whether it was."""
+    slot = _hub_slot(view, vertex)
+    if slot:
+        copy_row(view.hub_outputs, slot, embeddings, i)
+        return True
+    place = vertex & len(memo.stamps) - 1
+    if memo.stamps[place] != _stamp(view, vertex):
+        return False
+    fence()
+    copy_row(memo.rows, place, embeddings, i)
+    return True
+
+
+@inline
+def _remember(view: View, memo: Memo, vertex: int, rows: Float32s, row: int) -> None:
+    place, taken = vertex & len(memo.stamps) - 1, view.edition << _EDITION_SHIFT
+    stamp = memo.stamps[place]
+    if stamp < taken and compare_and_swap(memo.stamps, place, stamp, taken):
+        copy_row(rows, row, memo.rows, place)
+        fence()
+        memo.stamps[place] = _stamp(view, vertex)
+
+
+@kernel
+def fold(
+    work: Work,
+    view: View,
+    memo: Memo,
+    ids: Int64s,
+    vertices: Int64s,
+    scratch: Scratch,
+    embeddings: Float32s,
+) -> None:
+    """Set the embedding of each id. `vertices` is working space, as long as `ids`."""
+    for some in claims(work):
+        look_up(view.table, ids[some.start : some.stop], vertices[some.start : some.stop])
+        for i in some:
+            if vertices[i] >= len(
+                view.inputs.blocks.heads
+            ):  # numbered after the view was published
+                vertices[i] = 0
+            prefetch(view.slots, vertices[i])
+            prefetch(memo.stamps, vertices[i] & len(memo.stamps) - 1)
+            prefetch_row(memo.rows, vertices[i] & len(memo.stamps) - 1)
+        i = some.start
+        while i < some.stop:
+            first, count = i, 0
+            while i < some.stop and count < GROUP:
+                if _recall(view, memo, vertices[i], embeddings, i):
+                    vertices[i] = -1
+                else:
+                    scratch.vertices[count] = vertices[i]
+                    count += 1
+                i += 1
+            compute_group(view.inputs, count, scratch, True)
+            member = 0
+            for at in range(first, i):
+                if vertices[at] >= 0:
+                    copy_row(scratch.outputs, member, embeddings, at)
+                    _remember(view, memo, vertices[at], scratch.outputs, member)
+                    member += 1

@@ -1,0 +1,116 @@
+"""Hubs: the vertices with so many arcs that their aggregates are kept, and not computed afresh.
+
+A vertex is a hub while its list is hashed, and always if it is spread. Each hub has a *slot*, by
+which the layers keep its state. Nobody else needs to know, so a promotion has no protocol.
+
+A changed row is pushed only to hubs. A short list is searched for them. A long one would cost too
+much, so `links` lists each hub's neighbours that are hubs.
+"""
+
+import numpy as np
+
+from graphtide.graph.blocks import TAG_BITS
+from graphtide.graph.columns import Column, distinct
+from graphtide.graph.lists import Arcs, Filter, Lists
+from graphtide.model.compiling import kernel
+from graphtide.model.threads import Pool, Work, claims
+from graphtide.protocol.arrays import Bools, Bytes, Int64s
+
+OWNED, HUB, SPREAD = 1, 2, 4  # a vertex's flags
+
+_LINKS_ORDER = 5
+_ARCS_AT_ONCE = 1 << 14
+
+
+class Hubs:
+    """Derived from `lists` and `flags`, and right only after `update` or `rebuild`."""
+
+    def __init__(self, lists: Lists, flags: Column, pool: Pool, hash_key: int) -> None:
+        self.slots = Column(np.int32)  # by vertex. A demoted hub keeps its slot until `settle`
+        self.vertices = Column(np.int64)  # by slot; 0 if it is free or being given up
+        self.degrees = Column(np.int64)  # by slot, set by whoever adds up the hub's aggregates
+        self.links = Lists(_LINKS_ORDER, pool, hash_key)  # by slot
+        self._lists, self._flags, self._pool, self._hash_key = lists, flags, pool, hash_key
+        self._free = self._demoted = np.zeros(0, np.int64)
+        self.owned: Int64s = self._free  # the slots of the hubs that this worker owns
+        self.parts: Int64s = self._free  # and of the spread vertices that it does not
+        self._extend_to(1)
+
+    def update(self, changed: list[Arcs]) -> Int64s:
+        """Follow all changes since the last call. Returns the vertices that were rehashed."""
+        flags = self._flags.array
+        for arcs in changed:
+            joins_hubs = np.empty(len(arcs.copies), np.bool_)
+            self._pool.share(len(joins_hubs), _ARCS_AT_ONCE, _join_hubs, flags, arcs, joins_hubs)
+            self._link(arcs.select(joins_hubs))
+        rehashed, promoted, demoted = self._switch()
+        if len(demoted):
+            slots = self.slots.array[demoted].astype(np.int64)
+            gone = self.links.arcs(slots)
+            gone = gone._replace(vertices=demoted.repeat(self.links.lengths(slots)))
+            self._link(Arcs.join(gone, gone.reversed()).negated())
+        if len(promoted):
+            new = self._lists.arcs(promoted, Filter(flags, HUB, HUB))
+            self._link(
+                Arcs.join(
+                    new, new.select(~np.isin(new.neighbours, promoted, kind="table")).reversed()
+                )
+            )
+        return rehashed
+
+    def rebuild(self) -> Int64s:
+        """As `update`, whatever has happened to the lists."""
+        rehashed = self._switch()[0]
+        self.links = Lists(_LINKS_ORDER, self._pool, self._hash_key)
+        self._extend_to(len(self.vertices.array))
+        hubs = self.vertices.array[self.vertices.array != 0]
+        self._link(self._lists.arcs(hubs, Filter(self._flags.array, HUB, HUB)))
+        return rehashed
+
+    def settle(self) -> None:
+        """Readers have moved on: free the slots of the vertices that are hubs no longer."""
+        if len(self._demoted):
+            demoted = distinct(self._demoted[self._flags.array[self._demoted] & HUB == 0])
+            self._free = np.append(self._free, self.slots.array[demoted])
+            self.slots.array[demoted], self._demoted = 0, demoted[:0]
+
+    def _link(self, arcs: Arcs) -> None:
+        if len(arcs.copies):
+            slots = self.slots.array[arcs.vertices].astype(np.int64)
+            self.links.change(arcs._replace(vertices=slots))
+
+    def _switch(self) -> tuple[Int64s, Int64s, Int64s]:
+        """Set flags and slots. Returns the rehashed vertices, the promoted and the demoted."""
+        flags, rehashed = self._flags.array, self._lists.rehashed.numbers(self._pool, clear=True)
+        if len(rehashed) == 0:
+            return rehashed, rehashed, rehashed
+        should_be = self._lists.are_hashed(rehashed) | (flags[rehashed] & SPREAD != 0)
+        is_hub = flags[rehashed] & HUB != 0
+        promoted, demoted = rehashed[should_be & ~is_hub], rehashed[is_hub & ~should_be]
+        flags[promoted] |= HUB
+        flags[demoted] ^= HUB
+        self._give_slots(promoted[self.slots.array[promoted] == 0])
+        self.vertices.array[self.slots.array[promoted]] = promoted
+        self.vertices.array[self.slots.array[demoted]] = 0
+        self._demoted = np.append(self._demoted, demoted)
+        kinds = flags[self.vertices.array] & (OWNED | SPREAD)
+        self.owned, self.parts = np.flatnonzero(kinds & OWNED), np.flatnonzero(kinds == SPREAD)
+        return rehashed, promoted, demoted
+
+    def _give_slots(self, vertices: Int64s) -> None:
+        reused, self._free = self._free[: len(vertices)], self._free[len(vertices) :]
+        unused = len(self.vertices.array) + np.arange(len(vertices) - len(reused))
+        self._extend_to(len(self.vertices.array) + len(unused))
+        self.slots.array[vertices] = np.append(reused, unused)
+
+    def _extend_to(self, slots: int) -> None:
+        for by_slot in (self.vertices, self.degrees, self.links):
+            by_slot.extend_to(slots)
+
+
+@kernel
+def _join_hubs(work: Work, flags: Bytes, arcs: Arcs, joins_hubs: Bools) -> None:
+    for some in claims(work):
+        for i in some:
+            both = flags[np.uint64(arcs.vertices[i])] & flags[np.uint64(arcs.keys[i] >> TAG_BITS)]
+            joins_hubs[i] = both & HUB != 0

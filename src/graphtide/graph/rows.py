@@ -1,0 +1,200 @@
+"""One row for each vertex, shared by all threads, with an undo log of the published values.
+
+The first change to a row in a window copies its old value to the undo log. That one copy serves
+three purposes: it lists the rows that changed, it is what a delta retracts, and it is what a read
+sees until the window is published. So memory grows with what changes, not with what is held.
+
+Reads take no lock against writers. A writer fills the row's slot in the log, points to it, and only
+then overwrites the row. A reader finds `published_address`, reads the row, and finds the address
+again. If it has moved, the row may have been torn, but the copy in the log will not change.
+
+Two threads never write the same row at once.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphtide.graph.columns import room_for
+from graphtide.model.compiling import inline, kernel
+from graphtide.model.lanes import (
+    LANES,
+    address_of,
+    any_lane,
+    copy_row,
+    load,
+    prefetch,
+    prefetch_row,
+)
+from graphtide.model.threads import (
+    PICKED_AT_ONCE,
+    Pool,
+    Shard,
+    Work,
+    claims,
+    fence,
+    fetch_add,
+    pick,
+)
+from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
+
+_AHEAD = 24
+_SLOTS_AT_ONCE = 64  # that a thread takes, so that threads seldom meet at the counter
+_ROWS_AT_ONCE = 1 << 14
+
+
+class Versions(NamedTuple):
+    """The rows as kernels see them."""
+
+    rows: Floats  # [vertices, width]
+    undo: Floats  # [slots, width]
+    slots: Int32s  # [vertices]: one more than the slot of the published row, or 0 if unchanged
+    changed: Int64s  # [slots]: the vertex, or 0 for a slot that is not used yet
+    cursors: Int64s  # [1 + threads, a cache line]: the slots given out, then each thread's next
+    is_published: bool  # until then there is nothing to undo
+
+
+@inline
+def has_undo(versions: Versions) -> bool:
+    """False only if no row has changed since the last publication."""
+    return versions.cursors[0, 0] != 0  # type: ignore[no-any-return]
+
+
+@inline
+def published_address(versions: Versions, vertex: int) -> int:
+    """Where the vertex's row is as it was last published."""
+    slot = versions.slots[np.uint64(vertex)]
+    return address_of(versions.undo, slot - 1) if slot else address_of(versions.rows, vertex)
+
+
+@inline
+def _take_slot(versions: Versions, thread: int) -> int:
+    slot: int = versions.cursors[1 + thread, 0]
+    if slot % _SLOTS_AT_ONCE == 0:
+        # There is room for every row. Only a peer that sent rows twice could reach the limit.
+        last = (len(versions.changed) // _SLOTS_AT_ONCE - 1) * _SLOTS_AT_ONCE
+        slot = min(fetch_add(versions.cursors, 0, _SLOTS_AT_ONCE), last)
+    versions.cursors[1 + thread, 0] = slot + 1
+    return slot
+
+
+@inline
+def write_row(versions: Versions, thread: int, vertex: int, source: Floats, row: int) -> None:
+    """Set the vertex's row to `source[row]`. Writing the value that it has changes nothing."""
+    differs = False
+    for column in range(0, source.shape[1], LANES):
+        differs |= any_lane(load(source, row, column) != load(versions.rows, vertex, column))
+    if not differs:
+        return
+    if versions.is_published and versions.slots[vertex] == 0:
+        slot = _take_slot(versions, thread)
+        copy_row(versions.rows, vertex, versions.undo, slot)
+        versions.changed[slot] = vertex
+        fence()
+        versions.slots[vertex] = slot + 1
+        fence()
+    copy_row(source, row, versions.rows, vertex)
+
+
+class Rows:
+    """Rows by vertex number, which start as `blank`. That of number 0 stays so."""
+
+    def __init__(self, blank: Floats, pool: Pool) -> None:
+        self._blank, self._pool, self._length = blank, pool, 0
+        none, cursors = np.zeros((0, len(blank)), blank.dtype), np.zeros((1 + pool.cores, 8), int)
+        slots, changed = np.zeros(0, np.int32), np.zeros(0, np.int64)
+        self.versions = Versions(none, none, slots, changed, cursors, False)
+        self._capacity = 0
+        self._to_settle = changed
+
+    @property
+    def array(self) -> Floats:
+        """The rows as the dataflow has them now."""
+        return self.versions.rows[: self._length]
+
+    @property
+    def changed(self) -> Int64s:
+        """The vertices whose rows have changed since `publish`, in no order, and some zeros."""
+        return self.versions.changed[: self.versions.cursors[0, 0]]
+
+    def have_changed(self, vertices: Int64s) -> Bools:
+        """Which of these are in `changed`."""
+        return self.versions.slots.take(vertices).astype(np.bool_)
+
+    def extend_to(self, length: int) -> None:
+        """Make `array` at least this long. No thread may be writing."""
+        if length + _SLOTS_AT_ONCE * (self._pool.cores + 1) > self._capacity:
+            self._move(length + _SLOTS_AT_ONCE * (self._pool.cores + 1))
+        new, self._length = self.versions.rows[self._length : length], max(length, self._length)
+        if self._blank.any():
+            self._pool.map(len(new), _ROWS_AT_ONCE, lambda some: np.copyto(new[some], self._blank))
+
+    def claim_memory(self, changing: int) -> None:
+        """Touch the undo log for so many rows, so that the first windows wait for no fresh page."""
+        undo = self.versions.undo[len(self.changed) : min(changing, self._length)]
+        self._pool.map(len(undo), _ROWS_AT_ONCE, lambda some: undo[some].fill(0))
+
+    def write(self, vertices: Int64s, rows: Floats) -> None:
+        """Set these rows, on all threads. Where a vertex repeats, its last row stays."""
+        self._pool.shard(
+            len(vertices), _ROWS_AT_ONCE // 4, _write_shard, self.versions, vertices, rows
+        )
+
+    def write_on(self, thread: int, vertices: Int64s, rows: Floats) -> None:
+        """As `write`, from inside a task of the pool."""
+        _write(self.versions, thread, vertices, rows, np.arange(len(vertices)))
+
+    def reset(self, vertices: Int64s) -> None:
+        """Make blank the rows of numbers that nobody can reach any more."""
+        self.array[vertices] = self._blank
+
+    def publish(self) -> Versions:
+        """Publish the current rows. No read may be running. `settle` must follow."""
+        self._to_settle = self.changed
+        self.versions.cursors[:] = 0
+        self.versions = self.versions._replace(is_published=True)
+        return self.versions
+
+    def settle(self) -> None:
+        """Empty the undo log. Reads may run, since they look at it only while `has_undo`."""
+        changed = self._to_settle
+        self._pool.share(len(changed), 4 * _ROWS_AT_ONCE, _forget, changed, self.versions.slots)
+
+    def _move(self, capacity: int) -> None:
+        """All arrays move together, so a reader that holds the old ones has a whole frozen copy."""
+        old, logged = self.versions, len(self.changed)
+
+        def moved(array: NDArray[Any], used: int) -> NDArray[Any]:
+            new = room_for(capacity, array)
+            new[:used] = array[:used]
+            return new
+
+        rows, slots = moved(old.rows, self._length), moved(old.slots, self._length)
+        undo, changed = moved(old.undo, logged), moved(old.changed, logged)
+        self._capacity = min(map(len, (rows, undo, slots, changed)))
+        self.versions = Versions(rows, undo, slots, changed, old.cursors.copy(), old.is_published)
+
+
+@kernel
+def _write(versions: Versions, thread: int, vertices: Int64s, rows: Floats, order: Int64s) -> None:
+    for i in range(len(order)):
+        ahead = vertices[order[min(i + _AHEAD, len(order) - 1)]]
+        prefetch_row(versions.rows, ahead)
+        prefetch(versions.slots, ahead)
+        if vertices[order[i]]:
+            write_row(versions, thread, vertices[order[i]], rows, order[i])
+
+
+@kernel
+def _write_shard(shard: Shard, versions: Versions, vertices: Int64s, rows: Floats) -> None:
+    for first in range(0, len(vertices), PICKED_AT_ONCE):
+        _write(versions, shard.thread, vertices, rows, shard.picked[: pick(shard, vertices, first)])
+
+
+@kernel
+def _forget(work: Work, changed: Int64s, slots: Int32s) -> None:
+    for some in claims(work):
+        for i in some:
+            prefetch(slots, changed[min(i + 2 * _AHEAD, some.stop - 1)])
+            slots[changed[i]], changed[i] = 0, 0
