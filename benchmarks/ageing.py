@@ -12,7 +12,7 @@ import multiprocessing
 from pathlib import Path
 
 import numpy as np
-from dataflow import PHASES, StreamFeed, connect_all, load_image, timed_window
+from dataflow import StreamFeed, connect_all, load_image, timed_window
 
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Tuning, Worker
@@ -20,11 +20,13 @@ from graphtide.lab.bench.choices import Workload
 from graphtide.lab.bench.marketplace import Marketplace
 from graphtide.lab.bench.scenario import TICKS_PER_SECOND, Scenario
 from graphtide.model.files import load_model, stand_in
+from graphtide.model.threads import Pool
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.tuning import keep_freed_memory
 
 AGEING_WINDOW_S = 15
 SETTLING_WINDOWS = 4
+PHASES = ("route", "apply", "layer 1", "layer 2", "publish")
 
 
 def work(options, index, connections, results):
@@ -43,9 +45,10 @@ def work(options, index, connections, results):
 
     def advance(worker, feed, seconds):
         feed.fill(round(seconds * TICKS_PER_SECOND))
-        return timed_window(worker, feed, mesh)[0]
+        phases, cpu_s = timed_window(worker, feed, mesh)
+        return [*(phases[name] for name in PHASES), cpu_s]
 
-    image = load_image(options, market, index, model.schema)
+    image = load_image(options, market, index, model.schema, Pool())
     old, its_feed = start(image, StreamFeed(scenario, index, model.schema))
     for second in range(0, 60 * options.minutes, AGEING_WINDOW_S):
         if index == 0 and second % 60 == 0:
@@ -72,16 +75,17 @@ def main():
     parser.add_argument("--shares", type=int, default=8)
     parser.add_argument("--cache", type=Path, help="a folder of your own, to keep the graph in")
     options = parser.parse_args()
+    options.workers = options.shares
     compile_kernels()
     results = multiprocessing.Queue()
     for index, links in enumerate(connect_all(options.shares, Tuning().most_direct)):
         arguments = options, index, links, results
         multiprocessing.Process(target=work, args=arguments, daemon=True).start()
     reports = [results.get(timeout=3600) for _ in range(options.shares)]
-    print("\nms of CPU for each worker and window:", *PHASES, "all", sep=" | ")
+    print("\nms for each worker and window:", *PHASES, "CPU in all", sep=" | ")
     for name in reports[0]:
         phases = np.mean([report[name] for report in reports], axis=0) * 1e3
-        print(name, *phases.round(1), phases.sum().round(1), sep=" | ")
+        print(name, *phases.round(1), sep=" | ")
 
 
 if __name__ == "__main__":

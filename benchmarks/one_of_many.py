@@ -18,13 +18,15 @@ import numpy as np
 import psutil
 
 from graphtide import Op
-from graphtide.dataflow.exchange.packing import Cargo, largest_bytes, pack
+from graphtide.dataflow.exchange.packing import deal, pack
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
-from graphtide.graph.blocks import NUMBER_SHIFT
+from graphtide.graph.blocks import MAX_LENGTH, NUMBER_SHIFT
 from graphtide.graph.changes import Changes
+from graphtide.graph.hubs import OWNED, SPREAD
 from graphtide.graph.image import Image
 from graphtide.graph.records import OP_SHIFT
+from graphtide.graph.snapshots import restore
 from graphtide.graph.spread import giant_length
 from graphtide.lab.bench.marketplace import LISTING_STRIDE, SHARE_EDGES, SHARE_VERTICES, Marketplace
 from graphtide.model.files import load_model, stand_in
@@ -58,6 +60,7 @@ def draw_image(workers):
     numbers, entries = np.unique(np.append(to_listings, to_buyers), return_inverse=True)
     lengths = np.append(RANDOM.multinomial(SHARE_EDGES, np.full(BUYERS, 1 / BUYERS)), own)
     ids, spread = market.ids(numbers), market.ids(giants)
+    ids[UNKEYED.owners(ids, workers) == 0] ^= 1 << 62  # so that nearly all are mirrors
     spread = spread[UNKEYED.owners(spread, workers) != 0]
     features = RANDOM.standard_normal((len(lengths), 16), np.float32)
     entries = entries << NUMBER_SHIFT | 1
@@ -67,17 +70,25 @@ def draw_image(workers):
     )
 
 
+def draw_by_degree(graph, count):
+    """Owned vertices that are not spread."""
+    is_plain = graph.flags & (OWNED | SPREAD) == OWNED
+    weights = (graph.lists.heads & MAX_LENGTH * is_plain).cumsum()
+    return np.searchsorted(weights, RANDOM.integers(1, weights[-1], size=count))
+
+
 def records_of(worker, seconds):
     """Additions of strangers, removals of edges that are there, and feature changes."""
     graph, count = worker.graph, int(EDGE_CHANGES * seconds)
-    weights = np.where(graph.is_spread.array, 0, graph.degrees.array).cumsum()
-    homes = np.searchsorted(weights, RANDOM.integers(1, weights[-1], size=2 * count))
-    lengths, entries = graph.sources.gather(homes[count:])
+    homes = draw_by_degree(graph, 2 * count)
+    lengths, entries = graph.lists.gather(homes[count:])
     picked = entries[lengths.cumsum() - 1 - RANDOM.integers(lengths)] >> NUMBER_SHIFT
-    neighbours = np.append(RANDOM.integers(2**63, size=count), graph.mirrors.ids[picked])
+    strangers = RANDOM.integers(2**63, size=2 * count)
+    strangers = strangers[UNKEYED.owners(strangers, graph.workers) != 0][:count]
+    neighbours = np.append(strangers, graph.ids[picked])
     ops = np.repeat([Op.ADD_EDGE, Op.REMOVE_EDGE], count)
-    edges = np.column_stack([graph.homes.ids[homes], neighbours, ops << OP_SHIFT])
-    featured = graph.homes.ids[RANDOM.choice(graph.live_homes(), int(FEATURE_CHANGES * seconds))]
+    edges = np.column_stack([graph.ids[homes], neighbours, ops << OP_SHIFT])
+    featured = graph.ids[RANDOM.choice(graph.owned(), int(FEATURE_CHANGES * seconds))]
     settings = np.column_stack([featured, featured, 0 * featured + (Op.SET_FEATURES << OP_SHIFT)])
     return np.vstack([edges, settings]), RANDOM.standard_normal((len(featured), 16), np.float32)
 
@@ -86,8 +97,8 @@ def chunks_of(ids, floor):
     for first in range(0, len(ids), ROWS_AT_ONCE):
         some = ids[first : first + ROWS_AT_ONCE]
         rows = np.maximum(RANDOM.standard_normal((len(some), 16), np.float32), np.float32(floor))
-        space = np.empty(largest_bytes(len(some), 16), np.uint8)
-        yield pack(Cargo(some, rows), np.arange(len(some)), None, space)
+        packed = pack(some, rows, np.arange(len(some)), np.ones((1, len(some)), np.int32))
+        yield deal(packed, members=1)[0][0]
 
 
 def draw_changed(ids, degrees, by_chance, by_degree):
@@ -115,9 +126,7 @@ def run_layers(worker, chunks_by_layer):
 
 def read_ns(worker):
     """For each id, of vertices drawn by degree, about as many at a time as a turn of reads has."""
-    graph = worker.graph
-    weights = np.where(graph.is_spread.array, 0, graph.degrees.array).cumsum()
-    ids = graph.homes.ids[np.searchsorted(weights, RANDOM.integers(1, weights[-1], size=20_000))]
+    ids = worker.graph.ids[draw_by_degree(worker.graph, 20_000)]
     began = time.thread_time()
     for some in np.split(ids, 100):
         worker.read(some)
@@ -132,8 +141,7 @@ def say(what):
 def measure(options, image, degrees):
     ids, worker = image.neighbour_ids, Worker(load_model(stand_in()), 0, options.workers, None)
     say(f"{len(ids):,} mirrors, {len(image.spread_ids)} spread")
-    worker.graph.restore(image)
-    worker.graph.spread(image.spread_ids, Changes())
+    restore(worker.graph, image)
     del image
     tuning.return_freed_memory()
     worker.claim_memory()

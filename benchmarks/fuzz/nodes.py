@@ -11,12 +11,12 @@ from benchmarks.fuzz.clients import Transport
 from benchmarks.fuzz.mutation import Target
 from benchmarks.fuzz.samples import SCHEMA
 from graphtide.cluster.loading import spill
-from graphtide.dataflow import packing
+from graphtide.dataflow.exchange import packing
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.routing import merge
 from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled, Round
-from graphtide.graph.changes import Changes
+from graphtide.graph.snapshots import restore, take_image
 from graphtide.lab.simulator.models import random_model
 from graphtide.log import link, messages
 from graphtide.log.sequencing.admission import Admission
@@ -87,19 +87,19 @@ def exchange_rows() -> Target:
 
     def attempt(data: bytes) -> bool:
         try:
-            cargo, _ = packing.unpack(_array(data), SCHEMA.width, has_audiences=True)
+            packed = packing.parse(_array(data), SCHEMA.width, has_audiences=True)
         except Garbled:
             return False
-        mirrors = graph.mirrors.find_in_order(cargo.ids)
-        assert ((mirrors == 0) | (graph.mirrors.ids[mirrors] == cargo.ids)).all()
+        mirrors = graph.index.find_in_order(packed.ids)
+        assert ((mirrors == 0) | (graph.ids[mirrors] == packed.ids)).all()
+        packing.unpack(packed)
+        for chunk in filter(len, packing.deal(packed, members=3)[0]):  # as a carrier does
+            packing.unpack(packing.parse(chunk, SCHEMA.width, has_audiences=False))
         return True
 
     rows = np.random.default_rng(0).standard_normal((6, SCHEMA.width), np.float32).clip(0)
-    space = np.zeros(packing.largest_bytes(*rows.shape), np.uint8)
-    cargo = packing.Cargo(np.arange(6), rows)
-    return Target(
-        [packing.pack(cargo, np.arange(6), np.ones(6, np.int32), space).tobytes()], attempt
-    )
+    packed = packing.pack(np.arange(6), rows, np.arange(6), np.ones((1, 6), np.int32))
+    return Target([chunk.tobytes() for chunk in packing.deal(packed, None)[0]], attempt)
 
 
 def loader_segment() -> Target:
@@ -127,16 +127,15 @@ def snapshot() -> Target:
             image = encoding.decode(_array(data).data)
             if image.features.shape[1] != SCHEMA.width:  # which NumPy refuses, before any kernel
                 return False
-            graph.restore(image)
+            restore(graph, image)
         except UnknownFormat:
-            assert not graph.homes.find(np.arange(12)).any()
+            assert graph.lists.copies == 0
             return False
-        graph.spread(image.spread_ids, Changes())
         graph.apply(*later)
         samples.require_sound(graph)
         return True
 
-    images = [samples.partition(count).image(5) for count in (3, 40)]
+    images = [take_image(samples.partition(count), 5) for count in (3, 40)]
     images.append(images[1]._replace(spread_ids=np.array([3, 5])))
     return Target([b"".join(encoding.encode(image)) for image in images], attempt)
 

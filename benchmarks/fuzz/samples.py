@@ -30,6 +30,8 @@ def partition(count: int = 0) -> Partition:
 def require_sound(graph: Partition) -> None:
     """Nothing has been applied that a valid update could not have said."""
     assert np.isfinite(graph.features.array).all()
-    assert graph.homes.ids[graph.live_homes()].min(initial=0) >= 0
-    assert graph.degrees.array.min() >= 0
-    assert graph.degrees.array[0] == 0 and not graph.features.array[0].any()
+    owned = graph.owned()
+    assert graph.ids[owned[graph.are_live(owned)]].min(initial=0) >= 0
+    arcs = graph.lists.arcs(np.arange(len(graph.ids)))
+    assert (arcs.copies > 0).all() and arcs.copies.sum() == graph.lists.copies
+    assert graph.lists.heads[0] == 0 and not graph.features.array[0].any()

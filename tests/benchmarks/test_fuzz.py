@@ -18,7 +18,7 @@ def test_a_decoder_accepts_some_inputs_and_cleanly_refuses_the_rest(name):
 
 
 def test_the_fuzzer_notices_a_check_that_is_missing(monkeypatch):
-    monkeypatch.setattr(Routed, "is_sound", lambda routed: routed.records.min(initial=0) >= 0)
+    monkeypatch.setattr(Routed, "is_sound", lambda routed, *_: routed.records.min(initial=0) >= 0)
     assert fuzz("exchange_records", seed=0, inputs=500).failures
 
 

@@ -10,6 +10,7 @@ from graphtide.cluster.backup import back_up
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import take_image
 from graphtide.lab.simulator.trial import churn
 from graphtide.log.lineup import Layout
 from graphtide.log.registry import Registry
@@ -66,7 +67,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path):
             for index, routed in enumerate(route(batch, layout.workers, position, PARTITIONER)):
                 graphs[index].apply(*routed)
                 if count == SAVED_AFTER[index]:
-                    await snapshots.save_first(index, graphs[index].image(position))
+                    await snapshots.save_first(index, take_image(graphs[index], position))
         manifest = await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
         assert manifest.position >= position
 

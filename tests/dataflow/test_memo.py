@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from graphtide import Op, Updates
-from graphtide.dataflow import memo
+from graphtide.dataflow.serving.view import MEMO_BYTES
 from graphtide.dataflow.worker import Tuning
 from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.replica import Replica
@@ -10,7 +10,7 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.updates import check
 
 
-@pytest.mark.parametrize("memo_bytes", [64, 64 * 50, memo.MEMO_BYTES])
+@pytest.mark.parametrize("memo_bytes", [64, 64 * 50, MEMO_BYTES])
 def test_a_remembered_row_is_its_own_vertex_at_the_published_position(memo_bytes):
     tuning = Tuning(memo_bytes=memo_bytes)  # so few slots that ids share them
     random, model = np.random.default_rng(0), load_model(stand_in())

@@ -103,5 +103,6 @@ def test_sums_too_deep_for_float32_are_refused():
 def test_counting_degrees_for_gcn_takes_no_mirrors():
     smooth = Smooth(np.eye(16), np.zeros(16), self_loops=True)
     model = load_model(save_chain(Chain(16, "both", [smooth, smooth])))
-    layers = Replica(model, 1, 0).workers[0].layers
-    assert [layer.mirrored.array.shape[1] for layer in layers] == [0, 16, 16]
+    layers = Replica(model, 2, 0).workers[0].layers
+    assert [layer.sends_rows for layer in layers] == [False, True, True]
+    assert [layer.inputs.weights.aggregation.width for layer in layers] == [0, 16, 16]

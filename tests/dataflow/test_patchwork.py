@@ -7,6 +7,7 @@ import pytest
 
 from graphtide.dataflow.patchwork import Patchwork, patch_of
 from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import take_image
 from graphtide.lab.simulator.trial import Setup, Trial, Violation
 from graphtide.protocol.partition import UNKEYED, Partitioner, overlapping
 
@@ -19,7 +20,7 @@ class Resized(Trial):
     def __init__(self, seed: int, setup: Setup, old: Trial) -> None:
         super().__init__(seed, setup)
         self._spread_list = old._spread_list
-        empty = Partition(setup.width).image(0)
+        empty = take_image(Partition(setup.width), 0)
         for index, starts in enumerate(self._images):
             partitions = overlapping(index, setup.workers, len(old._images))
             images = [self._chance.choice(old._images[each]) or empty for each in partitions]

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from graphtide import Op, Updates
-from graphtide.dataflow import multicast
 from graphtide.dataflow import worker as worker_module
+from graphtide.dataflow.exchange import multicast
 from graphtide.dataflow.exchange.packing import pack
 from graphtide.dataflow.operators.layer import Layer
-from graphtide.dataflow.recovery import Trust, owed
+from graphtide.dataflow.recovery import Trust, introduce_to_newcomers
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.changes import Changes
 from graphtide.lab.simulator.replica import Replica
@@ -55,29 +55,24 @@ def rows_received_in_recovery(replica, lost):
     return np.array([worker.counters.rows_received for worker in replica.workers]) - before
 
 
-def test_common_rows_are_packed_once_and_few_are_sent_in_vain(monkeypatch):
-    def rebuild():
-        replica, packed = settled_replica(8), []
-        with monkeypatch.context() as patch:
-            patch.setattr(multicast, "pack", lambda *it: packed.append(len(it[1])) or pack(*it))
-            return rows_received_in_recovery(replica, lost=range(8)).sum(), sum(packed)
-
-    received, packed = rebuild()
-    monkeypatch.setattr(multicast, "COMMON_FRACTION", 2)
-    needed, _ = rebuild()
-    assert needed < received < needed / 0.75
-    assert packed < needed / 2
+def rows_needed(replica):
+    return np.array([len(MODEL.layers) * worker.counters.mirrors for worker in replica.workers])
 
 
-def test_survivors_are_sent_little_more_than_the_rows_of_the_newcomer(monkeypatch):
-    with_common_rows = rows_received_in_recovery(settled_replica(8), lost=[0])
-    monkeypatch.setattr(multicast, "COMMON_FRACTION", 2)  # so that only needed rows are counted
-    everything = rows_received_in_recovery(settled_replica(8), lost=range(8))
-    received = rows_received_in_recovery(settled_replica(8), lost=[0])
-    assert received[0] == everything[0]
-    assert (received[1:] < everything[1:] / 6).all()
-    assert everything[0] <= with_common_rows[0] < everything[0] * 1.1
-    assert (with_common_rows[1:] < everything[1:] / 6).all()
+def test_rows_are_packed_once_and_few_are_sent_in_vain(monkeypatch):
+    replica, packed = settled_replica(8), []
+    monkeypatch.setattr(multicast, "pack", lambda *it: packed.append(len(it[2])) or pack(*it))
+    received = rows_received_in_recovery(replica, lost=range(8)).sum()
+    needed = rows_needed(replica).sum()
+    assert needed <= received < needed / 0.75
+    assert sum(packed) < needed / 2
+
+
+def test_survivors_are_sent_little_more_than_the_rows_of_the_newcomer():
+    replica = settled_replica(8)
+    received, needed = rows_received_in_recovery(replica, lost=[0]), rows_needed(replica)
+    assert received[0] == needed[0]
+    assert (received[1:] < needed[1:] / 6).all()
 
 
 def test_a_broken_link_resends_only_the_last_window():
@@ -145,13 +140,13 @@ def trust_the_aggregators(monkeypatch):
 
 
 def take_the_last_window_as_delivered(monkeypatch):
-    resume = Layer.resume
+    run = Layer.run
 
-    def forgetful_resume(layer, changes):
-        layer._last_sent = layer._last_sent[:0]
-        return resume(layer, changes)
+    def forgetful_run(layer, trust, changes):
+        layer._unconfirmed = []
+        return run(layer, trust, changes)
 
-    monkeypatch.setattr(Layer, "resume", forgetful_resume)
+    monkeypatch.setattr(Layer, "run", forgetful_run)
 
 
 def take_introductions_as_delivered(monkeypatch):
@@ -165,11 +160,15 @@ def take_introductions_as_delivered(monkeypatch):
 
 
 def introduce_nothing_that_was_replayed(monkeypatch):
-    monkeypatch.setattr(worker_module, "owed", lambda graph, _, new: owed(graph, Changes(), new))
+    def introduce(graph, changes, new_workers):
+        changes.introduced = Changes().introduced
+        introduce_to_newcomers(graph, changes, new_workers)
+
+    monkeypatch.setattr(worker_module, "introduce_to_newcomers", introduce)
 
 
 def overlook_the_newcomer(monkeypatch):
-    monkeypatch.setattr(worker_module, "owed", lambda graph, changes, _: owed(graph, changes, []))
+    monkeypatch.setattr(worker_module, "introduce_to_newcomers", lambda *_: None)
 
 
 @pytest.mark.parametrize(

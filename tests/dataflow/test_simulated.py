@@ -6,18 +6,20 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from graphtide.dataflow import deltas, mirrors, multicast, reading, rounds
+from graphtide.dataflow.exchange import multicast, routing, tables
 from graphtide.dataflow.exchange.routing import Router
-from graphtide.dataflow.operators.layer import Layer
+from graphtide.dataflow.operators.hubs import HubAggregates
 from graphtide.dataflow.ports import UNLIMITED
+from graphtide.dataflow.serving import reader
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import index as index_module
-from graphtide.graph import partition
-from graphtide.graph import subscribers as subscribers_module
-from graphtide.graph.blocks import NUMBER_SHIFT, ORDER_SHIFT
-from graphtide.graph.index import Index
+from graphtide.graph import partition, snapshots
+from graphtide.graph.changes import Changes
+from graphtide.graph.hubs import Hubs
+from graphtide.graph.index import FREE, Index
+from graphtide.graph.lists import Arcs
 from graphtide.graph.partition import Partition
-from graphtide.graph.subscribers import MANY, Subscribers
+from graphtide.graph.rows import Rows
 from graphtide.lab.simulator.trial import Setup, Trial, Violation, run_trial
 
 DELTAS_ONLY = Setup(
@@ -57,20 +59,25 @@ def test_a_crash_at_every_step(fatal_fraction):
         assert trial.events["crashes"] + trial.events["pauses"] == 1
 
 
-def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
+def shrink_pieces(monkeypatch):
     """A trial's graph is too small to fill a piece of the real size."""
-    monkeypatch.setattr(multicast, "_CHUNK_BYTES", 500)
+    monkeypatch.setattr(multicast, "SLICE_BYTES", 500)
     monkeypatch.setattr(multicast, "CARRIED_BYTES", 4000)
-    monkeypatch.setattr(rounds, "MAX_CHUNK_BYTES", 1000)
-    monkeypatch.setattr(partition, "_ARCS_AT_ONCE", 50)
-    monkeypatch.setattr(mirrors, "_LAST_FIRST_SLOT", 40)
-    monkeypatch.setattr(reading, "_IDS_AT_ONCE", 7)
+    monkeypatch.setattr(multicast, "_BYTES_FOR_A_THREAD", 0)
+    monkeypatch.setattr(tables, "MAX_CHUNK_BYTES", 1000)
+    monkeypatch.setattr(routing, "_UPDATES_AT_ONCE", 50)
+    monkeypatch.setattr(partition, "_ARCS_REMOVED_AT_ONCE", 50)
+    monkeypatch.setattr(snapshots, "_ENTRIES_AT_ONCE", 40)
+    monkeypatch.setattr(reader, "_IDS_AT_ONCE", 7)
+
+
+def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
+    shrink_pieces(monkeypatch)
     for seed in range(200, 225):
         run_trial(seed)
 
 
 def test_the_tighter_containers_of_large_replicas(monkeypatch):
-    monkeypatch.setattr(subscribers_module, "_MOST_WITH_WHOLE_BYTES", 0)
     monkeypatch.setattr(index_module, "_MOST_WITH_LOOSE_LOADS", 0)
     for seed in range(225, 240):
         Trial(seed, replace(Setup.draw(seed), has_flood=True)).run()
@@ -79,66 +86,52 @@ def test_the_tighter_containers_of_large_replicas(monkeypatch):
 @pytest.mark.parametrize("times", [0, 2], ids=["lost", "applied twice"])
 @pytest.mark.parametrize("seed", range(10))
 def test_a_planted_delta_is_caught(monkeypatch, times, seed):
-    """The victim is a hub that keeps its shape: any other sum may be rescanned in its window."""
-    run, apply_rows, reshaped, planted = Layer.run, deltas.apply_rows, {}, []
+    """The victim is a hub that takes deltas: any other is scanned in that window."""
+    apply, planted = HubAggregates._apply, []
 
-    def noting_run(layer, changes):
-        reshaped[id(layer.aggregators.totals.sums)] = changes.reshaped
-        return run(layer, changes)
-
-    def faulty(state, sources, mirrored, mirrors, rows, row_of, targets):
-        homes = targets >> NUMBER_SHIFT
-        is_hub = (sources.heads[homes] >> ORDER_SHIFT & 31) > sources.short_order
-        keeps_shape = ~np.isin(homes, reshaped[id(state.sums)])
-        is_large = (np.abs(mirrored[mirrors] - rows) > 0.1).any(axis=1)[row_of]
-        copies = np.ones(len(targets), int)
-        if (victims := np.flatnonzero(is_hub & keeps_shape & is_large)).size and not planted:
+    def faulty(hubs, inputs, takers, changed, pushes):
+        rows, undo, slots = inputs.versions[:3]
+        old, new = undo[slots[pushes.neighbours] - 1], rows[pushes.neighbours]
+        is_large = (np.abs(old - new) > 0.1).any(axis=1)
+        is_taken = takers[hubs._graph.hubs.slots.array[pushes.vertices]]
+        copies = np.ones(len(pushes.copies), int)
+        if (victims := np.flatnonzero(is_taken & is_large)).size and not planted:
             planted.append(victims[0])
             copies[victims[0]] = times
-        row_of, targets = row_of.repeat(copies), targets.repeat(copies)
-        apply_rows(state, sources, mirrored, mirrors, rows, row_of, targets)
+        pushes = Arcs._make(column.repeat(copies) for column in pushes)
+        return apply(hubs, inputs, takers, changed, pushes)
 
-    monkeypatch.setattr(Layer, "run", noting_run)
-    monkeypatch.setattr(deltas, "apply_rows", faulty)
+    monkeypatch.setattr(HubAggregates, "_apply", faulty)
     with pytest.raises(Violation, match="are wrong at position"):  # by a read, not by an audit
         Trial(seed, replace(DELTAS_ONLY, batches=20)).run()
     assert planted
 
 
-def take_a_full_count_as_proof_of_a_mirror(change, subscribers, homes, workers, copies):
-    was_full = subscribers._counts.array[homes, workers] == MANY
-    return change(subscribers, homes, workers, copies) & ~was_full
-
-
-def count_down_from_a_full_count(change, subscribers, homes, workers, copies):
-    counts = subscribers._counts.array
-    counts[homes, workers] -= (counts[homes, workers] == MANY) & (copies < 0)
-    return change(subscribers, homes, workers, copies)
-
-
 def keep_the_cells_of_released_ids(release, index, numbers):
-    table = index.table
+    table = index.table.copy()
     release(index, numbers)
-    index.table = table
+    index.table[:] = table
 
 
 def leave_gaps_in_the_table(_, index, numbers):
     index.table[np.isin(index.table[:, 1], numbers)] = 0
-    index._free_up(numbers)
+    index.ids[numbers] = FREE
+    index._free = np.append(index._free, numbers)
 
 
-def demote_without_moving_the_arcs(reclassify, graph):
-    graph.is_hub.array[:] &= graph.sources.are_hashed(np.arange(len(graph.is_hub.array)))
-    return reclassify(graph)
+def never_remove_a_link(link, hubs, arcs):
+    link(hubs, arcs.select(arcs.copies > 0))
 
 
-def overwrite_without_warning(warn, reader, undo):
-    warn(reader, undo._replace(rows=undo.rows[:-1]))
+def overwrite_without_an_undo_log(publish, rows):
+    published = publish(rows)
+    rows.versions = published._replace(is_published=False)
+    return published
 
 
-def forget_what_came_before_a_top_up(apply, graph, records, features, changes):
-    changes.featured = changes.featured[:0]
-    apply(graph, records, features, changes)
+def forget_what_came_before_a_top_up(apply, graph, records, features, changes, **options):
+    changes.introduced = Changes().introduced
+    apply(graph, records, features, changes, **options)
 
 
 def drop_records_from_beyond_the_window(release, router, after, end):
@@ -150,12 +143,10 @@ def drop_records_from_beyond_the_window(release, router, after, end):
 @pytest.mark.parametrize(
     ("owner", "method", "bug", "dense_fraction"),
     [
-        (Subscribers, "change", take_a_full_count_as_proof_of_a_mirror, 1e9),
-        (Subscribers, "change", count_down_from_a_full_count, 1e9),
         (Index, "release", keep_the_cells_of_released_ids, 1e9),
-        (Index, "release_in_place", leave_gaps_in_the_table, 1e9),
-        (Partition, "_reclassify", demote_without_moving_the_arcs, 1e9),
-        (reading.Reader, "warn", overwrite_without_warning, 0.0),
+        (Index, "release", leave_gaps_in_the_table, 1e9),
+        (Hubs, "_link", never_remove_a_link, 1e9),
+        (Rows, "publish", overwrite_without_an_undo_log, 0.0),
         (Partition, "apply", forget_what_came_before_a_top_up, 0.0),
         (Router, "release", drop_records_from_beyond_the_window, 1e9),
     ],
@@ -163,7 +154,7 @@ def drop_records_from_beyond_the_window(release, router, after, end):
 def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, dense_fraction):
     setup = replace(DELTAS_ONLY, batches=20, tuning=Tuning(2, dense_fraction), has_flood=True)
     right = getattr(owner, method)
-    monkeypatch.setattr(owner, method, lambda *arguments: bug(right, *arguments))
+    monkeypatch.setattr(owner, method, lambda *given, **named: bug(right, *given, **named))
     with pytest.raises(Violation):
         for seed in range(10):
             Trial(seed, setup).run()

@@ -95,7 +95,7 @@ def test_a_flipped_partial_is_reported_and_repaired(layer):
     replica = marketplace(ALWAYS_DELTAS, workers=3)
     spread(replica, [0])
     right = read(replica, IDS).tobytes()
-    owner_of(replica, 0).layers[layer]._partials._latest.array["sums"][2] += 2**40
+    owner_of(replica, 0).layers[layer].partials._latest.totals.sums[2] += 2**40
     assert any(report.wrong_aggregators for report in audit(replica))
     assert not any(report.wrong_aggregators or report.wrong_mirrors for report in audit(replica))
     assert read(replica, IDS).tobytes() == right

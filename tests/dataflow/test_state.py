@@ -9,6 +9,7 @@ import pytest
 from graphtide import Op, Updates
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.worker import Tuning
+from graphtide.graph.hubs import HUB, OWNED
 from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.replica import Replica
 from graphtide.lab.simulator.trial import churn
@@ -57,11 +58,16 @@ def marketplace(tuning=None, workers=2, vertices=2000):
 
 
 def aggregators(worker, ids):
-    homes = worker.graph.homes.find(ids)
+    """The rows of these vertices that the worker owns, and all that it keeps for the hubs."""
+    graph = worker.graph
+    vertices = graph.index.find(ids)
+    vertices = vertices[graph.flags[vertices] & OWNED != 0]
+    slots = graph.hubs.slots.array[vertices[graph.flags[vertices] & HUB != 0]]
+    assert len(slots)
     return [
-        column[layer.kept(homes)].tobytes()
-        for layer in worker.layers
-        for column in (*layer.aggregators.totals, layer.outputs.array)
+        *(layer.rows.array[vertices].tobytes() for layer in worker.layers),
+        *(column[slots].tobytes() for layer in worker.layers for column in layer.hubs.totals),
+        worker.layers[-1].hub_outputs.array[slots].tobytes(),
     ]
 
 
@@ -77,21 +83,20 @@ def test_millions_of_cycles_leave_the_state_of_a_fresh_load():
         write(worn, Op.ADD_EDGE, src % 3, dst)
         write(worn, Op.SET_FEATURES, ids, 0, random.uniform(-1e-6, 1e-6, (len(ids), 16)))
         write(worn, Op.REMOVE_EDGE, src % 3, dst)
-        pool_sizes.append(sum(len(w.graph.sources.blocks.pool) for w in worn.workers))
+        pool_sizes.append(sum(len(w.graph.lists.blocks.pool) for w in worn.workers))
     write(worn, Op.SET_FEATURES, ids, 0, original)
     assert total(worn, "deltas") > 4_000_000
     assert read(worn, ids).tobytes() == read(fresh, ids).tobytes()
     for one, other in zip(worn.workers, fresh.workers, strict=True):
         assert aggregators(one, ids) == aggregators(other, ids)
     assert pool_sizes[-1] <= 1.2 * pool_sizes[4]
-    assert sum(len(worker.graph.homes.ids) for worker in worn.workers) < 200_000
-    assert sum(len(worker.graph.mirrors.ids) for worker in worn.workers) < 200_000
+    assert sum(len(worker.graph.ids) for worker in worn.workers) < 200_000
 
 
 def test_removing_edges_that_do_not_exist_takes_no_space():
     replica = Replica(MODEL, 2, 0)
     write(replica, Op.REMOVE_EDGE, np.arange(10_000), np.arange(10_000) + 1)
-    assert all(len(w.graph.homes.ids) == len(w.graph.mirrors.ids) == 1 for w in replica.workers)
+    assert all(len(w.graph.ids) == 1 for w in replica.workers)
 
 
 def test_bits_depend_on_neither_workers_nor_thresholds():
@@ -132,11 +137,19 @@ def test_sums_that_wrap_around_are_still_exact(neighbours, listed):
 def test_a_flipped_value_is_reported_and_repaired(layer, state):
     replica, ids = marketplace(), np.arange(2000)
     right, digests = read(replica, ids), [report.digest for report in audit(replica)]
-    worker = replica.workers[UNKEYED.owners(ids[:1], 2)[0]]  # of vertex 0, a hub
-    index = worker.graph.mirrors if state == "mirrored" else worker.graph.homes
-    victim = worker.layers[layer]
-    arrays = {"outputs": victim.outputs.array, "mirrored": victim.mirrored.array}
-    (arrays | victim.aggregators.totals._asdict())[state][index.find(ids[:1]), 3] += 1
+    owner = UNKEYED.owners(ids[:1], 2)[0]  # of vertex 0, a hub
+    worker = replica.workers[1 - owner if state == "mirrored" else owner]
+    vertex, victim = worker.graph.index.find(ids[:1]), worker.layers[layer]
+    slot = worker.graph.hubs.slots.array[vertex]
+    array, row = {
+        "sums": (victim.hubs.totals.sums, slot),
+        "peaks": (victim.hubs.totals.peaks, slot),
+        "outputs": (victim.outputs.array, vertex)
+        if layer == 0
+        else (victim.hub_outputs.array, slot),
+        "mirrored": (victim.rows.array, vertex),
+    }[state]
+    array[row, 3] += 1
     reports = audit(replica)
     assert any(r.wrong_mirrors if state == "mirrored" else r.wrong_aggregators for r in reports)
     after = audit(replica)
@@ -147,8 +160,8 @@ def test_a_flipped_value_is_reported_and_repaired(layer, state):
 
 def test_a_flip_in_the_copy_that_is_being_read_is_reported():
     replica, hub = marketplace(), np.zeros(1, np.int64)
-    worker = replica.workers[UNKEYED.owners(hub, 2)[0]]
-    worker._reader._view.inputs.mirrored[worker.graph.mirrors.find(hub), 3] += 1
+    worker = replica.workers[1 - UNKEYED.owners(hub, 2)[0]]
+    worker._reader._view.inputs.versions.rows[worker.graph.index.find(hub), 3] += 1
     assert any(report.wrong_mirrors for report in audit(replica))
 
 

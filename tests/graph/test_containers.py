@@ -9,10 +9,23 @@ from hypothesis import strategies as st
 
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, MAX_LENGTH, ORDER_SHIFT, START_SHIFT
 from graphtide.graph.index import Index
-from graphtide.graph.lists import Lists
+from graphtide.graph.lists import Arcs, Lists
+from graphtide.model.threads import Pool
 
 COPIES = st.sampled_from([1, 1, 1, 2, -1, -1, -MAX_COPIES, MAX_COPIES])
 CHANGES = st.lists(st.tuples(st.integers(0, 2), st.integers(0, 24), COPIES), max_size=80)
+
+
+def empty_lists(count, short_order=8):
+    lists = Lists(short_order, Pool(), hash_key=0)
+    lists.extend_to(count)
+    return lists
+
+
+def publish(lists):
+    touched, published = lists.touched.numbers(Pool()), lists.publish()
+    lists.settle(touched)
+    return published
 
 
 def count(entries):
@@ -31,14 +44,12 @@ def short_lists(blocks):
 @settings(deadline=None, max_examples=300)
 @given(st.lists(CHANGES, max_size=8), st.integers(2, 4))
 def test_lists_are_multisets_and_leave_frozen_ones_alone(windows, short_order):
-    lists, expected = Lists(short_order), [Counter() for _ in range(3)]
-    lists.extend_to(3)
+    lists, expected = empty_lists(3, short_order), [Counter() for _ in range(3)]
     for changes in windows:
-        frozen = lists.freeze()
-        lists.settle(frozen)
+        frozen = publish(lists)
         as_published = short_lists(frozen)
         numbers, keys, copies = np.array(changes, np.int64).reshape(-1, 3).T.copy()
-        lists.change(numbers, keys, copies)
+        lists.change(Arcs(numbers, keys, copies))
         for (number, key, wanted), done in zip(changes, copies, strict=True):
             assert done == max(wanted, -expected[number][key])
             expected[number][key] += done
@@ -47,15 +58,14 @@ def test_lists_are_multisets_and_leave_frozen_ones_alone(windows, short_order):
 
 
 def test_a_list_is_hashed_while_long_and_gives_its_space_back():
-    lists, keys = Lists(8), np.arange(100_000)
-    lists.extend_to(1)
+    lists, keys = empty_lists(1), np.arange(100_000)
     only, sizes = np.zeros(1, np.int64), []
     for cycle in range(5):
-        lists.change(0 * keys, keys + cycle, np.ones_like(keys))
+        lists.change(Arcs(0 * keys, keys + cycle, np.ones_like(keys)))
         assert lists.are_hashed(only)
-        lists.change(0 * keys[50:], keys[50:] + cycle, -np.ones_like(keys[50:]))
+        lists.change(Arcs(0 * keys[50:], keys[50:] + cycle, -np.ones_like(keys[50:])))
         assert not lists.are_hashed(only)
-        lists.change(0 * keys[:50], keys[:50] + cycle, -np.ones_like(keys[:50]))
+        lists.change(Arcs(0 * keys[:50], keys[:50] + cycle, -np.ones_like(keys[:50])))
         assert lists.heads[0] == 0
         sizes.append(len(lists.blocks.pool))
     assert sizes[-1] == sizes[1]
@@ -66,26 +76,24 @@ def cells_in_use(lists):
 
 
 def change_one(lists, keys, copies):
-    lists.change(0 * keys, keys, np.full_like(keys, copies))
+    lists.change(Arcs(0 * keys, keys, np.full_like(keys, copies)))
 
 
 @pytest.mark.parametrize(("is_read", "length"), [(True, 31), (False, 23)])
 def test_a_short_list_does_not_keep_the_block_of_its_longest_moment(is_read, length):
-    lists = Lists(8)
-    lists.extend_to(1)
+    lists = empty_lists(1)
     change_one(lists, np.arange(40), 1)
     assert cells_in_use(lists) == 64
     for key in range(length, 40):
         if is_read:
-            lists.settle(lists.freeze())
+            publish(lists)
         change_one(lists, np.array([key]), -1)
     assert cells_in_use(lists) == 32
     assert count(lists.gather(np.array([0]))[1]) == Counter(range(length))
 
 
 def test_a_list_that_is_not_read_does_not_move_back_and_forth_at_a_boundary():
-    lists, heads = Lists(8), set()
-    lists.extend_to(1)
+    lists, heads = empty_lists(1), set()
     change_one(lists, np.arange(33), 1)
     for copies in (-1, 1, -1, 1):
         change_one(lists, np.arange(8), copies)
@@ -95,24 +103,22 @@ def test_a_list_that_is_not_read_does_not_move_back_and_forth_at_a_boundary():
 
 def test_a_list_that_its_head_could_not_count_is_refused(monkeypatch):
     monkeypatch.setattr("graphtide.graph.lists.MAX_LENGTH", 1023)  # the real one takes gigabytes
-    lists, keys = Lists(8), np.arange(1023)
-    lists.extend_to(2)
+    lists, keys = empty_lists(2), np.arange(1023)
     for number in range(2):
-        lists.change(0 * keys + number, keys, np.ones_like(keys))
+        lists.change(Arcs(0 * keys + number, keys, np.ones_like(keys)))
     with pytest.raises(MemoryError, match="too many"):
-        lists.change(np.array([0]), np.array([5000]), np.array([1]))
-    lists.change(0 * keys, keys, -np.ones_like(keys))
+        lists.change(Arcs(np.array([0]), np.array([5000]), np.array([1])))
+    lists.change(Arcs(0 * keys, keys, -np.ones_like(keys)))
     assert lists.heads[0] == 0
 
 
-@pytest.mark.parametrize("release", [Index.release, Index.release_in_place])
-def test_the_index_numbers_badly_spread_ids_densely_and_reuses_numbers(release):
+def test_the_index_numbers_badly_spread_ids_densely_and_reuses_numbers():
     index = Index()
     ids = np.concatenate([np.arange(5000) << 40, [2**63 - 1, 1]])
     numbers = index.add(np.concatenate([ids, ids]))[: len(ids)]
     assert sorted(numbers) == list(range(1, len(ids) + 1))
     assert np.array_equal(index.ids[numbers], ids)
-    release(index, numbers[:100])
+    index.release(numbers[:100])
     assert np.array_equal(index.find(ids), np.where(np.arange(len(ids)) < 100, 0, numbers))
     assert sorted(index.add(np.arange(2, 102))) == sorted(numbers[:100])
 
@@ -130,8 +136,8 @@ def test_both_searches_agree_however_the_ids_are_ordered(count, disorder, densit
     assert np.array_equal(index.find_in_order(ids), index.find(ids))
 
 
-def test_an_id_released_in_place_is_not_found_by_either_search():
+def test_a_released_id_is_not_found_by_either_search():
     index, ids = Index(), np.arange(100)
-    index.release_in_place(index.add(ids))
+    index.release(index.add(ids))
     assert not index.find(ids).any()
     assert not index.find_in_order(ids).any()

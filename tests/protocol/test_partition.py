@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import restore, take_image
 from graphtide.protocol.partition import HALF, UNKEYED, Partitioner
 
 KEYS = [Partitioner.seeded(seed) for seed in range(200)]
@@ -79,9 +80,10 @@ def test_no_difference_in_the_top_bits_keeps_two_ids_together():
 
 def test_a_worker_numbers_its_mirrors_in_the_order_of_their_owners():
     """Rows arrive in that order, and are then found without hashing."""
-    mirrors = Partition(1, WORKERS, partitioner=KEYS[0]).mirrors
-    mirrors.add(STEPS)
-    assert (np.diff(KEYS[0].owners(mirrors.ids[1:], WORKERS)) >= 0).all()
+    graph = Partition(1, WORKERS, partitioner=KEYS[0])
+    restore(graph, take_image(graph, 0)._replace(neighbour_ids=STEPS))
+    assert len(graph.index) == COUNT
+    assert (np.diff(KEYS[0].owners(graph.ids[1:], WORKERS)) >= 0).all()
 
 
 def test_new_keys_differ_and_travel_but_are_not_printed():

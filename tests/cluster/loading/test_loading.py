@@ -26,6 +26,7 @@ from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
+from graphtide.graph.snapshots import restore, take_image
 from graphtide.log.lineup import Design, Lineup, current_lineup
 from graphtide.log.registry import Description, Registry
 from graphtide.log.snapshots.saving import Snapshots, open_storage
@@ -299,11 +300,11 @@ def test_more_copies_of_an_edge_than_an_entry_can_count():
     image = assemble([lambda: route(batch, 1)], 16, np.zeros(0, np.int64), PARTITIONER)
     assert contents([image]) == ({}, {(3, 4, 1): copies, (4, 3, 0): copies})
     graph = Partition(16)
-    graph.restore(image)
+    restore(graph, image)
     graph.apply(
         *route(Batch(zeros[1:] + 1, ends[1:], ends[1:] + 1, zeros[1:], batch.features), 1)[0]
     )
-    assert contents([graph.image(0)]) == ({}, {(3, 4, 1): 1, (4, 3, 0): 1})
+    assert contents([take_image(graph, 0)]) == ({}, {(3, 4, 1): 1, (4, 3, 0): 1})
 
 
 def is_alive(process: psutil.Process) -> bool:

@@ -75,5 +75,5 @@ def test_removing_many_vertices_takes_little_more_memory_than_a_list_of_their_ar
     apply(np.full(20_000, 3), np.arange(20_000))
     _, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert graph.sources.copies == 0
+    assert graph.lists.copies == 0
     assert peak_bytes / edges.size < 60

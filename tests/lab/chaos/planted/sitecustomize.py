@@ -17,27 +17,26 @@ CALLS_PER_MISTAKE = 20
 def plant(applications: int) -> None:
     import numpy as np
 
-    from graphtide.dataflow import deltas, worker
-    from graphtide.dataflow.operators.layer import Layer
-    from graphtide.graph.blocks import MAX_LENGTH, TAG_BITS
+    from graphtide.dataflow import worker
+    from graphtide.dataflow.operators.hubs import HubAggregates
+    from graphtide.graph.lists import Arcs
 
-    run, apply_arcs, calls, reshaped = Layer.run, deltas.apply_arcs, itertools.count(), []
+    apply, calls = HubAggregates._apply, itertools.count()
 
-    def noting_run(layer, changes):
-        reshaped[:] = changes.reshaped
-        return run(layer, changes)
-
-    def apply_arcs_with_bug(state, sources, mirrored, arcs):
-        is_on_hub = sources.heads[arcs.homes] & MAX_LENGTH > HUB_ARCS
-        shows = mirrored[arcs.keys >> TAG_BITS].any(axis=1) & ~np.isin(arcs.homes, reshaped)
-        victims = np.flatnonzero(is_on_hub & shows)
-        times = np.ones(len(arcs.homes), np.int64)
+    def with_bug(graph, inputs, takers, arcs):
+        is_on_hub = graph.lists.lengths(arcs.vertices) > HUB_ARCS
+        shows = inputs.versions.rows[arcs.neighbours].any(axis=1) & (arcs.copies != 0)
+        victims = np.flatnonzero(is_on_hub & shows & takers[graph.hubs.slots.array[arcs.vertices]])
+        times = np.ones(len(arcs.copies), np.int64)
         if len(victims) and next(calls) % CALLS_PER_MISTAKE == 0:
             times[victims[0]] = applications
-        for turn in (1, 2):
-            apply_arcs(state, sources, mirrored, arcs.select(times >= turn))
+        return Arcs._make(column.repeat(times) for column in arcs)
 
-    Layer.run, deltas.apply_arcs = noting_run, apply_arcs_with_bug
+    def apply_with_bug(hubs, inputs, takers, changed, pushes):
+        changed = [with_bug(hubs._graph, inputs, takers, arcs) for arcs in changed]
+        return apply(hubs, inputs, takers, changed, pushes)
+
+    HubAggregates._apply = apply_with_bug
     # A slow machine makes large windows, which are dense and have no delta to get wrong.
     worker.Tuning = functools.partial(worker.Tuning, dense_fraction=100)
 
