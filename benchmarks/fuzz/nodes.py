@@ -59,14 +59,14 @@ def exchange_records() -> Target:
     graph = samples.partition()
 
     def start(count: int) -> tuple[Generator, Round]:
-        tables = [Table(rows, np.array([len(rows)])) for rows in samples.routed(count)]
-        exchange = scatter(Grid(0, 1), *tables)
+        tables = [Table(rows, np.array([0, len(rows)])) for rows in samples.routed(count)]
+        exchange = scatter(Grid(0, 2), *tables)
         return exchange, next(exchange)
 
-    nothing = [Table(rows, np.array([0])) for rows in samples.routed(0)]
+    nothing = [Table(rows, np.array([0, 0])) for rows in samples.routed(0)]
 
     def attempt(data: bytes) -> bool:
-        exchange = scatter(Grid(0, 1), *nothing)
+        exchange = scatter(Grid(1, 2), *nothing)
         next(exchange).receive(0, _array(data))
         try:
             try:
@@ -79,7 +79,7 @@ def exchange_records() -> Target:
         samples.require_sound(graph)
         return True
 
-    return Target([next(start(count)[1].outgoing(0)).tobytes() for count in (2, 12)], attempt)
+    return Target([next(start(count)[1].outgoing(1)).tobytes() for count in (2, 12)], attempt)
 
 
 def exchange_rows() -> Target:

@@ -75,6 +75,8 @@ def test_millions_of_cycles_leave_the_state_of_a_fresh_load():
     random, ids = np.random.default_rng(1), np.arange(2000)
     worn, fresh = marketplace(ALWAYS_DELTAS), marketplace()
     original = np.random.default_rng(0).standard_normal((len(ids), 16))
+    for replica in (worn, fresh):  # a hub whose table had to grow would be scanned instead
+        write(replica, Op.ADD_EDGE, np.tile(np.arange(3), 26_000), 10**6 + np.arange(78_000) // 3)
     pool_sizes = []
     for _ in range(40):
         # Between existing vertices and ever new ones, so that no hub is left over in its slack.
@@ -191,7 +193,8 @@ def test_an_edge_on_a_celebrity_costs_the_same_for_any_following(followers):
 
 
 def test_a_window_that_turns_out_dense_has_applied_no_delta():
-    replica, popular = marketplace(), np.arange(10)  # few rows, with a large share of the arcs
+    replica = marketplace(Tuning(hub_order=2))  # so that nearly every vertex is a hub
+    popular = np.arange(10)  # few rows, with a large share of the arcs
     deltas, dense_passes = total(replica, "deltas"), total(replica, "dense_passes")
     write(replica, Op.SET_FEATURES, popular, 0, np.ones((len(popular), 16)))
     assert total(replica, "dense_passes") - dense_passes == 2 * len(MODEL.layers)

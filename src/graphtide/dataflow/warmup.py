@@ -1,7 +1,8 @@
 """Running every kernel once, so that none is compiled or loaded in the middle of a real window."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import zip_longest
+from typing import Any
 
 import numpy as np
 
@@ -10,12 +11,23 @@ from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore
 from graphtide.model.files import load_model, stand_in
+from graphtide.model.threads import PerThread, Pool, T, Work
 from graphtide.model.weights import Model
 from graphtide.protocol.updates import Batch, Op, Updates, check
 
 
+class _EagerPool(Pool):
+    """Calls a kernel even with no items, since a model's weights may never give it any here."""
+
+    def share(
+        self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any, per_thread: int = 0
+    ) -> list[T]:
+        own = (each[0] if isinstance(each, PerThread) else each for each in arguments)
+        return [kernel(Work(np.zeros(1, np.int64), count, grain, 0), *own)]
+
+
 class _Steps:
-    """A feed that offers one batch at a time."""
+    """A feed that offers one batch at a time, and has an audit after the last."""
 
     def __init__(self, batches: list[Batch]) -> None:
         self._batches = batches
@@ -28,7 +40,7 @@ class _Steps:
         return Offer(min(self._position + 1, len(self._batches)), behind=False)
 
     def marks(self) -> list[Audit]:
-        return []
+        return [Audit(len(self._batches), 0, 1)]
 
     def peek(self, position: int) -> list[tuple[int, Batch]]:
         return list(enumerate(self._batches, 1))[self._position : position]
@@ -46,15 +58,19 @@ def compile_kernels(model: Model | None = None) -> None:
         check(Updates(np.full(len(ids), op), ids, ids // 8, features=features), model.schema)
         for op in (*[Op.ADD_EDGE] * 3, Op.SET_FEATURES, Op.REMOVE_EDGE)
     ]
+    batches.append(
+        check(Updates(np.array([Op.REMOVE_EDGE]), ids[3:4], ids[4:5]), model.schema)
+    )  # changes no row
     tuning = Tuning(hub_order=2, dense_fraction=100, most_direct=1)
-    workers = [Worker(model, index, 2, None, tuning) for index in range(2)]
+    workers = [Worker(model, index, 2, None, tuning, pool=_EagerPool()) for index in range(2)]
     feeds: list[Feed] = [_Steps(batches), EmptyFeed()]
     for _ in batches:
         _run_together([worker.window(feed) for worker, feed in zip(workers, feeds, strict=True)])
         workers[0].read(ids)
         workers[0].spreading.learn(ids[1:2])
+    _run_together([worker.audit() for worker in workers])
     workers[0].graph.release(ids[:0])
-    restore(Partition(model.schema.width, 2), workers[0].image())
+    restore(Partition(model.schema.width, 2, pool=_EagerPool()), workers[0].image())
 
 
 def compile_for(model: Model) -> None:
