@@ -149,6 +149,8 @@ class Worker:
         if self._unrestored:  # only now, so that every worker's feed fills meanwhile
             restore(self.graph, self._unrestored)
             self._unrestored = None
+        if self.position >= whole_at:
+            self._patchwork = None
 
     def claim_memory(self) -> None:
         """Before the first window: touch what it will need, so that it waits for no fresh page."""

@@ -8,6 +8,7 @@ import pytest
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import lists, partition
 from graphtide.graph.partition import Partition
+from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.memory import Memory
 from graphtide.node.worker.capacity import Capacity
@@ -25,7 +26,7 @@ def capacity():
 
 
 def test_room_ends_at_four_fifths_of_the_memory(capacity):
-    assert 50_000 < noted(capacity, 700).additions < 100_000  # each was measured at over 1 KiB
+    assert 50_000 < noted(capacity, 700).additions < 150_000  # each was measured at 0.5 KiB
     room = noted(capacity, 801)
     assert (room.position, room.additions) == (7, 0)
     assert room.reason == "w is at 80% of its limit on memory (1,000 MiB, set by a cgroup)"
@@ -54,10 +55,13 @@ def test_a_hard_limit_ends_the_room_however_much_memory_there_is(capacity):
 def test_a_partition_says_how_near_it_is_to_each_hard_limit(monkeypatch):
     for name in ("MAX_VERTICES", "MAX_NEIGHBOURS", "MAX_DEGREE"):
         monkeypatch.setattr(partition, name, 2000)
-    graph, followers = Partition(4), np.tile(np.arange(1, 1001), 2)
-    updates = Updates(followers * 0, followers, followers * 0)
-    graph.apply(*route(check(updates, Schema(4)), 1)[0])
-    used = graph.fullness()
+    model, followers = load_model(stand_in()), np.tile(np.arange(1, 1001), 2)
+    replica = Replica(model, 1, 0)
+    replica.log.batches.append(
+        check(Updates(followers * 0, followers, followers * 0), model.schema)
+    )
+    replica.run_until_quiet()
+    used = replica.workers[0].graph.fullness()
     assert (used["vertices"], used["degree"]) == (1001 / 2000, 1.0)
     assert 0.5 <= used["neighbours"] < 1.0
     assert 3000 < used["arcs"] * (1 << 63 - lists.START_SHIFT) < 20_000

@@ -100,7 +100,9 @@ class Layer:
     def claim_memory(self) -> None:
         """Touch what a busy window will need."""
         self.extend()
-        self.rows.claim_memory(2 * self._graph.owned_count if self._upstream else 0)
+        # Changes spread along arcs, so in a sparse graph they reach few rows.
+        changing = min(2 * self._graph.owned_count, self._graph.lists.copies // 8)
+        self.rows.claim_memory(changing if self._upstream else 0)
 
     def run(self, trust: Trust, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""
