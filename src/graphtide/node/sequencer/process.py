@@ -57,6 +57,7 @@ class Sequencer:
         self._now = asyncio.get_running_loop().time
         self._request_arrived = asyncio.Event()
         self._health = LogHealth()
+        self._is_last_resort = False  # its node was already unfit when it took over
 
     async def run(self) -> None:
         """Never returns."""
@@ -92,6 +93,7 @@ class Sequencer:
     async def _lead(self) -> None:
         """Claim the next cut, and if that succeeds, serve until another sequencer does the same."""
         config = self._config
+        self._is_last_resort = self._is_unfit(config.node)
         admission = Admission(config.max_log_bytes, self._health)
         term = Term(config.node, self._ledger, admission, config.audit_interval_s, self._now())
         if not await self._cut(term):
@@ -112,7 +114,6 @@ class Sequencer:
 
     async def _serve(self, term: Term) -> None:
         """Until it is fenced, or its node becomes unfit to lead."""
-        is_last_resort = self._is_unfit(self._config.node)
         with contextlib.ExitStack() as stack:
             for index, shard in enumerate(SHARDS):
                 on_stored = functools.partial(self._on_stored, term, index)
@@ -120,7 +121,7 @@ class Sequencer:
             on_request = functools.partial(self._on_request, term)
             for subject in (WRITERS_SUBJECT, NODES_SUBJECT):
                 stack.enter_context(self._log.subscription(subject, on_request))
-            while is_last_resort or not self._is_unfit(self._config.node):
+            while True:
                 while (wait_s := term.due_s() - self._now()) > 0:
                     self._request_arrived.clear()
                     await happens_within(self._request_arrived, wait_s)
@@ -152,11 +153,14 @@ class Sequencer:
         return True
 
     async def _append(self, cut: Cut) -> bool:
-        """Try until the stream has a record at the cut's index, and say whether it is this cut."""
+        """Try until the stream has a record at the cut's index, and say whether it is this cut.
+
+        False also once this node is unfit to lead. The cut may then be stored, as after a crash.
+        """
         record = encode_cut(cut)
         condition = {"Nats-Expected-Last-Sequence": str(cut.index - 1)}
 
-        while True:
+        while self._is_last_resort or not self._is_unfit(self._config.node):
             try:
                 await ORDER.append(self._log, CUT_KEY, record, condition, _APPEND_PATIENCE_S)
             except NoAnswer as error:
@@ -172,6 +176,7 @@ class Sequencer:
                     return False
             else:
                 return True
+        return False
 
     async def _keep_trimmed(self, admission: Admission) -> None:
         admission.trimmed_bytes = (await read_horizon(self._log)).stored_bytes
