@@ -11,7 +11,9 @@ from graphtide.log.registry import Registry
 from graphtide.log.snapshots.catalogue import Catalogue
 from graphtide.log.snapshots.copies import survey_snapshots
 from graphtide.log.snapshots.saving import Snapshots, open_storage
+from graphtide.log.storage.blobs import Blob, Delivery
 from graphtide.log.storage.directory import Store, StoreDirectory, choose
+from graphtide.log.storage.stores import StoreClient
 from graphtide.protocol.updates import Schema
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
@@ -42,6 +44,20 @@ def test_stores_get_equal_shares_and_half_of_them_in_a_row_never_have_all_copies
     for chosen in choices:
         low, middle, high = sorted(int(store.name) for store in chosen)
         assert max(middle - low, high - middle, size + low - high) <= size // 2
+
+
+def test_a_large_graph_on_few_workers_is_not_left_to_the_three_stores_beside_the_log(tmp_path):
+    async def rings(log):
+        async with asyncio.timeout(120), log.connected() as connection:
+            directory = StoreDirectory(Registry(connection))
+            for place in STORES:
+                await directory.register(Store(str(place), (f"127.0.0.{place + 1}", 0), place < 3))
+            client, request = StoreClient(directory, TOKEN), Delivery(1e9, "5", workers=16)
+            blobs = [Blob(0, 0, 0, size_bytes, 0) for size_bytes in (200 << 20, 1200 << 20)]
+            return [[each.name for each in await client._choose(blob, request)] for blob in blobs]
+
+    with LogCluster(tmp_path, sequencers=False) as log:
+        assert asyncio.run(rings(log)) == [["0", "1", "2"], ["5", "1", "3"]]
 
 
 @pytest.fixture

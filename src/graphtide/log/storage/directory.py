@@ -3,8 +3,8 @@
 Stores stand in a ring, in order of name. A snapshot goes to `COPIES` of them on different machines,
 spaced evenly around it, since neighbours by name tend to fail together. That is only a choice: the
 catalogue names the stores that were chosen, so nothing has to move when the ring changes. A retired
-store is never chosen, and its snapshots are copied to others. Small clusters use only the stores
-beside the log, so that any number of their workers' machines may be lost.
+store is never chosen, and its snapshots are copied to others. Small graphs on few workers use only
+the stores beside the log, so that any number of their workers' machines may be lost.
 """
 
 import math
@@ -19,6 +19,7 @@ from graphtide.protocol.access import Address
 
 COPIES = 3
 FEW_WORKERS = 16  # whose snapshots three stores can take
+SMALL_GRAPH_BYTES = 4 << 30  # of all partitions' snapshots, which each of those three then holds
 RETIRED_KEY = "retired-stores"
 
 _PREFIX = "stores."
@@ -71,8 +72,8 @@ class StoreDirectory:
             await self._registry.delete([_PREFIX + name for name in unused], revision)
         return {key.removeprefix(_PREFIX) for key in entries} - unused
 
-    async def ring(self, workers: int) -> list[Store]:
-        """Stores that may be chosen for a layout of this size.
+    async def ring(self, workers: int, size_bytes: int = 0) -> list[Store]:
+        """Stores that may be chosen for a snapshot of this size, in a layout of so many workers.
 
         New ones may be missing, but none had been retired.
         """
@@ -83,7 +84,8 @@ class StoreDirectory:
         self._retired = retired
         in_use = [store for store in self._ring if not (store.is_lost or store.name in retired)]
         beside_log = [store for store in in_use if store.is_beside_log]
-        return beside_log if workers <= FEW_WORKERS and len(beside_log) >= COPIES else in_use
+        is_small = workers <= FEW_WORKERS and workers * size_bytes <= SMALL_GRAPH_BYTES
+        return beside_log if is_small and len(beside_log) >= COPIES else in_use
 
     async def retired(self) -> set[str]:
         return as_retired(await self._registry.get(RETIRED_KEY))

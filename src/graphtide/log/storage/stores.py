@@ -90,7 +90,7 @@ class StoreClient:
 
     async def _choose(self, blob: Blob, delivery: Delivery) -> list[Store]:
         """Stores with room if there are enough. The rest get their copy when they can take it."""
-        ring = await self._directory.ring(delivery.workers)
+        ring = await self._directory.ring(delivery.workers, blob.size_bytes)
         request = Request(self._token, "room", blob)
         names = [store.name for store in ring]
         first = blob.partition * len(ring) // delivery.workers

@@ -97,7 +97,7 @@ class Upkeep:
         ]
         if len(kept) >= COPIES:
             return
-        ring = await self._directory.ring(layout.workers)
+        ring = await self._directory.ring(layout.workers, snapshot.blob.size_bytes)
         first = sum(store <= min(kept, default=store) for store in ring)
         chosen = await asyncio.to_thread(choose, ring, first, kept, supply)
         if len(chosen) > len(kept):
