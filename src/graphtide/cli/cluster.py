@@ -35,6 +35,7 @@ def up(
     replicas: shared.Replicas = None,
     model: shared.Model = None,
     graph: shared.Graph = None,
+    loaders: shared.Loaders = None,
     spares: Spares = None,
     relays: Relays = None,
     feature_limit: shared.FeatureLimit = None,
@@ -59,8 +60,10 @@ def up(
     from graphtide.cluster.config import load_config
     from graphtide.cluster.layout import ClusterFolder
 
+    graph = None if loaders else graph  # one file of options may serve `load` too
     options = replace(
         shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option),
+        loaders=loaders,
         cores=cores,
         spares=spares,
         relays=relays,
@@ -74,8 +77,11 @@ def up(
         placements=parsing.placements(hosts, prefixes),
     )
     config_file = ClusterFolder.at(folder).config_file
-    if graph and not model and not config_file.exists():
+    if (graph or loaders) and not model and not config_file.exists():
         typer.echo("There is no --model, so this will serve an untrained GraphSAGE of width 16.")
+    if loaders and not config_file.exists():
+        loaders_file = ClusterFolder.at(folder).loaders_file
+        typer.echo(f"Run `graphtide load` on each loader, with {loaders_file} as its --config.")
     with progress_bar() as report:
         local.up(folder, options, report, timeout)
     typer.echo(f"Serving. Connect with graphtide.connect({str(folder)!r}).")

@@ -116,9 +116,7 @@ def init(
     replicas: shared.Replicas = None,
     model: shared.Model = None,
     graph: shared.Graph = None,
-    loaders: Annotated[
-        int | None, setting("loaders", "Instead of --graph: how many machines run `load`.", min=1)
-    ] = None,
+    loaders: shared.Loaders = None,
     feature_limit: shared.FeatureLimit = None,
     s3: shared.S3 = None,
     s3_option: shared.S3Options = None,
@@ -138,7 +136,7 @@ def init(
 
 
 def load(
-    part: Annotated[int, setting("part", "Which of `init --loaders` this is, from 0.", min=0)],
+    part: Annotated[int, setting("part", "Which of the `--loaders` this is, from 0.", min=0)],
     graph: Annotated[str, setting("graph", "A folder, or s3://BUCKET/PREFIX for a whole graph.")],
     is_shared: Annotated[
         bool, setting("shared", "The folder has the whole graph, not only this part's files.")

@@ -74,6 +74,9 @@ Replicas = Annotated[
 Model = Annotated[
     Path | None, setting("model", "A file from graphtide.export (default: an untrained GraphSAGE).")
 ]
+Loaders = Annotated[
+    int | None, setting("loaders", "Instead of --graph: how many machines run `load`.", min=1)
+]
 Graph = Annotated[
     Path | None,
     setting("graph", "The folder of vertices/*.parquet and edges/*.parquet to start from."),

@@ -4,6 +4,7 @@
     client.json           what a client needs
     tokens/ROLE           the read, write and admin tokens, to hand out
     cluster.safetensors   the model, until the graph is loaded; from then on only the log has it
+    loaders.toml          with `--loaders`, how they reach the log, until the graph is loaded
     operator.lock         held by whichever command is starting or stopping nodes
     origin.json           which graph the cluster starts from, and whether it has been loaded
     crew.json             on Ray, which worker is on which machine
@@ -119,6 +120,10 @@ class ClusterFolder:
     @property
     def model_file(self) -> Path:
         return self.path / "cluster.safetensors"
+
+    @property
+    def loaders_file(self) -> Path:
+        return self.path / "loaders.toml"
 
     @property
     def origin_file(self) -> Path:

@@ -47,6 +47,7 @@ class Origin(msgspec.Struct, frozen=True):
 
     graph: str | None
     loaded: bool
+    loaders: int | None = None
 
 
 def up(
@@ -224,7 +225,8 @@ def _create(folder: ClusterFolder, options: Options) -> Origin:
     with reserve_ports(folder.config_file, options.node_count, among) as ports:
         save_config(options.lay_out(ports), folder.config_file)
     write_private(folder.model_file, model)
-    origin = Origin(str(options.graph.resolve()) if options.graph else None, loaded=False)
+    graph = str(options.graph.resolve()) if options.graph else None
+    origin = Origin(graph, loaded=False, loaders=options.loaders)
     write_private(folder.origin_file, msgspec.json.encode(origin))
     return origin
 
@@ -253,11 +255,16 @@ def _start(
         keep_running()
         if not origin.loaded:
             model, options = folder.model_file.read_bytes(), _existing_options(folder, origin)
+            if origin.loaders:
+                settings = f'log = "{",".join(config.urls)}"\ntoken = "{config.token}"\n'
+                write_private(folder.loaders_file, settings.encode())
             bootstrap.initialise(config.access, options, model, folder.path, patience)
-            write_private(folder.origin_file, msgspec.json.encode(Origin(origin.graph, True)))
+            loaded = msgspec.structs.replace(origin, loaded=True)
+            write_private(folder.origin_file, msgspec.json.encode(loaded))
         elif expected_model is not None:
             bootstrap.require_model(config.access, expected_model, patience)
     folder.model_file.unlink(missing_ok=True)
+    folder.loaders_file.unlink(missing_ok=True)
     keep_running()
     _write_credentials(folder, config)
     seats = {node.name: node.seat for node in config.worker_nodes}
@@ -337,4 +344,4 @@ def _graph_of(origin: Origin) -> Path | None:
 
 def _existing_options(folder: ClusterFolder, origin: Origin) -> Options:
     model = None if origin.loaded else folder.model_file
-    return Options.of(load_config(folder.config_file), model, _graph_of(origin))
+    return Options.of(load_config(folder.config_file), model, _graph_of(origin), origin.loaders)

@@ -41,7 +41,9 @@ class Options:
     partitioner: Partitioner | None = None  # for repeatable runs; by default, a secret one
 
     @classmethod
-    def of(cls, config: ClusterConfig, model: Path | None, graph: Path | None) -> "Options":
+    def of(
+        cls, config: ClusterConfig, model: Path | None, graph: Path | None, loaders: int | None
+    ) -> "Options":
         """The options that an existing cluster was made with."""
         return cls(
             **{name: getattr(config.shape, name) for name in _SHAPE},
@@ -49,6 +51,7 @@ class Options:
             tls=is_encrypted(config.token),
             model=model,
             graph=graph,
+            loaders=loaders,
             placements={
                 node.name: node.placement for node in config.nodes if node.placement != Placement()
             },

@@ -120,11 +120,15 @@ def ray() -> Iterator[Ray]:
 def folder(ray: Ray, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     root = tmp_path_factory.mktemp("on-ray")
     folder, graph = root / "cluster", write_graph(root / "graph")
-    up = "up", "--dir", folder, "--ray", ray.address, "--graph", graph, "--replicas", 2
+    up = "up", "--dir", folder, "--ray", ray.address, "--loaders", 1, "--replicas", 2
     assert "no room for 3" in refusal(*up, "--workers", 3)
     assert "no machine far" in refusal(*up, "--workers", 1, "--relays", 1, "--host", "relay-0=far")
     try:
-        succeed(start(*up, "--workers", 1, "--relays", 1))
+        starting, settings = start(*up, "--workers", 1, "--relays", 1), folder / "loaders.toml"
+        eventually(settings.exists, PATIENCE_S)
+        succeed(start("load", "--config", settings, "--part", 0, "--graph", graph))
+        succeed(starting)
+        assert not settings.exists()
         yield folder
     finally:
         on_this_machine = map(ClusterFolder.at(folder).run, (PLACER, GATEWAY))
