@@ -35,7 +35,7 @@ FOLLOW, PURCHASE, VIEW = KINDS = range(3)
 _MOST_IN_ONE_SHARE = 1 / 8  # of a share's edges, the most that may be one listing's
 _MOST_DEALT = 4096  # a bound on the listings that have more; 1,000 shares have 90
 _ZETA = -3.7876  # Riemann's function at ZIPF_EXPONENT
-_FEATURE_TABLES, _TABLE_BITS = 3, 12
+_FEATURE_TABLES, TABLE_BITS = 3, 12
 _ID_MASK = np.uint64(2**63 - 1)
 _ID_MULTIPLIERS = (np.uint64(0x9E3779B97F4A7C15), np.uint64(0xD1342543DE82EF95))
 
@@ -124,12 +124,15 @@ class Marketplace:
 
         Each row is the sum of one from each of a few tables of normal values, picked by its id.
         """
-        bits = self.ids(numbers)
-        rows = np.zeros((len(numbers), self.width), np.float32)
-        for table in _feature_tables(self):
-            rows += table.take(bits & (len(table) - 1), axis=0)
-            bits >>= _TABLE_BITS
+        rows = self.features_from(self.ids(numbers))
         rows[numbers >= self.vertices] = 0
+        return rows
+
+    def features_from(self, codes: Int64s) -> Float32s:
+        """The features, [n, width], whose rows of the tables these numbers' low bits pick."""
+        rows = np.zeros((len(codes), self.width), np.float32)
+        for index, table in enumerate(feature_tables(self)):
+            rows += table.take((codes >> index * TABLE_BITS) & (len(table) - 1), axis=0)
         return rows
 
     def holding(self, share: int) -> Holding:
@@ -222,8 +225,8 @@ def _zipf_mass(ranks: Int32s) -> Float64s:
 
 
 @cache
-def _feature_tables(market: Marketplace) -> Float32s:
-    shape = (_FEATURE_TABLES, 1 << _TABLE_BITS, market.width)
+def feature_tables(market: Marketplace) -> Float32s:
+    shape = (_FEATURE_TABLES, 1 << TABLE_BITS, market.width)
     tables = market.random(Purpose.FEATURES).normal(0, _FEATURE_TABLES**-0.5, shape)
     return tables.astype(np.float32)
 

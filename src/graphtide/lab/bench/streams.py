@@ -17,7 +17,6 @@ from graphtide.lab.bench.changes import (
     Changes,
     concatenate,
     edge_changes,
-    select,
     shuffle,
     vertex_changes,
 )
@@ -74,15 +73,12 @@ class Stream:
         return [self._new_features(marketplace.celebrities()[-1:], self._random)]
 
     def _feature_changes(self, tick: int, size: int) -> Changes:
-        return self._uniform_features(tick, size, 1, self._random)
+        return self._new_features(self._changing(tick, size, 1, self._random), self._random)
 
-    def _uniform_features(
-        self, tick: int, size: int, writers: int, random: np.random.Generator
-    ) -> Changes:
-        """The feature changes of so many writers' batches of this size."""
+    def _changing(self, tick: int, size: int, writers: int, random: np.random.Generator) -> Int32s:
+        """The vertices that get new features in so many writers' batches of this size."""
         count = writers * int(size * FEATURE_FRACTION + random.random())
-        vertices = random.integers(self._scenario.population(tick), size=count, dtype=np.int32)
-        return self._new_features(vertices, random)
+        return random.integers(self._scenario.population(tick), size=count, dtype=np.int32)
 
     def _new_features(self, vertices: Int32s, random: np.random.Generator) -> Changes:
         features = random.standard_normal((len(vertices), self._market.width), np.float32)
@@ -181,7 +177,8 @@ class PurgeStream(Stream):
     """Removals take the neighbours that hold a listing's maxima, and two hubs lose everything.
 
     Each add goes to a listing that lost an edge, so degrees stay as they are, and slots stay
-    grouped by listing. To know who holds a maximum, a writer follows all writers' features.
+    grouped by listing. To know who holds a maximum, a writer follows all writers' features,
+    as the codes that pick them from the market's tables.
     """
 
     def __init__(self, scenario: Scenario, writer: int) -> None:
@@ -191,9 +188,10 @@ class PurgeStream(Stream):
         self._ends = np.cumsum(degrees)  # of each own listing's slots
         self._starts = self._ends - degrees
         self._rested_at = np.zeros(len(degrees), np.int64)  # the tick from which it is a target
-        self._features = np.zeros((scenario.numbers, market.width), np.float32)
-        for share, rows in enumerate(np.split(self._features[: market.vertices], market.shares)):
-            rows[:] = market.features(share)
+        self._codes = np.arange(scenario.numbers)
+        for codes in np.array_split(self._codes, 10 * market.shares):
+            codes[:] = market.ids(codes)
+        self._tables = marketplace.feature_tables(market), np.empty(market.width, np.float32)
 
     def _parts(self, tick: int, size: int) -> list[Changes]:
         return [*self._exodus(tick), *self._disgrace(tick), *super()._parts(tick, size)]
@@ -201,9 +199,10 @@ class PurgeStream(Stream):
     def _feature_changes(self, tick: int, size: int) -> Changes:
         """Every writer makes the same draw for all, follows it, and sends its own part."""
         random, writers = self._scenario.random(Purpose.FEATURE_CHANGES, tick), self._market.shares
-        changes = self._uniform_features(tick, size, writers, random)
-        self._features[changes.src] = changes.features
-        return select(changes, np.arange(self._writer, len(changes.op), writers))
+        vertices = self._changing(tick, size, writers, random)
+        self._codes[vertices] = random.integers(2**63, size=len(vertices))
+        own = vertices[self._writer :: writers]
+        return vertex_changes(Op.SET_FEATURES, own, self._market.features_from(self._codes[own]))
 
     def _churn(self, tick: int, count: int) -> list[Changes]:
         slots = np.zeros(0, np.int64)
@@ -211,7 +210,7 @@ class PurgeStream(Stream):
             shape = (len(targets), self._market.width)
             maxima, holders = np.empty(shape, np.float32), np.empty(shape, np.int64)
             lists = (self._starts[targets], self._ends[targets], self._slots.buyers)
-            find_holders(*lists, self._features, maxima, holders)
+            find_holders(*lists, self._codes, *self._tables, maxima, holders)
             slots = np.append(slots, _first_of_each(holders.ravel()))[:count]
         return self._replace(slots, self._slots.listings[slots])
 
