@@ -10,6 +10,7 @@ import typer
 from graphtide.cli import bench, parsing
 from graphtide.cli import options as shared
 from graphtide.lab.bench.choices import Workload
+from graphtide.protocol.access import Address
 
 if TYPE_CHECKING:
     from graphtide.lab.fleet.summary import Summary
@@ -20,6 +21,8 @@ app = typer.Typer(help="Benchmark a cluster on many machines.", no_args_is_help=
 
 Seed = Annotated[int, typer.Option(min=0, max=2**62, help="The same for the graph and its runs.")]
 Part = Annotated[int, typer.Option(min=0, help="Which of the machines this is, from 0.")]
+Machines = Annotated[str, typer.Option(metavar="HOST[:PORT],...", help="All load machines.")]
+State = Annotated[Path, typer.Option(help="A folder to keep between runs on one cluster.")]
 
 
 @app.command()
@@ -51,13 +54,41 @@ def meter(
 
 
 @app.command()
+def deal(
+    shares: bench.Shares,
+    seed: Seed,
+    machines: Machines,
+    part: Part,
+    state: State,
+    width: bench.Width = 16,
+    scale: bench.Scale = 1.0,
+    folder: shared.AnyFolder = None,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
+) -> None:
+    """Deal the graph to the oracle's slices while the cluster loads, to shorten the first run."""
+    from graphtide.lab.bench.marketplace import Marketplace
+    from graphtide.lab.fleet.machine import Post, deal_graph
+
+    post = Post(shared.access(folder, log, token), _team(machines, part, shares), part, state)
+    deal_graph(Marketplace(shares, seed, width, scale), post)
+
+
+def _team(machines: str, part: int, shares: int) -> list[Address]:
+    addresses = parsing.addresses(machines, TEAM_PORT)
+    if not part < len(addresses) <= shares:
+        raise typer.BadParameter("each load machine needs a --part and a share")
+    return addresses
+
+
+@app.command()
 def load(
     workload: Workload,
     shares: bench.Shares,
     seed: Seed,
-    machines: Annotated[str, typer.Option(metavar="HOST[:PORT],...", help="All load machines.")],
+    machines: Machines,
     part: Part,
-    state: Annotated[Path, typer.Option(help="A folder to keep between runs on one cluster.")],
+    state: State,
     out: Annotated[Path, typer.Option(help="Writes this, with the suffix .summary.")],
     rate: bench.Rate = None,
     read_rate: bench.ReadRate = "1x",
@@ -70,7 +101,12 @@ def load(
     celebrity_at: Annotated[
         float | None, typer.Option(min=0, help="The second at which one gets new features.")
     ] = None,
-    writers_per_client: Annotated[int, typer.Option(min=1, help="They share a process.")] = 1,
+    steps: Annotated[
+        list[float] | None,
+        typer.Option("--step", min=0, help="A fraction of both rates. Give several to step up."),
+    ] = None,
+    trial_seconds: Annotated[int, typer.Option(min=3, help="Of each step on the way up.")] = 20,
+    writers_per_client: Annotated[int, typer.Option(min=1, help="They share a process.")] = 4,
     check: Annotated[bool, typer.Option(help="Once left out, no later run can be checked.")] = True,
     folder: shared.AnyFolder = None,
     log: shared.LogUrls = None,
@@ -79,26 +115,39 @@ def load(
     """Send this machine's part of a workload, with the other load machines, and check answers."""
     from graphtide.lab.bench.report import live_view
     from graphtide.lab.fleet.machine import Post, run, serving_workers
+    from graphtide.lab.fleet.outcome import RECOVERY_SECONDS
+    from graphtide.lab.fleet.steps import step_up
     from graphtide.lab.fleet.summary import SUFFIX
 
-    addresses = parsing.addresses(machines, TEAM_PORT)
-    if not part < len(addresses) <= shares:
-        raise typer.BadParameter("each load machine needs a --part and a share")
-    if workload is Workload.OVERLOAD:
-        raise typer.BadParameter("overload is judged only on one machine")
+    addresses = _team(machines, part, shares)
     cluster = shared.access(folder, log, token)
     workers = workers or serving_workers(cluster)
     plain = bench.scenario_of(
         workload, shares, workers, rate or "1x", read_rate, seconds, seed, width, scale
     )
-    scenario = replace(plain, celebrity_changes_at=celebrity_at)
+    whole = replace(plain, celebrity_changes_at=celebrity_at)
+    if workload is Workload.OVERLOAD:
+        whole = replace(whole, recovery_seconds=RECOVERY_SECONDS)
     post = Post(cluster, addresses, part, state, writers_per_client)
 
-    def publish(summary: "Summary") -> None:
-        out.with_suffix(SUFFIX).write_bytes(msgspec.msgpack.encode(summary))
+    def holds(fraction: float, is_trial: bool) -> bool:
+        scenario = replace(
+            whole,
+            updates_per_second=fraction * whole.updates_per_second,
+            reads_per_second=fraction * whole.reads_per_second,
+            seconds=trial_seconds if is_trial else whole.seconds,
+        )
+        name = f"{'trial' if is_trial else 'run'}-{fraction:g}" if steps else ""
+        path = (out.parent / name / out.name).with_suffix(SUFFIX)
+        path.parent.mkdir(parents=True, exist_ok=True)
 
-    with live_view(scenario) as view:
-        run(scenario, post, check, view, publish)
+        def publish(summary: "Summary") -> None:
+            path.write_bytes(msgspec.msgpack.encode(summary))
+
+        with live_view(scenario) as view:
+            return run(scenario, post, check, view, publish)
+
+    step_up(steps or [1.0], holds)
 
 
 @app.command()

@@ -26,12 +26,15 @@ def succeed(*commands):
     assert [each.wait() for each in list(map(start, commands))] == [0] * len(commands)
 
 
+def on_both_machines(root, words):
+    machines = ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
+    words = f"bench-fleet {words} {MARKET} --dir {root}/cluster --machines {machines}"
+    succeed(*(f"{words} --part {{0}} --state {root}/state-{{0}}".format(n) for n in range(2)))
+
+
 def run(root, name, options):
-    out, machines = root / name, ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
-    out.mkdir()
-    load = f"bench-fleet load {options} {MARKET} --seconds 4 --read-rate 10k --dir {root}/cluster"
-    load += f" --machines {machines} --writers-per-client 2"
-    succeed(*(f"{load} --part {n} --state {root}/state-{n} --out {out}/{n}" for n in range(2)))
+    out = root / name
+    on_both_machines(root, f"load {options} --seconds 4 --read-rate 10k --out {out}/{{0}}")
     code = start(f"bench-fleet report {out} {root}/meters --json {out}/figures.json").wait()
     outcome = json.loads((out / "figures.json").read_text())
     assert code == (0 if outcome["holds"] else TOO_SLOW if outcome["is_right"] else WRONG)
@@ -61,6 +64,7 @@ def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
         graph = f"bench-fleet graph {tmp_path}/graph {MARKET} --parts 2"
         succeed(f"{graph} --part 0", f"{graph} --part 1")
         succeed(f"up --dir {tmp_path}/cluster --workers 3 --graph {tmp_path}/graph")
+        on_both_machines(tmp_path, "deal")
         checked = [run(tmp_path, name, name) for name in ("purge", "flash-sale")]
         asyncio.run(plant_a_failed_audit(tmp_path / "cluster"))
         unchecked = run(tmp_path, "unchecked", "steady --no-check")
@@ -75,6 +79,7 @@ def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
         assert 0 < outcome["checks"]["final"]["largest_error"] < 1e-5
         assert sum(second["updates"] for second in outcome["timeline"]) > 0
         assert outcome["usage"]["worker"]["busy_cores"] > 0
+        assert [each["windows"] > 0 < each["audits"] for each in outcome["workers"]] == [True] * 3
     assert not unchecked["holds"]
     assert not unchecked["is_right"]
     assert counted(unchecked, "audits that failed") > 0

@@ -1,11 +1,13 @@
 """One load machine's slice of the graph, as its part of the oracle keeps it.
 
 A slice has all the edges of some buyers. It knows the features of those buyers and of every
-listing, but stores only the ones that have changed: the others follow from the seed. It counts on
+listing, but saves only the ones that have changed: the others follow from the seed. It counts on
 every edge running from a buyer to a listing.
 """
 
 import math
+import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +19,7 @@ from graphtide.lab.bench.marketplace import LISTING_STRIDE, Marketplace
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
 
 _SIEVE_CELLS_PER_MEMBER = 16
+_LISTINGS_AT_ONCE = 20_000
 
 
 class VertexSet:
@@ -70,6 +73,7 @@ class GraphSlice:
         self._edges = EdgeTable.empty(self.row_count)
         self._changed = VertexSet(np.zeros(0, np.int32))
         self._changed_features = np.zeros((0, market.width), np.float32)
+        self._listings: Float32s | None = None  # made when first needed
 
     def apply(self, changes: Changes) -> None:
         """Apply updates that concern this slice, in order."""
@@ -85,6 +89,24 @@ class GraphSlice:
         changed, places = self._changed.find(numbers)
         features[changed] = self._changed_features[places]
         return features
+
+    def listing_features(self) -> Float32s:
+        """The features of every listing that there is room for, in the order of their numbers."""
+        if self._listings is None:
+            numbers = np.arange(0, self.row_count * self._slices, LISTING_STRIDE, dtype=np.int32)
+            with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+                parts = np.array_split(numbers, math.ceil(len(numbers) / _LISTINGS_AT_ONCE))
+                self._listings = np.vstack([*pool.map(self._market.features_of, parts)])
+        changed = is_listing(self._changed.numbers)
+        rows = self._changed.numbers[changed] // LISTING_STRIDE
+        self._listings[rows] = self._changed_features[changed]
+        return self._listings
+
+    def outgoing(self, buyers: Int32s) -> Outgoing:
+        """These buyers' rows of the edge table."""
+        table, counts = self._edges.outgoing
+        rows = self._rows_of(buyers)
+        return Outgoing(table[rows], counts[rows])
 
     def edges(self, buyers: Int32s) -> tuple[Int64s, Int32s]:
         """Each edge of these buyers of the slice, as the index of its buyer, and its listing."""
@@ -115,4 +137,4 @@ class GraphSlice:
             table, counts, changed, self._changed_features = saved.values()
         more = (0, self.row_count - len(counts))
         self._edges = EdgeTable(Outgoing(np.pad(table, (more, (0, 0))), np.pad(counts, more)))
-        self._changed = VertexSet(changed)
+        self._changed, self._listings = VertexSet(changed), None

@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 import graphtide
 from graphtide.lab.bench.load import Duty, prepared_load
@@ -21,15 +22,17 @@ from graphtide.lab.bench.requests import one_of_each_partition
 from graphtide.lab.bench.run import CATCH_UP_TIMEOUT_S, Watcher
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import tally
-from graphtide.lab.fleet.audits import audit_failures
 from graphtide.lab.fleet.checking import Checker
 from graphtide.lab.fleet.oracle import SlicedOracle
+from graphtide.lab.fleet.outcome import service_limits, total_tallies
 from graphtide.lab.fleet.summary import Checks, Summary
 from graphtide.lab.fleet.team import PATIENCE_S, Team, assembled
+from graphtide.lab.fleet.workers import ask_every_seat, runs_between
 from graphtide.log.connection import connected
 from graphtide.log.lineup import read_lineup
 from graphtide.log.registry import Registry
 from graphtide.model.files import stand_in
+from graphtide.node.worker.status import WorkerStatus
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.arrays import Int32s
 from graphtide.protocol.partition import UNKEYED, Partitioner
@@ -37,7 +40,9 @@ from graphtide.protocol.tokens import Role, narrow
 
 PROBE_EVERY_S = 0.05
 
+_HISTORY_FILE, _SLICE_FILE = "history.json", "slice.npz"
 _STALE_PAUSE_S = 1.0
+_STATUS_TIMEOUT_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -48,7 +53,7 @@ class Post:
     machines: list[Address]  # all load machines, in the same order on each
     index: int
     folder: Path
-    writers_per_client: int
+    writers_per_client: int = 1
 
 
 class _History(msgspec.Struct):
@@ -76,17 +81,32 @@ def serving_workers(cluster: Access) -> int:
         raise graphtide.Unavailable("the cluster is down, or has loaded no graph") from None
 
 
+def deal_graph(market: Marketplace, post: Post) -> None:
+    """Give the oracle the loaded graph, as the first run otherwise would. It needs no cluster."""
+    if (post.folder / _HISTORY_FILE).exists():
+        raise graphtide.InvalidInput(f"{post.folder} has been used for a run already")
+    post.folder.mkdir(parents=True, exist_ok=True)
+    password = msgspec.json.encode([post.cluster.token, market])
+    with assembled(post.machines, post.index, password) as team:
+        oracle = SlicedOracle(team, stand_in(market.width), market, market.vertices)
+        oracle.load()
+    oracle.slice.save(post.folder / _SLICE_FILE)
+
+
 def run(
     scenario: Scenario,
     post: Post,
     checks_answers: bool,
     watcher: Watcher,
     publish: Callable[[Summary], None],
-) -> None:
-    """`publish` is called once the load is over, and again after each kind of check."""
+) -> bool:
+    """Returns, on every machine, whether the traffic met its limits.
+
+    `publish` is called once the load is over, and again after each kind of check.
+    """
     narrow(post.cluster.token, Role.ADMIN)  # refuses at once a token too weak to ask the workers
     post.folder.mkdir(parents=True, exist_ok=True)
-    history_file = post.folder / "history.json"
+    history_file = post.folder / _HISTORY_FILE
     history = _History()
     if history_file.exists():
         history = msgspec.json.decode(history_file.read_bytes(), type=_History)
@@ -97,17 +117,15 @@ def run(
     watcher.doing("waiting for the other load machines")
     password = msgspec.json.encode([post.cluster.token, scenario, checks_answers])
     with assembled(post.machines, post.index, password) as team:
-        saved = post.folder / "slice.npz"
+        saved = post.folder / _SLICE_FILE
         oracle = _oracle(scenario, team, saved, watcher) if checks_answers else None
         watcher.doing("waiting for the cluster")
         scenario = replace(scenario, partitioner=asyncio.run(_partitioner_of(post.cluster)))
         _await_fresh(post.cluster, scenario)
         note_start = partial(history_file.write_bytes, msgspec.json.encode(after))
-        began, recording = _send_load(scenario, post, team, watcher, note_start)
-        tallies, cores = tally(scenario, recording), round(recording.generator_cores, 2)
-        public = replace(scenario, partitioner=UNKEYED)  # results are passed around
-        summary = Summary(public, post.index, team.size, began, tallies, cores)
+        summary, recording = _send_load(scenario, post, team, watcher, note_start)
         publish(summary)
+        met_limits = _met_limits(team, summary)
         if oracle is not None:
             watcher.doing("checking live answers against the oracle")
             checker = Checker(team, scenario, oracle)
@@ -120,14 +138,24 @@ def run(
             publish(summary)
     if post.index == 0:
         watcher.doing("asking the workers about their audits")
-        summary.audit_failures = audit_failures(post.cluster)
+        if (statuses := ask_every_seat(post.cluster)) is None:
+            raise graphtide.Unavailable("some workers do not say what their audits found")
+        summary.audit_failures = sum(each.audit_failures for each in statuses)
         publish(summary)
+    return met_limits
+
+
+def _met_limits(team: Team, own: Summary) -> bool:
+    """The first member judges all the tallies, and tells the others."""
+    parts = team.gather(np.frombuffer(msgspec.msgpack.encode(own), np.uint8))
+    summaries = [msgspec.msgpack.decode(part[0].tobytes(), type=Summary) for part in parts]
+    limits = service_limits(own.scenario, total_tallies(summaries)) if summaries else []
+    return bool(team.pool(np.array([each.is_met for each in limits], bool))[0].all())
 
 
 def _send_load(
     scenario: Scenario, post: Post, team: Team, watcher: Watcher, note_start: Callable[[], object]
-) -> tuple[float, Recording]:
-    """Also returns when the load began, as Unix time."""
+) -> tuple[Summary, Recording]:
     shares = part_of(scenario.market.shares, team.index, team.size)
     probed = part_of(scenario.workers, team.index, team.size)
     duty = Duty(
@@ -140,8 +168,13 @@ def _send_load(
         probed=probed or range(probed.start, probed.start + 1),  # if machines outnumber workers
         probe_every_s=PROBE_EVERY_S,
     )
+
+    def ask_workers() -> list[WorkerStatus]:
+        return (post.index == 0 and ask_every_seat(post.cluster, _STATUS_TIMEOUT_S)) or []
+
     watcher.doing("starting the clients")
     with prepared_load(scenario, duty) as load:
+        before = ask_workers()
         team.wait_for_all()
         note_start()
         load.start()
@@ -151,14 +184,18 @@ def _send_load(
             time.sleep(max(0.0, second - clock.now()))
             watcher.streaming(load.board.progress())
         watcher.doing("waiting for the last writes")
-        return began, load.finish()
+        workers = runs_between(before, ask_workers(), began)
+        recording = load.finish()
+    tallies, cores = tally(scenario, recording), round(recording.generator_cores, 2)
+    public = replace(scenario, partitioner=UNKEYED)  # results are passed around
+    return Summary(public, post.index, team.size, began, tallies, cores, workers=workers), recording
 
 
 def _oracle(scenario: Scenario, team: Team, saved: Path, watcher: Watcher) -> SlicedOracle:
     """As the graph was when the run began."""
     market = scenario.market
     oracle = SlicedOracle(team, stand_in(market.width), market, scenario.numbers)
-    if scenario.newcomers:
+    if scenario.newcomers or saved.exists():
         oracle.slice.restore(saved)
     else:
         watcher.doing("dealing the loaded graph to the oracle's slices")

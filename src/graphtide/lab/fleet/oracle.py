@@ -20,14 +20,18 @@ from numpy.typing import NDArray
 
 from graphtide import Op
 from graphtide.lab.bench.changes import Changes, concatenate, edge_changes, select
-from graphtide.lab.bench.compiled import compiled
-from graphtide.lab.bench.marketplace import Marketplace
+from graphtide.lab.bench.compiled import compiled, will_need
+from graphtide.lab.bench.edge_table import KIND_COUNT
+from graphtide.lab.bench.marketplace import LISTING_STRIDE, Marketplace
 from graphtide.lab.fleet.graph_slice import GraphSlice, VertexSet, concerning, is_listing
 from graphtide.lab.fleet.team import Arrays, Team, join
 from graphtide.lab.oracle import SageLayer, read_model
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s, Int64s
 
 _ROWS_AT_ONCE = 12_000  # of a slice; with fewer, the threads queue for the GIL
+_EDGES_PER_LISTING = KIND_COUNT * LISTING_STRIDE  # divides an entry of the edge table
+
+_TotalsArrays = tuple[Int64s, Float64s, Float64s]
 
 
 class _Totals:
@@ -37,9 +41,10 @@ class _Totals:
         self._counts = np.zeros(vertices, np.int64)
         self._sums = np.zeros((vertices, width))
         self._maxima = np.full((vertices, width), -np.inf)
+        self.arrays = self._counts, self._sums, self._maxima
 
     def include(self, places: Int64s, rows: Float32s | Float64s) -> None:
-        _include(places, rows, self._counts, self._sums, self._maxima)
+        _include(places, rows, self.arrays)
 
     def packed(self) -> Arrays:
         """For `merge`. It leaves out the vertices that were sent nothing."""
@@ -140,18 +145,23 @@ class SlicedOracle:
         """What the slice's buyers send: features to the `near`, first layers to the `asked`."""
         bounds = [*range(0, self.slice.row_count, _ROWS_AT_ONCE), self.slice.row_count]
         blocks = [range(start, end) for start, end in pairwise(bounds)]
-        threads = len(os.sched_getaffinity(0))
+        threads, features = len(os.sched_getaffinity(0)), self.slice.listing_features()
+        places = np.full((len(features), 2), -1, np.int32)
+        for column, vertices in enumerate((near, asked)):
+            listed = np.flatnonzero(is_listing(vertices.numbers))
+            places[vertices.numbers[listed] // LISTING_STRIDE, column] = listed
+        weights = np.hstack([self._first.neighbours, self._first.own]).T.astype(np.float64, "C")
+        bias = self._first.bias.astype(np.float64)
 
         def pass_over(own_blocks: list[range]) -> tuple[_Totals, _Totals]:
             of_features = _Totals(len(near), self._market.width)
             of_hidden = _Totals(len(asked), self._hidden_width)
+            scratch = np.empty((3, self._market.width)), np.empty(self._hidden_width)
             for buyers in map(self.slice.buyers, own_blocks):
-                senders, listings = self.slice.edges(buyers)
-                edges, places = near.find(listings)
-                of_features.include(places, self.slice.features(buyers)[senders[edges]])
-                edges, places = asked.find(listings)
-                hidden = self._hidden_rows(buyers, senders, listings)
-                of_hidden.include(places, hidden[senders[edges]])
+                table, counts = self.slice.outgoing(buyers)
+                own = self.slice.features(buyers)
+                totals = of_features.arrays, of_hidden.arrays
+                _send_rows(table, counts, own, features, places, weights, bias, *totals, *scratch)
             return of_features, of_hidden
 
         with ThreadPoolExecutor(threads) as pool:
@@ -163,11 +173,74 @@ class SlicedOracle:
 
 
 @compiled
-def _include(
-    places: Int64s, rows: NDArray[Any], counts: Int64s, sums: Float64s, maxima: Float64s
-) -> None:
+def _include(places: Int64s, rows: NDArray[Any], totals: _TotalsArrays) -> None:
     for index, place in enumerate(places):
-        counts[place] += 1
-        for column in range(rows.shape[1]):
-            sums[place, column] += rows[index, column]
-            maxima[place, column] = max(maxima[place, column], rows[index, column])
+        _include_row(place, rows[index], totals)
+
+
+@compiled
+def _include_row(place: int, row: NDArray[Any], totals: _TotalsArrays) -> None:
+    counts, sums, maxima = totals
+    counts[place] += 1
+    for column in range(len(row)):
+        sums[place, column] += row[column]
+        maxima[place, column] = max(maxima[place, column], row[column])
+
+
+@compiled
+def _send_rows(
+    table: Int32s,
+    counts: Int32s,
+    buyer_features: Float32s,
+    listing_features: Float32s,
+    places: Int32s,
+    weights: Float64s,
+    bias: Float64s,
+    of_features: _TotalsArrays,
+    of_hidden: _TotalsArrays,
+    terms: Float64s,
+    hidden: Float64s,
+) -> None:
+    """Along these buyers' edges. `places` has each listing's in the two totals, or -1."""
+    for buyer in range(len(counts)):
+        edges, has_hidden = table[buyer, : counts[buyer]], False
+        coming = min(buyer + 1, len(counts) - 1)
+        for edge in table[coming, : counts[coming]]:
+            will_need(listing_features, edge // _EDGES_PER_LISTING)
+            will_need(places, edge // _EDGES_PER_LISTING)
+        for edge in edges:
+            listing = edge // _EDGES_PER_LISTING
+            if places[listing, 0] >= 0:
+                _include_row(places[listing, 0], buyer_features[buyer], of_features)
+            if places[listing, 1] >= 0:
+                if not has_hidden:
+                    _aggregate(edges, listing_features, buyer_features[buyer], terms)
+                    _activate(terms, weights, bias, hidden)
+                    has_hidden = True
+                _include_row(places[listing, 1], hidden, of_hidden)
+
+
+@compiled
+def _aggregate(edges: Int32s, listing_features: Float32s, own: Float32s, terms: Float64s) -> None:
+    """The first layer's input for a buyer that has edges: means, maxima and its own features."""
+    means, maxima = terms[0], terms[1]
+    for column in range(len(own)):
+        means[column], maxima[column], terms[2, column] = 0.0, -np.inf, own[column]
+    for edge in edges:
+        row = listing_features[edge // _EDGES_PER_LISTING]
+        for column in range(len(own)):
+            means[column] += row[column]
+            maxima[column] = max(maxima[column], row[column])
+    for column in range(len(own)):
+        means[column] /= len(edges)
+
+
+@compiled
+def _activate(terms: Float64s, weights: Float64s, bias: Float64s, hidden: Float64s) -> None:
+    for column in range(len(hidden)):
+        hidden[column] = bias[column]
+    for index, term in enumerate(terms.flat):
+        for column in range(len(hidden)):
+            hidden[column] += term * weights[index, column]
+    for column in range(len(hidden)):
+        hidden[column] = max(hidden[column], 0.0)

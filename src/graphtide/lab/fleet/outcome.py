@@ -1,25 +1,38 @@
 """The load machines' summaries and the meters' samples, merged into one run's verdict."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from rich.console import Console
 
 from graphtide import InvalidInput
 from graphtide.lab.bench import figures, report
+from graphtide.lab.bench.choices import Workload
 from graphtide.lab.bench.figures import Served, Traffic
-from graphtide.lab.bench.outcome import Condition, audits_passed, checks_made, healthy, promises
+from graphtide.lab.bench.outcome import (
+    MEMORY_GROWTH,
+    Condition,
+    audits_passed,
+    checks_made,
+    healthy,
+    promises,
+)
 from graphtide.lab.bench.replay import Checked
 from graphtide.lab.bench.scenario import Scenario
-from graphtide.lab.bench.tally import total
+from graphtide.lab.bench.tally import Tally, total
 from graphtide.lab.fleet import meter, summary
 from graphtide.lab.fleet.meter import Sample
 from graphtide.lab.fleet.summary import Checks, Summary
 from graphtide.lab.fleet.usage import Usage, usage
+from graphtide.lab.fleet.workers import WorkerRun, worker_figures
 
 READ_P99_MS = 100
+FRESH_AGAIN_S = 30  # after an overload
+RECOVERY_SECONDS = FRESH_AGAIN_S + 10
+FULL_RUN_SECONDS = 180  # in which every worker must have had an audit and saved a snapshot
 LOAD_KIND = "load"  # machines of every other kind count as servers
 
 
@@ -35,6 +48,7 @@ class FleetOutcome(msgspec.Struct):
     checks: Checks
     generator_cores: float  # of the busiest load process
     usage: dict[str, Usage]  # by kind of machine
+    workers: list[WorkerRun]
     timeline: list[Served]
 
 
@@ -42,7 +56,8 @@ def merge(folders: list[Path]) -> FleetOutcome:
     """Judge the run whose files are anywhere under the folders."""
     summaries = _read_summaries(folders)
     scenario, began = summaries[0].scenario, summaries[0].began
-    tallies = [total(list(each)) for each in zip(*(s.tallies for s in summaries), strict=True)]
+    tallies, workers = total_tallies(summaries), summaries[0].workers
+    used = {kind: usage(scenario, began, each) for kind, each in _read_meters(folders).items()}
     traffic = figures.traffic(scenario, tallies)
     checks = summaries[0].checks or Checks(Checked(), Checked())
     failures = summaries[0].audit_failures
@@ -51,7 +66,13 @@ def merge(folders: list[Path]) -> FleetOutcome:
         checks_made(checks.live, checks.final),
         Condition("audits not asked about", int(failures is None), 0),
     ]
-    conditions = [*healthy(traffic, READ_P99_MS), *kept, *made]
+    if scenario.workload is Workload.OVERLOAD:
+        growths = [each.memory_growth for kind, each in used.items() if kind != LOAD_KIND]
+        made.append(Condition("growth of memory, times", max(growths, default=1), MEMORY_GROWTH))
+    elif scenario.seconds >= FULL_RUN_SECONDS:
+        lacking = scenario.workers - sum(bool(each.audits and each.snapshots) for each in workers)
+        made.append(Condition("workers with no audit or no snapshot", max(lacking, 0), 0))
+    conditions = [*service_limits(scenario, tallies), *kept, *made]
     return FleetOutcome(
         holds=all(condition.is_met for condition in conditions),
         is_right=all(condition.is_met for condition in kept),
@@ -61,9 +82,35 @@ def merge(folders: list[Path]) -> FleetOutcome:
         traffic=traffic,
         checks=checks,
         generator_cores=max(each.generator_cores for each in summaries),
-        usage={kind: usage(scenario, began, each) for kind, each in _read_meters(folders).items()},
+        usage=used,
+        workers=workers,
         timeline=[figures.served(second, each) for second, each in enumerate(tallies)],
     )
+
+
+def total_tallies(summaries: list[Summary]) -> list[Tally]:
+    """Of all machines together, by second."""
+    return [total(list(each)) for each in zip(*(s.tallies for s in summaries), strict=True)]
+
+
+def service_limits(scenario: Scenario, tallies: list[Tally]) -> list[Condition]:
+    """The conditions on speed, which the clients' own records decide."""
+    if scenario.workload is not Workload.OVERLOAD:
+        return healthy(figures.traffic(scenario, tallies), READ_P99_MS)
+    last = max(_troubled_seconds(tallies), default=0)
+    after_s = max(0, last + 1 - scenario.measured_until)
+    return [Condition("fresh again after, s", after_s, FRESH_AGAIN_S)]
+
+
+def _troubled_seconds(seconds: Sequence[Tally | Served]) -> list[int]:
+    """Those in which a write was refused, or a read failed or was stale."""
+    harms = (each.refused_writes + each.failed_reads + each.stale_reads for each in seconds)
+    return [second for second, harm in enumerate(harms) if harm]
+
+
+def _spans(seconds: list[int]) -> str:
+    runs = np.split(seconds, np.flatnonzero(np.diff(seconds) > 1) + 1)
+    return ", ".join(f"{run[0]}-{run[-1] + 1}" for run in runs if len(run)) or "none"
 
 
 def print_outcome(outcome: FleetOutcome, console: Console) -> None:
@@ -71,9 +118,11 @@ def print_outcome(outcome: FleetOutcome, console: Console) -> None:
     cores = sum(each.machines * each.cores_each for each in servers) or outcome.scenario.workers
     rows = [
         *report.traffic_figures(outcome.traffic, cores),
+        ("seconds with any of those", _spans(_troubled_seconds(outcome.timeline))),
         *report.check_figures(outcome.checks.live, outcome.checks.final),
         *report.lateness_figures(outcome.traffic),
         *(row for kind, each in outcome.usage.items() for row in _usage_figures(kind, each)),
+        *(worker_figures(outcome.workers, outcome.began) if outcome.workers else ()),
     ]
     console.print(report.describe_load(outcome.scenario))
     report.print_verdict(rows, outcome.conditions, outcome.traffic, console)

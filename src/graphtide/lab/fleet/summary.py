@@ -5,6 +5,7 @@ import msgspec
 from graphtide.lab.bench.replay import Checked
 from graphtide.lab.bench.scenario import Scenario
 from graphtide.lab.bench.tally import Tally
+from graphtide.lab.fleet.workers import WorkerRun
 
 SUFFIX = ".summary"
 
@@ -23,3 +24,4 @@ class Summary(msgspec.Struct):
     generator_cores: float
     checks: Checks | None = None  # the first machine's are the whole team's
     audit_failures: int | None = None  # only the first machine asks, at the very end
+    workers: list[WorkerRun] = []  # likewise, but before and after the load

@@ -27,6 +27,7 @@ class Usage(msgspec.Struct):
     sent_mb_s: float
     received_mb_s: float
     peak_mib: int  # of any one machine, at any second of the run
+    memory_growth: float  # all machines' peak in the last third, over their peak until then
     busy_cores_by_second: list[float]
     busiest_cores_by_second: list[float]
 
@@ -47,6 +48,9 @@ def usage(scenario: Scenario, began: float, machines: list[list[Sample]]) -> Usa
         return mean_rate(lambda sample: sample.cpu_s.get(program, 0.0))
 
     busy = np.diff(at_each_second(lambda sample: sample.busy_s))
+    memory = at_each_second(lambda sample: sample.used_bytes)
+    together = memory.sum(axis=0)[measured]
+    last_third = max(1, len(together) * 2 // 3)
     programs = sorted({name for samples in machines for name in samples[-1].cpu_s})
     return Usage(
         machines=len(machines),
@@ -57,7 +61,8 @@ def usage(scenario: Scenario, began: float, machines: list[list[Sample]]) -> Usa
         cores_by_program={name: cores for name in programs if (cores := cores_of(name))},
         sent_mb_s=mean_rate(lambda sample: sample.sent_bytes / 1e6),
         received_mb_s=mean_rate(lambda sample: sample.received_bytes / 1e6),
-        peak_mib=round(at_each_second(lambda sample: sample.used_bytes).max() / MIB),
+        peak_mib=round(memory.max() / MIB),
+        memory_growth=round(float(together.max() / together[:last_third].max()), 3),
         busy_cores_by_second=busy.mean(axis=0).round(2).tolist(),
         busiest_cores_by_second=busy.max(axis=0).round(2).tolist(),
     )

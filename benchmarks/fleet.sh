@@ -1,0 +1,116 @@
+#!/usr/bin/env bash
+# One machine's part in a benchmark on many. Run each step on all machines at once, in this order.
+# A machine that has nothing to do in a step returns at once. Nothing is started from afar.
+#
+#   fleet.sh start                     meters, the graph's files, and the nodes or Ray
+#   fleet.sh load                      returns once the cluster serves
+#   fleet.sh run NAME WORKLOAD [...]   with options of `bench-fleet load`; as often as you like
+#
+# Then copy every machine's $RESULTS to one place, and for each run:
+#
+#   graphtide bench-fleet report */meter */NAME
+#
+# The environment says where things are. Hosts are separated by commas, and on Ray are IP addresses.
+#
+#   HOST                    this machine, which is in one of the next three
+#   LOG_HOSTS               three
+#   WORKER_HOSTS            those beyond WORKERS are spares
+#   LOAD_HOSTS              they run the clients, the relays and the oracle
+#   WORKERS, SHARES, SEED
+#   WORK, RESULTS           folders
+#   GRAPHTIDE_TOKEN         from `graphtide token`
+#   RAY_PORT                if set, `up --ray` launches the cluster, from the first load machine.
+#                           Then `start` prints GRAPHTIDE_LOG and GRAPHTIDE_TOKEN for later steps.
+set -euo pipefail
+
+SHARES_PER_RELAY=8
+PATIENCE_S=900
+
+IFS=, read -ra workers <<< "$WORKER_HOSTS"
+IFS=, read -ra loads <<< "$LOAD_HOSTS"
+kind=log part=0
+for n in "${!workers[@]}"; do [[ ${workers[n]} != "$HOST" ]] || kind=worker part=$n; done
+for n in "${!loads[@]}"; do [[ ${loads[n]} != "$HOST" ]] || kind=load part=$n; done
+[[ $kind != worker ]] || ((part < WORKERS)) || kind=spare
+market=(--shares "$SHARES" --seed "$SEED" --scale "${SCALE:-1}")
+mkdir -p "$WORK" "$RESULTS/meter"
+ulimit -n "$(ulimit -Hn)"
+export OPENBLAS_NUM_THREADS=1
+[[ ${RAY_PORT:-} ]] || export GRAPHTIDE_LOG=$LOG_HOSTS
+
+# in_background NAME COMMAND...: its output goes to $RESULTS/NAME.log.
+in_background() { nohup "${@:2}" >> "$RESULTS/$1.log" 2>&1 < /dev/null & }
+
+start_ray() {
+  # As docs/deployment.md advises, but for the head's storage: the head is not lost here.
+  export RAY_gcs_rpc_server_reconnect_timeout_s=31536000 RAY_health_check_failure_threshold=1000000000
+  export RAY_worker_niceness=0 RAY_memory_monitor_refresh_ms=0 RAY_USAGE_STATS_ENABLED=0
+  local options=(--node-ip-address "$HOST" --object-store-memory 80000000)
+  if [[ $kind == load ]]; then
+    options+=(--head --port "$RAY_PORT" --num-cpus 0 --include-dashboard false)
+  else
+    until (: < "/dev/tcp/${loads[0]}/$RAY_PORT") 2> /dev/null; do sleep 0.5; done
+    # With one CPU, a log machine has no room for a worker.
+    options+=(--address "${loads[0]}:$RAY_PORT" --num-cpus "$([[ $kind == log ]] && echo 1 || nproc)")
+  fi
+  ray start "${options[@]}" > "$RESULTS/ray.log" 2>&1
+}
+
+up_on_ray() {
+  local address=$HOST:$RAY_PORT machines=$((${#workers[@]} + 4)) placed=() n=0
+  python -c "
+import ray, time
+ray.init('$address', logging_level='ERROR')
+while len(ray.nodes()) < $machines: time.sleep(0.5)"
+  for host in ${LOG_HOSTS//,/ }; do placed+=(--host "log-$((n++))=$host"); done
+  in_background up graphtide up --ray "$address" --dir "$WORK/cluster" "${placed[@]}" \
+    --workers "$WORKERS" --loaders "$WORKERS" --timeout $PATIENCE_S
+  until [[ -e $WORK/cluster/loaders.toml ]]; do kill -0 $! && sleep 0.5 || exit 1; done
+  sed 's/^log = /GRAPHTIDE_LOG=/; s/^token = /GRAPHTIDE_TOKEN=/' "$WORK/cluster/loaders.toml"
+}
+
+start() {
+  in_background meter graphtide bench-fleet meter $kind --out "$RESULTS/meter/machine"
+  if [[ -z ${RAY_PORT:-} ]]; then
+    [[ $kind == load ]] ||
+      in_background node graphtide node --role "${kind/spare/worker}" --host "$HOST" --dir "$WORK/node"
+  elif [[ $kind == worker || $kind == spare ]]; then  # or a spare would compile them when needed
+    in_background kernels python -c "from graphtide.dataflow.warmup import *; compile_kernels()"
+  fi
+  if [[ $kind == worker ]]; then
+    graphtide bench-fleet graph "$WORK/graph" "${market[@]}" --part $part --parts "$WORKERS" &
+    making=$!
+  fi
+  if [[ ${RAY_PORT:-} && ($kind != load || $part == 0) ]]; then
+    start_ray
+    [[ $kind != load ]] || up_on_ray
+  fi
+  [[ $kind != worker ]] || wait $making
+}
+
+load() {
+  if [[ $kind == worker ]]; then
+    graphtide load --part $part --host "$HOST" --graph "$WORK/graph" --scratch "$WORK" --timeout $PATIENCE_S
+    rm -r "$WORK/graph"
+  elif [[ $kind == load ]]; then
+    local relays=$(((SHARES - 1) / SHARES_PER_RELAY / ${#loads[@]} + 1))
+    in_background relays graphtide node --role relay --relays $relays --host "$HOST" --dir "$WORK/relays"
+    graphtide bench-fleet deal "${market[@]}" --machines "$LOAD_HOSTS" --part $part --state "$WORK/state" &
+    local dealing=$!
+    if [[ -z ${RAY_PORT:-} && $part == 0 ]]; then
+      graphtide init --workers "$WORKERS" --loaders "$WORKERS" --timeout $PATIENCE_S
+    fi
+    wait $dealing
+  fi
+}
+
+run() {
+  [[ $kind == load ]] || return 0
+  graphtide bench-fleet load "${@:2}" "${market[@]}" --workers "$WORKERS" --machines "$LOAD_HOSTS" \
+    --part $part --state "$WORK/state" --out "$RESULTS/$1/machine"
+}
+
+case ${1:-} in
+  start | load | run) "$@" ;;
+  *) sed -n '2,/^set /s/^# \?//p' "$0" && exit 2 ;;
+esac
