@@ -1,21 +1,75 @@
-"""Vertex ids stay out of NumPy's hash table, which has no key and so can be made quadratic.
+"""Outsiders choose the ids and a hub's neighbours, but cannot make them collide in a hash table.
 
-From NumPy 2.3, a plain `np.unique` uses it, and so do `np.union1d` and `np.isin`.
+Our own tables are keyed. NumPy's is not, so ids stay out of it. From NumPy 2.3, a plain `np.unique`
+uses it, and so do `np.union1d` and `np.isin`.
 """
 
 import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import numba
 import numpy as np
 import pytest
 from numpy.lib import _arraysetops_impl as set_operations
 
 from graphtide.dataflow.worker import Tuning
+from graphtide.graph import blocks, index
+from graphtide.graph.lists import Arcs
+from graphtide.graph.partition import Partition
 from graphtide.lab.simulator.trial import Setup, Trial
+from graphtide.model.compiling import uncompiled
 from graphtide.node.worker.spreading import keep_listing
 
 IDS = np.random.default_rng(0).integers(2**62, size=500)
+FLOOD = 1500
+
+
+def probes_in_index(graph, ids):
+    """Add the ids. Returns how many cells it takes to find one, on average."""
+    graph.add_vertices(ids)
+    table = graph.index.table
+    cells = np.flatnonzero(table[:-1, 0])
+    first = uncompiled(index.first_cell)(table, ~table[cells, 0])
+    return 1 + ((cells - first) % (len(table) - 1)).mean()
+
+
+def probes_in_list(graph, numbers):
+    """Give a hub these neighbours. Returns how many cells it takes to find one, on average."""
+    graph.add_vertices(np.zeros(1, np.int64))
+    graph.lists.change(Arcs(0 * numbers + 1, numbers << blocks.TAG_BITS, 0 * numbers + 1))
+    lists, head = graph.lists.blocks, int(graph.lists.heads[1])
+    table = lists.pool[head >> blocks.START_SHIFT :][: 1 << uncompiled(blocks.order_of)(head)]
+    cells = np.flatnonzero(table)
+    first = first_cells(lists, head, table[cells] >> blocks.COPY_BITS)
+    return 1 + ((cells - first) % len(table)).mean()
+
+
+@numba.njit
+def first_cells(lists, head, keys):
+    return np.array([blocks.first_cell(lists, head, key) for key in keys])
+
+
+def test_ids_that_collide_in_one_index_do_not_in_the_next():
+    known, candidates = Partition(1), np.arange(1 << 20)
+    first = uncompiled(index.first_cell)(known.index.table.repeat(1000, axis=0), candidates)
+    ids = candidates[np.argsort(first)[:FLOOD]]
+    assert probes_in_index(known, ids) > FLOOD / 4
+    assert probes_in_index(Partition(1), ids) < 3
+
+
+def test_neighbours_that_collide_in_one_workers_lists_do_not_in_the_next():
+    known, candidates = Partition(1), np.arange(1, 1 << 22)
+    head = 11 << blocks.ORDER_SHIFT  # of the table that they will fill
+    first = first_cells(known.lists.blocks, head, candidates << blocks.TAG_BITS)
+    numbers = candidates[first == 0][:FLOOD]
+    assert probes_in_list(known, numbers) > FLOOD / 4
+    assert probes_in_list(Partition(1), numbers) < 6
+
+
+@pytest.mark.parametrize("shift", [0, 10, 20, 32, 51])
+def test_ids_in_arithmetic_progression_do_not_collide(shift):
+    assert probes_in_index(Partition(1), np.arange(FLOOD) << shift) < 3
 
 
 def refuse_to_hash_ids(monkeypatch):

@@ -51,6 +51,13 @@ def test_the_same_holds_with_a_partitioning_key():
         resize(seed, Partitioner.seeded(seed))
 
 
+def test_the_trials_need_removals_to_search_lists_that_are_not_symmetric(monkeypatch):
+    apply = Partition.apply
+    monkeypatch.setattr(Partition, "apply", lambda *given, **_: apply(*given))
+    with pytest.raises(Violation):
+        test_any_size_can_be_cut_from_any_other()
+
+
 @pytest.mark.parametrize("flaw", ["mend", "_undo"])
 def test_the_trials_need_both_kinds_of_mending(monkeypatch, flaw):
     undo = Patchwork._undo

@@ -18,6 +18,7 @@ from graphtide.lab.simulator.trial import Setup, Trial, Violation
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
+from tests.dataflow.test_simulated import shrink_pieces
 
 MODEL = load_model(stand_in())
 TROUBLED = Setup(
@@ -88,13 +89,13 @@ def test_a_second_crash_during_a_recovery(first_step):
         Trial(first_step, setup).run(crash_steps={first_step, first_step + delay})
 
 
-def read_after_a_cut(model, step):
+def read_after_a_cut(model, step, last_op):
     """Worker 0 hears nothing from a step of the last window on, and the others go on if they can.
 
     Returns every worker's rows after the recovery, and whether any had published before it.
     """
     random, ids, replica = np.random.default_rng(0), np.arange(60), Replica(model, 3, 0)
-    for op, count in (Op.SET_FEATURES, 60), (Op.ADD_EDGE, 40), (Op.ADD_EDGE, 15):
+    for op, count in (Op.SET_FEATURES, 60), (Op.ADD_EDGE, 40), (last_op, 15):
         replica.run_until_quiet()
         src, dst = random.choice(ids, (2, count))
         updates = Updates(np.full(count, op), src, dst, features=random.random((count, 16)))
@@ -113,11 +114,11 @@ def read_after_a_cut(model, step):
     return np.concatenate(rows).tobytes(), published
 
 
-def outcomes_of_a_cut_at_every_step(depth):
+def outcomes_of_a_cut_at_every_step(depth, last_op=Op.ADD_EDGE):
     model = load_model(stand_in(16, 0, depth))
     outcomes, who_published = set(), []
     while (True, True, True) not in who_published:
-        rows, published = read_after_a_cut(model, step=len(who_published))
+        rows, published = read_after_a_cut(model, len(who_published), last_op)
         outcomes.add(rows)
         who_published.append(published)
     assert (False, True, True) in who_published
@@ -127,6 +128,20 @@ def outcomes_of_a_cut_at_every_step(depth):
 @pytest.mark.parametrize("depth", [1, 2])
 def test_a_cut_at_every_step_of_a_window_changes_no_bit(depth):
     assert len(outcomes_of_a_cut_at_every_step(depth)) == 1
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_rows_that_were_streamed_to_a_peer_that_was_cut_off_are_sent_again(monkeypatch, is_planted):
+    send_rows = Layer._send_rows
+
+    def forgetful_send_rows(layer, *arguments):
+        rounds = send_rows(layer, *arguments)
+        layer._unconfirmed.pop()
+        return rounds
+
+    shrink_pieces(monkeypatch)
+    monkeypatch.setattr(Layer, "_send_rows", forgetful_send_rows if is_planted else send_rows)
+    assert (len(outcomes_of_a_cut_at_every_step(2, Op.SET_FEATURES)) > 1) == is_planted
 
 
 def trust_the_aggregators(monkeypatch):

@@ -7,19 +7,13 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow.exchange import multicast, routing, tables
-from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.operators.hubs import HubAggregates
-from graphtide.dataflow.ports import UNLIMITED
+from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.serving import reader
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import index as index_module
 from graphtide.graph import partition, snapshots
-from graphtide.graph.changes import Changes
-from graphtide.graph.hubs import Hubs
-from graphtide.graph.index import FREE, Index
 from graphtide.graph.lists import Arcs
-from graphtide.graph.partition import Partition
-from graphtide.graph.rows import Rows
 from graphtide.lab.simulator.trial import Setup, Trial, Violation, run_trial
 
 DELTAS_ONLY = Setup(
@@ -59,12 +53,12 @@ def test_a_crash_at_every_step(fatal_fraction):
         assert trial.events["crashes"] + trial.events["pauses"] == 1
 
 
-def shrink_pieces(monkeypatch):
+def shrink_pieces(monkeypatch, slice_bytes=500):
     """A trial's graph is too small to fill a piece of the real size."""
-    monkeypatch.setattr(multicast, "SLICE_BYTES", 500)
-    monkeypatch.setattr(multicast, "CARRIED_BYTES", 4000)
+    monkeypatch.setattr(multicast, "SLICE_BYTES", slice_bytes)
+    monkeypatch.setattr(multicast, "CARRIED_BYTES", 8 * slice_bytes)
     monkeypatch.setattr(multicast, "_BYTES_FOR_A_THREAD", 0)
-    monkeypatch.setattr(tables, "MAX_CHUNK_BYTES", 1000)
+    monkeypatch.setattr(tables, "MAX_CHUNK_BYTES", 2 * slice_bytes)
     monkeypatch.setattr(routing, "_UPDATES_AT_ONCE", 50)
     monkeypatch.setattr(partition, "_ARCS_REMOVED_AT_ONCE", 50)
     monkeypatch.setattr(snapshots, "_ENTRIES_AT_ONCE", 40)
@@ -73,8 +67,21 @@ def shrink_pieces(monkeypatch):
 
 def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
     shrink_pieces(monkeypatch)
+    reached, compute_on, receive = set(), Layer.compute_on, multicast._Hop.receive
+
+    def noting_compute_on(layer, thread, vertices):
+        reached.add("a streamed slice")
+        compute_on(layer, thread, vertices)
+
+    def noting_receive(hop, peer, chunk):
+        receive(hop, peer, chunk)
+        reached.add("another trip" if hop.goes_on else "a last trip")
+
+    monkeypatch.setattr(Layer, "compute_on", noting_compute_on)
+    monkeypatch.setattr(multicast._Hop, "receive", noting_receive)
     for seed in range(200, 225):
         run_trial(seed)
+    assert reached == {"a streamed slice", "another trip", "a last trip"}
 
 
 def test_the_tighter_containers_of_large_replicas(monkeypatch):
@@ -105,56 +112,3 @@ def test_a_planted_delta_is_caught(monkeypatch, times, seed):
     with pytest.raises(Violation, match="are wrong at position"):  # by a read, not by an audit
         Trial(seed, replace(DELTAS_ONLY, batches=20)).run()
     assert planted
-
-
-def keep_the_cells_of_released_ids(release, index, numbers):
-    table = index.table.copy()
-    release(index, numbers)
-    index.table[:] = table
-
-
-def leave_gaps_in_the_table(_, index, numbers):
-    index.table[np.isin(index.table[:, 1], numbers)] = 0
-    index.ids[numbers] = FREE
-    index._free = np.append(index._free, numbers)
-
-
-def never_remove_a_link(link, hubs, arcs):
-    link(hubs, arcs.select(arcs.copies > 0))
-
-
-def overwrite_without_an_undo_log(publish, rows):
-    published = publish(rows)
-    rows.versions = published._replace(is_published=False)
-    return published
-
-
-def forget_what_came_before_a_top_up(apply, graph, records, features, changes, **options):
-    changes.introduced = Changes().introduced
-    apply(graph, records, features, changes, **options)
-
-
-def drop_records_from_beyond_the_window(release, router, after, end):
-    due = release(router, after, end)
-    release(router, after, UNLIMITED)
-    return due
-
-
-@pytest.mark.parametrize(
-    ("owner", "method", "bug", "dense_fraction"),
-    [
-        (Index, "release", keep_the_cells_of_released_ids, 1e9),
-        (Index, "release", leave_gaps_in_the_table, 1e9),
-        (Hubs, "_link", never_remove_a_link, 1e9),
-        (Rows, "publish", overwrite_without_an_undo_log, 0.0),
-        (Partition, "apply", forget_what_came_before_a_top_up, 0.0),
-        (Router, "release", drop_records_from_beyond_the_window, 1e9),
-    ],
-)
-def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, dense_fraction):
-    setup = replace(DELTAS_ONLY, batches=20, tuning=Tuning(2, dense_fraction), has_flood=True)
-    right = getattr(owner, method)
-    monkeypatch.setattr(owner, method, lambda *given, **named: bug(right, *given, **named))
-    with pytest.raises(Violation):
-        for seed in range(10):
-            Trial(seed, setup).run()

@@ -1,8 +1,5 @@
 """The state after long histories, extreme values and corruption, and what an update costs."""
 
-import sys
-import threading
-
 import numpy as np
 import pytest
 
@@ -12,7 +9,6 @@ from graphtide.dataflow.worker import Tuning
 from graphtide.graph.hubs import HUB, OWNED
 from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.replica import Replica
-from graphtide.lab.simulator.trial import churn
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
@@ -199,26 +195,3 @@ def test_a_window_that_turns_out_dense_has_applied_no_delta():
     write(replica, Op.SET_FEATURES, popular, 0, np.ones((len(popular), 16)))
     assert total(replica, "dense_passes") - dense_passes == 2 * len(MODEL.layers)
     assert total(replica, "deltas") == deltas
-
-
-def test_reads_from_another_thread_are_exact_while_windows_run():
-    ids = np.arange(3000)
-    stream = churn(np.random.default_rng(4), ids, 16, 60)
-    quiet, busy = Replica(MODEL, 1, 0), Replica(MODEL, 1, 1, Tuning(memo_bytes=0))
-    busy.run_until_quiet()
-    expected, answers = [read(busy, ids)], []
-    for updates in stream:
-        quiet.log.batches.append(check(updates, MODEL.schema))
-        quiet.run_until_quiet()
-        expected.append(read(quiet, ids))
-    busy.log.batches.extend(quiet.log.batches)
-    windows = threading.Thread(target=busy.run_until_quiet)
-    interval = sys.getswitchinterval()
-    sys.setswitchinterval(1e-5)
-    windows.start()
-    while windows.is_alive():
-        position, rows = busy.workers[0].read(ids)
-        answers.append((position, np.array_equal(rows, expected[position])))
-    sys.setswitchinterval(interval)
-    assert len({position for position, _ in answers}) > 3
-    assert all(is_right for _, is_right in answers)

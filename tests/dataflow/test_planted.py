@@ -1,0 +1,211 @@
+"""A bug in each mechanism that few windows need, which the simulator must catch.
+
+Each bug takes the place of a method, and is given the right one first.
+"""
+
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from graphtide.dataflow.exchange.multicast import Order
+from graphtide.dataflow.exchange.routing import Router
+from graphtide.dataflow.operators.hubs import HubAggregates
+from graphtide.dataflow.operators.layer import Layer
+from graphtide.dataflow.operators.scan import empty_scratch
+from graphtide.dataflow.ports import UNLIMITED
+from graphtide.dataflow.serving import reader
+from graphtide.dataflow.serving.reader import Reader
+from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.graph.blocks import MAX_LENGTH, NUMBER_SHIFT, START_SHIFT, order_of
+from graphtide.graph.changes import Changes
+from graphtide.graph.hubs import Hubs
+from graphtide.graph.index import FREE, Index
+from graphtide.graph.lists import Lists
+from graphtide.graph.partition import Partition
+from graphtide.graph.rows import Rows
+from graphtide.lab.simulator import replica
+from graphtide.lab.simulator.trial import Trial, Violation
+from graphtide.model.compiling import uncompiled
+from graphtide.model.threads import Pool
+from tests.dataflow.test_simulated import DELTAS_ONLY, shrink_pieces
+
+SEEDS = range(10)
+DELTAS = replace(DELTAS_ONLY, batches=20, has_flood=True)
+SCANS = replace(DELTAS, tuning=Tuning(2, 0.0))
+SPREAD = replace(DELTAS, tuning=Tuning(2, 1e9, giant_length=16))
+STREAMED = replace(DELTAS, vertices=200, tuning=Tuning(4, 1e9), has_flood=False)
+INTERRUPTED = replace(STREAMED, crashes=20, fatal_fraction=0, windows_per_batch=4, cores=2)
+
+
+@pytest.fixture(autouse=True)
+def small_and_repeatable(monkeypatch):
+    """Helper threads never start, so a queued task runs only once its result is needed."""
+    shrink_pieces(monkeypatch)
+    monkeypatch.setattr(replica, "Pool", partial(Pool, start=lambda _: None))
+    monkeypatch.setattr(reader, "LAST_EDITION", 3)
+    # Room for a hub's list, which one of the bugs has a read take for a short one.
+    monkeypatch.setattr(reader, "empty_scratch", lambda it, _, rows: empty_scratch(it, 8, rows))
+
+
+def keep_the_cells_of_released_ids(release, index, numbers):
+    table = index.table.copy()
+    release(index, numbers)
+    index.table[:] = table
+
+
+def leave_gaps_in_the_table(_, index, numbers):
+    index.table[np.isin(index.table[:, 1], numbers)] = 0
+    index.ids[numbers] = FREE
+    index._free = np.append(index._free, numbers)
+
+
+def never_remove_a_link(link, hubs, arcs):
+    link(hubs, arcs.select(arcs.copies > 0))
+
+
+def link_hubs_only_when_they_are_promoted(update, hubs, changed):
+    return update(hubs, [])
+
+
+def free_a_slot_before_readers_have_moved_on(update, hubs, changed):
+    rehashed = update(hubs, changed)
+    hubs.settle()
+    return rehashed
+
+
+def take_a_reused_slot_for_a_published_one(publish, reader, position, view):
+    publish(reader, position, view._replace(is_hub=np.ones_like(view.is_hub)))
+
+
+def introduce_nothing_to_one_worker(introductions, changes):
+    vertices, workers = introductions(changes)
+    return vertices[workers > 0], workers[workers > 0]
+
+
+def forget_what_came_before_a_top_up(apply, graph, records, features, changes, **options):
+    changes.introduced = Changes().introduced
+    apply(graph, records, features, changes, **options)
+
+
+def remove_from_a_published_list_in_place(change, lists, arcs):
+    change(lists, arcs)
+    blocks, heads = lists.blocks, lists._published.array[arcs.vertices[arcs.copies < 0]]
+    heads = heads[(heads != 0) & (uncompiled(order_of)(heads) <= blocks.short_order)]
+    starts = heads >> START_SHIFT
+    blocks.pool[starts] = blocks.pool[starts + (heads & MAX_LENGTH) - 1]
+
+
+def overwrite_without_an_undo_log(publish, rows):
+    published = publish(rows)
+    rows.versions = published._replace(is_published=False)
+    return published
+
+
+def leave_the_last_row_in_the_undo_log(settle, rows):
+    rows._to_settle = rows._to_settle[: max(0, np.count_nonzero(rows._to_settle) - 1)]
+    settle(rows)
+
+
+def never_raise_a_bound(apply, hubs, *arguments):
+    before = hubs._bounds.array.copy()
+    unrepaired = apply(hubs, *arguments)
+    np.minimum(before, hubs._bounds.array, out=hubs._bounds.array)
+    return unrepaired
+
+
+def bound_a_segment_without_its_displaced_entries(rescan, hubs, inputs, slots):
+    rescan(hubs, inputs, slots)
+    blocks, rows = inputs.blocks, inputs.versions.rows
+    order = blocks.short_order - 1
+    for head in blocks.heads[hubs._graph.hubs.vertices.array[slots]].tolist():
+        start, cells = head >> START_SHIFT, 1 << uncompiled(order_of)(head)
+        segments = blocks.pool[start : start + cells].reshape(-1, 1 << order, 1)
+        offered = np.where(segments, rows[segments[:, :, 0] >> NUMBER_SHIFT], -np.inf)
+        bounds = offered.max(axis=1).clip(inputs.weights.aggregation.floor)
+        hubs._bounds.array[start >> order :][: len(segments)] = bounds
+    return slots
+
+
+def keep_the_memo_of_the_last_edition(publish, reader, position, view):
+    publish(reader, position, view)
+    reader._view = reader._view._replace(edition=1)
+
+
+def keep_the_memo_when_editions_wrap_around(publish, reader, position, view):
+    stamps = reader._memo.stamps.copy()
+    publish(reader, position, view)
+    reader._memo.stamps[:] = stamps
+
+
+def leave_a_spread_vertex_its_edges(cut, graph, spread, changes):
+    pass
+
+
+def cut_the_edges_that_stay_with_their_owner(cut, graph, spread, changes):
+    search = graph._search_for_arcs_from
+    graph._search_for_arcs_from = lambda numbers: search(numbers[:0])
+    cut(graph, spread, changes)
+    del graph._search_for_arcs_from
+
+
+def send_a_slice_without_its_last_row(compute_order, layer, vertices, thread):
+    return Order.of(compute_order(layer, vertices, thread).vertices[:-1])
+
+
+def let_old_tasks_run_after_the_recovery(join, worker, feed):
+    left, publish = list(worker.graph.pool._queue), partial(Worker._publish, worker)
+
+    def publish_and_run_them():
+        publish()
+        while left:
+            left.pop(0)[0](1)
+
+    worker._publish = publish_and_run_them
+    return join(worker, feed)
+
+
+def drop_records_from_beyond_the_window(release, router, after, end):
+    due = release(router, after, end)
+    release(router, after, UNLIMITED)
+    return due
+
+
+@pytest.mark.parametrize("setup", [DELTAS, SCANS, SPREAD, STREAMED, INTERRUPTED])
+def test_the_trials_pass_without_a_bug(setup):
+    for seed in SEEDS[:2]:
+        Trial(seed, setup).run()
+
+
+@pytest.mark.parametrize(
+    ("owner", "method", "bug", "setup"),
+    [
+        (Index, "release", keep_the_cells_of_released_ids, DELTAS),
+        (Index, "release", leave_gaps_in_the_table, DELTAS),
+        (Hubs, "_link", never_remove_a_link, DELTAS),
+        (Hubs, "update", link_hubs_only_when_they_are_promoted, DELTAS),
+        (Hubs, "update", free_a_slot_before_readers_have_moved_on, DELTAS),
+        (Reader, "publish", take_a_reused_slot_for_a_published_one, DELTAS),
+        (Changes, "introductions", introduce_nothing_to_one_worker, DELTAS),
+        (Partition, "apply", forget_what_came_before_a_top_up, SCANS),
+        (Lists, "change", remove_from_a_published_list_in_place, DELTAS),
+        (Rows, "publish", overwrite_without_an_undo_log, SCANS),
+        (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
+        (HubAggregates, "_apply", never_raise_a_bound, DELTAS),
+        (HubAggregates, "rescan", bound_a_segment_without_its_displaced_entries, DELTAS),
+        (Reader, "publish", keep_the_memo_of_the_last_edition, DELTAS),
+        (Reader, "publish", keep_the_memo_when_editions_wrap_around, DELTAS),
+        (Partition, "_cut", leave_a_spread_vertex_its_edges, SPREAD),
+        (Partition, "_cut", cut_the_edges_that_stay_with_their_owner, SPREAD),
+        (Layer, "_compute_order", send_a_slice_without_its_last_row, STREAMED),
+        (Worker, "join", let_old_tasks_run_after_the_recovery, INTERRUPTED),
+        (Router, "release", drop_records_from_beyond_the_window, DELTAS),
+    ],
+)
+def test_a_bug_in_a_rare_mechanism_is_caught(monkeypatch, owner, method, bug, setup):
+    right = getattr(owner, method)
+    monkeypatch.setattr(owner, method, lambda *given, **named: bug(right, *given, **named))
+    with pytest.raises(Violation):
+        for seed in SEEDS:
+            Trial(seed, setup).run()

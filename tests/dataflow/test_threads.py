@@ -1,0 +1,138 @@
+"""Real threads, interleaved as the processor likes, against one core and bit for bit."""
+
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+
+import numpy as np
+import pytest
+
+from graphtide import Op, Updates
+from graphtide.dataflow.ports import EmptyFeed
+from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.lab.simulator.models import random_model
+from graphtide.lab.simulator.replica import Replica
+from graphtide.lab.simulator.trial import churn
+from graphtide.model.files import load_model, save_chain, stand_in
+from graphtide.model.steps import Aggregate, Chain
+from graphtide.model.threads import Pool
+from graphtide.protocol.partition import UNKEYED
+from graphtide.protocol.updates import check
+from tests.dataflow.test_simulated import shrink_pieces
+
+IDS = np.arange(3000)
+PATIENCE_S = 60
+
+
+@pytest.fixture(autouse=True)
+def switch_threads_often():
+    interval = sys.getswitchinterval()
+    sys.setswitchinterval(1e-5)
+    yield
+    sys.setswitchinterval(interval)
+
+
+def on_one_core(model, stream, ids):
+    """The batches, and the embeddings of the ids at every position."""
+    replica, embeddings = Replica(model, 1, 0), []
+    batches = [check(updates, model.schema) for updates in stream]
+    for position in range(len(batches) + 1):
+        replica.log.batches = batches[:position]
+        replica.run_until_quiet()
+        embeddings.append(replica.workers[0].read(ids)[1].view(np.int32))
+    return batches, embeddings
+
+
+def wrong_positions(replica, batches, ids, expected):
+    """Run a window for each batch, while a thread for each worker reads without a pause."""
+    has_ended, wrong = threading.Event(), set()
+    owners = UNKEYED.owners(ids, len(replica.workers))
+
+    def read(worker):
+        position, rows = worker.read(ids[owners == worker.index])
+        if not np.array_equal(rows.view(np.int32), expected[position][owners == worker.index]):
+            wrong.add(position)
+        return position
+
+    def keep_reading(worker):
+        positions = set()
+        while not has_ended.is_set():
+            positions.add(read(worker))
+        return positions
+
+    replica.run_until_quiet()
+    with ThreadPoolExecutor(len(replica.workers)) as threads:
+        readers = [threads.submit(keep_reading, worker) for worker in replica.workers]
+        try:
+            for batch in batches:
+                replica.log.batches.append(batch)
+                replica.run_until_quiet()
+                assert set(map(read, replica.workers)) == {len(replica.log.batches)}
+        finally:
+            has_ended.set()
+    assert all(len(reader.result()) > 3 for reader in readers)
+    return wrong
+
+
+@cache
+def churned(model_seed):
+    model = load_model(stand_in() if model_seed is None else random_model(16, model_seed, 2))
+    return model, *on_one_core(model, churn(np.random.default_rng(4), IDS, 16, 20), IDS)
+
+
+@pytest.mark.parametrize(
+    ("workers", "cores", "model_seed", "tuning"),
+    [
+        (1, 2, None, Tuning(memo_bytes=0)),
+        (1, 8, None, Tuning(hub_order=3, dense_fraction=1e9, memo_bytes=1 << 12)),
+        (2, 3, None, Tuning(hub_order=4, dense_fraction=0.3, memo_bytes=0)),
+        (3, 2, None, Tuning(hub_order=3, dense_fraction=1e9, most_direct=1)),
+        (1, 5, 1, Tuning(hub_order=2, dense_fraction=1e9, memo_bytes=0)),
+        (2, 4, 2, Tuning(hub_order=4, dense_fraction=1e9, memo_bytes=0)),
+    ],
+)
+def test_any_cores_and_workers_give_the_same_bits_while_they_are_read(
+    monkeypatch, workers, cores, model_seed, tuning
+):
+    model, batches, expected = churned(model_seed)
+    shrink_pieces(monkeypatch, slice_bytes=8000)
+    replica = Replica(model, workers, 0, tuning, cores=cores)
+    assert wrong_positions(replica, batches, IDS, expected) == set()
+
+
+def test_no_read_sees_a_row_that_is_half_written():
+    """Two wide rows are read and overwritten all the time, so a read often meets the write."""
+    random, width, pair = np.random.default_rng(0), 4096, np.arange(2)
+    step = Aggregate(random.uniform(-1, 1, (1, 2 * width)) / width, np.zeros(1), ("mean",))
+    model, ids = load_model(save_chain(Chain(width, "forward", [step]))), np.tile(pair, 20)
+    stream = [Updates([Op.ADD_EDGE], [0], [1])]
+    for _ in range(400):
+        rows = random.standard_normal((2, width), np.float32)
+        stream.append(Updates(np.full(2, Op.SET_FEATURES), pair, features=rows))
+    batches, expected = on_one_core(model, stream, ids)
+    replica = Replica(model, 1, 0, Tuning(memo_bytes=0))
+    assert wrong_positions(replica, batches, ids, expected) == set()
+
+
+def test_a_new_generation_waits_for_the_tasks_that_have_begun_and_drops_the_others():
+    pool, has_begun, may_end, ran = Pool(2), threading.Event(), threading.Event(), []
+    worker = Worker(load_model(stand_in()), 0, 1, None, pool=pool)
+
+    def slow(_):
+        has_begun.set()
+        may_end.wait(PATIENCE_S)
+        ran.append("begun")
+
+    pool.submit(slow)
+    assert has_begun.wait(PATIENCE_S)
+    pool.submit(lambda _: ran.append("queued"))
+    with ThreadPoolExecutor(1) as thread:
+        joining = thread.submit(next, worker.join(EmptyFeed()))
+        while pool._queue and not joining.done():
+            pass
+        with pytest.raises(TimeoutError):
+            joining.result(0.05)
+        may_end.set()
+    pool.run([lambda _: None] * 2)
+    assert ran == ["begun"]
