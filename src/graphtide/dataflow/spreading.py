@@ -58,9 +58,9 @@ class Spreading:
             return
         hubs = graph.hubs.vertices.array[graph.hubs.owned]
         is_wanted = graph.lists.lengths(hubs) > self._giant_length
-        if len(graph.seniority) < _ROOM_FOR_BUSY and changes.arc_count > busy:
-            slots = np.concatenate([graph.hubs.slots.array[arcs.vertices] for arcs in changes.arcs])
-            counts = np.bincount(slots, minlength=len(graph.hubs.vertices.array))
+        arcs = changes.into_hubs
+        if len(graph.seniority) < _ROOM_FOR_BUSY and arcs is not None and len(arcs.copies) > busy:
+            counts = np.bincount(arcs.vertices, minlength=len(graph.hubs.vertices.array))
             is_wanted |= counts[graph.hubs.owned] > busy
         ids = graph.ids[hubs[is_wanted & (graph.flags[hubs] & SPREAD == 0)]]
         self.wanted = ids[: LONGEST_LIST - len(graph.seniority)]

@@ -45,7 +45,7 @@ class Tuning(NamedTuple):
     """Thresholds that change the cost of an answer, never its bits."""
 
     hub_order: int = HUB_ORDER
-    dense_fraction: float = 0.08
+    dense_fraction: float = 0.04
     memo_bytes: int = MEMO_BYTES  # for each core
     most_direct: int = MOST_DIRECT  # workers; the same for all of a replica
     giant_length: int | None = None  # by default, according to the number of workers
@@ -177,11 +177,11 @@ class Worker:
             self._advance_graph(feed, plan.end)
             passed = plan.mark or passed
         if self.recovering and (plan.is_behind or plan.end < self._whole_at):
-            self._changes.arcs.clear()  # no delta will be applied
+            self._changes.forget_arcs()
             return
         yield from self._run_layers(newcomers(plan.trusts))
         self.on_phase("publish")
-        self.spreading.survey(Changes() if self.recovering else self._changes)
+        self.spreading.survey(self._changes)
         self._publish()
         if passed:
             self._due_audit = passed._replace(position=plan.end)
@@ -238,7 +238,7 @@ class Worker:
         self._count_window()
         self._trust = Trust.EVERYTHING
         graph.lists.settle(self._changes.touched)
-        self._changes.arcs.clear()
+        self._changes.forget_arcs()
         hubs.settle()
         for layer in self.layers:
             layer.rows.settle()

@@ -3,7 +3,7 @@
 import numpy as np
 
 from graphtide.graph.columns import distinct
-from graphtide.graph.lists import Arcs
+from graphtide.graph.lists import NO_ARCS, Arcs
 from graphtide.protocol.arrays import Int64s
 
 WORKER_BITS = 16
@@ -17,16 +17,30 @@ class Changes:
 
     def __init__(self) -> None:
         none = np.zeros(0, np.int64)
-        self.arcs: list[Arcs] = []
         self.introduced = [none]  # vertex << WORKER_BITS | worker
         # `Partition.classify` sets these two.
         self.touched: Int64s = none  # the vertices whose lists changed
         self.rehashed: Int64s = none  # those of them that became hubs, or whose table was resized
+        self._into_hubs: list[Arcs] | None = [NO_ARCS]
 
     @property
-    def arc_count(self) -> int:
-        """How many entries `arcs` has in all."""
-        return sum(len(some.copies) for some in self.arcs)
+    def into_hubs(self) -> Arcs | None:
+        """The arcs that came to hubs or went, in order and by slot; None if they were not kept."""
+        if self._into_hubs is None:
+            return None
+        self._into_hubs = [Arcs.join(*self._into_hubs)]
+        return self._into_hubs[0]
+
+    def note_arcs(self, into_hubs: Arcs, limit: int) -> None:
+        """Keep these too, unless that makes more than `limit`. Then every hub must be scanned."""
+        if self._into_hubs is not None:
+            self._into_hubs.append(into_hubs)
+            if sum(len(some.copies) for some in self._into_hubs) > limit:
+                self.forget_arcs()
+
+    def forget_arcs(self) -> None:
+        """No delta will be applied, or all have been."""
+        self._into_hubs = None
 
     def introduce(self, vertices: Int64s, workers: Int64s | int) -> None:
         """Note that these workers may lack these vertices' rows. The two are broadcast."""

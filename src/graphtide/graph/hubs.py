@@ -9,12 +9,11 @@ much, so `links` lists each hub's neighbours that are hubs.
 
 import numpy as np
 
-from graphtide.graph.blocks import TAG_BITS
 from graphtide.graph.columns import Column, distinct
 from graphtide.graph.lists import Arcs, Filter, Lists
-from graphtide.model.compiling import kernel
+from graphtide.model.compiling import inline, kernel
 from graphtide.model.threads import Pool, Work, claims
-from graphtide.protocol.arrays import Bools, Bytes, Int64s
+from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 
 OWNED, HUB, SPREAD = 1, 2, 4  # a vertex's flags
 
@@ -36,13 +35,20 @@ class Hubs:
         self.parts: Int64s = self._free  # and of the spread vertices that it does not
         self._extend_to(1)
 
-    def update(self, changed: list[Arcs]) -> Int64s:
+    def arcs_into(self, arcs: Arcs) -> Arcs:
+        """Those that lead to hubs and have copies, with slots in place of vertices."""
+        count, vertices = len(arcs.copies), (self._flags.array, self.slots.array)
+        starts = np.zeros(-(-count // _ARCS_AT_ONCE) + 1, np.int64)
+        self._pool.share(len(starts) - 1, 1, _count_into_hubs, self._flags.array, arcs, starts[1:])
+        found = Arcs._make(np.empty((3, starts.cumsum(out=starts)[-1]), np.int64))
+        self._pool.share(len(starts) - 1, 1, _copy_into_hubs, *vertices, arcs, starts, found)
+        return found
+
+    def update(self, into_hubs: Arcs) -> Int64s:
         """Follow all changes since the last call. Returns the vertices that were rehashed."""
         flags = self._flags.array
-        for arcs in changed:
-            joins_hubs = np.empty(len(arcs.copies), np.bool_)
-            self._pool.share(len(joins_hubs), _ARCS_AT_ONCE, _join_hubs, flags, arcs, joins_hubs)
-            self._link(arcs.select(joins_hubs))
+        if (links := into_hubs.select(flags.take(into_hubs.neighbours) & HUB != 0)).copies.size:
+            self.links.change(links)
         rehashed, promoted, demoted = self._switch()
         if len(demoted):
             slots = self.slots.array[demoted].astype(np.int64)
@@ -58,14 +64,13 @@ class Hubs:
             )
         return rehashed
 
-    def rebuild(self) -> Int64s:
+    def rebuild(self) -> None:
         """As `update`, whatever has happened to the lists."""
-        rehashed = self._switch()[0]
+        self._switch()
         self.links = Lists(_LINKS_ORDER, self._pool, self._hash_key)
         self._extend_to(len(self.vertices.array))
         hubs = self.vertices.array[self.vertices.array != 0]
         self._link(self._lists.arcs(hubs, Filter(self._flags.array, HUB, HUB)))
-        return rehashed
 
     def settle(self) -> None:
         """Readers have moved on: free the slots of the vertices that are hubs no longer."""
@@ -108,9 +113,32 @@ class Hubs:
             by_slot.extend_to(slots)
 
 
+@inline
+def _is_into_hub(flags: Bytes, arcs: Arcs, i: int) -> bool:
+    return (flags[np.uint64(arcs.vertices[i])] & HUB != 0) & (arcs.copies[i] != 0)  # type: ignore[no-any-return]
+
+
 @kernel
-def _join_hubs(work: Work, flags: Bytes, arcs: Arcs, joins_hubs: Bools) -> None:
-    for some in claims(work):
-        for i in some:
-            both = flags[np.uint64(arcs.vertices[i])] & flags[np.uint64(arcs.keys[i] >> TAG_BITS)]
-            joins_hubs[i] = both & HUB != 0
+def _count_into_hubs(work: Work, flags: Bytes, arcs: Arcs, counts: Int64s) -> None:
+    for blocks in claims(work):
+        for block in blocks:
+            count, first = 0, block * _ARCS_AT_ONCE
+            for i in range(first, min(first + _ARCS_AT_ONCE, len(arcs.copies))):
+                count += _is_into_hub(flags, arcs, i)
+            counts[block] = count
+
+
+@kernel
+def _copy_into_hubs(
+    work: Work, flags: Bytes, slots: Int32s, arcs: Arcs, starts: Int64s, found: Arcs
+) -> None:
+    for blocks in claims(work):
+        for block in blocks:
+            at, i = starts[block], block * _ARCS_AT_ONCE
+            while at < starts[block + 1]:
+                found.vertices[at], found.keys[at] = arcs.vertices[i], arcs.keys[i]
+                found.copies[at] = arcs.copies[i]
+                at += _is_into_hub(flags, arcs, i)
+                i += 1
+            for at in range(starts[block], starts[block + 1]):
+                found.vertices[at] = slots[found.vertices[at]]

@@ -92,8 +92,12 @@ class Arcs(NamedTuple):
 
     @staticmethod
     def join(*some: "Arcs") -> "Arcs":
-        """One after another."""
-        return Arcs._make(map(np.concatenate, zip(*some, strict=True)))
+        """One after another. The result may be one of them."""
+        full = [arcs for arcs in some if len(arcs.copies)] or some[:1]
+        return Arcs._make(map(np.concatenate, zip(*full, strict=True))) if full[1:] else full[0]
+
+
+NO_ARCS = Arcs._make(np.zeros((3, 0), np.int64))
 
 
 class Filter(NamedTuple):

@@ -48,6 +48,7 @@ MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
 
 _RECORDS_AT_ONCE = 1 << 12
 _ARCS_REMOVED_AT_ONCE = 1 << 18  # bounds temporary arrays, as removals must work when memory is low
+_LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
 _SWEEP_SLACK = 64
 _LEAST_SWEPT = 1 << 15  # numbers, after each window
 _MOST_RELEASED = 1 << 16  # at once, since reads wait meanwhile
@@ -191,7 +192,11 @@ class Partition:
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
         """Before the layers run: bring `hubs` up to date, and complete `changes`."""
-        changes.rehashed = self.hubs.rebuild() if from_scratch else self.hubs.update(changes.arcs)
+        if from_scratch or (into_hubs := changes.into_hubs) is None:
+            changes.forget_arcs()
+            self.hubs.rebuild()
+        else:
+            changes.rehashed = self.hubs.update(into_hubs)
         changes.touched = self.lists.touched.numbers(self.pool)
 
     def idle_vertices(self) -> Int64s:
@@ -233,7 +238,7 @@ class Partition:
 
     def _change_arcs(self, arcs: Arcs, changes: Changes) -> None:
         self.lists.change(arcs)
-        changes.arcs.append(arcs)
+        changes.note_arcs(self.hubs.arcs_into(arcs), _LEAST_ARCS_KEPT + self.lists.copies // 32)
 
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
         numbers = distinct(self.index.find(ids))

@@ -241,9 +241,10 @@ def shard_of(vertex: int, shards: int) -> int:
 @inline
 def pick(shard: Shard, vertices: Int64s, first: int) -> int:
     """Put in `picked` the indexes of the shard's own, among `PICKED_AT_ONCE` vertices from `first`
-    on. Returns how many they are."""
+    on. Returns how many they are. Number 0 is in no shard."""
     count = 0
     for i in range(first, min(first + PICKED_AT_ONCE, len(vertices))):
         shard.picked[np.uint64(count)] = i
-        count += shard_of(vertices[np.uint64(i)], shard.shards) == shard.number
+        vertex = vertices[np.uint64(i)]
+        count += (shard_of(vertex, shard.shards) == shard.number) & (vertex != 0)
     return count

@@ -9,7 +9,6 @@ grow. That only adds records, for the owner of an edge's senior end, who drops t
 
 from bisect import bisect_right
 from collections.abc import Sequence
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -28,7 +27,6 @@ from graphtide.graph.records import (
     ops_of,
     positions_of,
 )
-from graphtide.graph.spread import Seniority
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -38,6 +36,7 @@ from graphtide.protocol.updates import Batch, Op
 _NOBODY = -1
 _UPDATES_AT_ONCE = 1 << 15
 _RECORDS, _FEATURES = range(2)
+_PADDING = 8  # after each block's cursors, so that no two threads write to one cache line
 
 
 class Routed(NamedTuple):
@@ -75,8 +74,14 @@ class Router:
         graph, is_due = self._graph, self._positions < reach
         batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._routed_to]
         self._routed_to = max(self._routed_to, reach)
-        tasks = [partial(_join_and_address, graph, run) for run in _runs(batches)]
-        tables = _deal_all(graph.pool.run(tasks), graph.workers, graph.width, graph.pool)
+        positions = np.array([position for position, _ in batches], np.int64)
+        joined, ends = _join([batch for _, batch in batches], graph.width, graph.pool)
+        owners = _owners(joined, graph.workers, graph.partitioner, graph.pool)
+        if graph.seniority:  # the owner of an edge's senior end keeps nothing of it
+            lead = graph.seniority.ranks(joined.dst) - graph.seniority.ranks(joined.src)
+            owners[0, (lead > 0) & (joined.op <= Op.REMOVE_EDGE)] = _NOBODY
+            owners[1, lead < 0] = _NOBODY
+        tables = _deal(_Addressed(joined, positions, ends, owners), graph.workers, graph.pool)
         return [table.only_for(is_due) for table in tables]
 
     def hold(self, arrived: Routed) -> None:
@@ -100,10 +105,15 @@ class Router:
 def route(
     batch: Batch, workers: int, positions: Int64s | int = 0, partitioner: Partitioner = UNKEYED
 ) -> list[Routed]:
-    """What each partition gets of a batch, if no vertex is spread."""
+    """What each partition gets of a batch, if no vertex is spread.
+
+    `positions` is one for the whole batch, or one for each update.
+    """
     batch = Batch._make(np.require(column, None, ["C", "W", "A"]) for column in batch)
-    addressed = _address(batch, positions + np.zeros_like(batch.src), workers, partitioner, None)
-    records, features = _deal_all([addressed], workers, batch.features.shape[1], Pool())
+    pool, positions = Pool(), np.array(positions, np.int64, ndmin=1)
+    ends = np.arange(len(batch.op) + 1 - len(positions), len(batch.op) + 1)
+    addressed = _Addressed(batch, positions, ends, _owners(batch, workers, partitioner, pool))
+    records, features = _deal(addressed, workers, pool)
     return [Routed(*part) for part in zip(records.split(), features.split(), strict=True)]
 
 
@@ -140,64 +150,48 @@ def _split(routed: Routed, position: int) -> tuple[Routed, Routed]:
 
 
 class _Addressed(NamedTuple):
-    """Updates, with the position of each and the workers that are to have it."""
+    """Batches one after another, and the workers that are to have each update."""
 
-    batch: Batch
-    positions: Int64s
-    owners: Int64s  # [2, n]: of src and of dst
-    counts: Int64s  # [2, workers]: records, and rows of features
-
-
-def _runs(batches: Sequence[tuple[int, Batch]]) -> list[list[tuple[int, Batch]]]:
-    """Consecutive batches with about as many updates as a thread should take at once."""
-    runs, room = list[list[tuple[int, Batch]]](), 0
-    for position, batch in batches:
-        if room <= 0:
-            runs.append([])
-            room = _UPDATES_AT_ONCE
-        runs[-1].append((position, batch))
-        room -= len(batch.op)
-    return runs
+    updates: Batch
+    positions: Int64s  # by batch
+    ends: Int64s  # by batch: where its updates end
+    owners: Int64s  # [2, updates]: of src and of dst
 
 
-def _join_and_address(graph: Partition, run: list[tuple[int, Batch]], thread: int) -> _Addressed:
-    positions, batches = zip(*run, strict=True)
-    joined = Batch._make(map(np.concatenate, zip(*batches, strict=True)))
-    of_each = np.repeat(positions, [len(batch.op) for batch in batches])
-    return _address(joined, of_each, graph.workers, graph.partitioner, graph.seniority)
+def _join(batches: list[Batch], width: int, pool: Pool) -> tuple[Batch, Int64s]:
+    """The batches as one, and where each ends."""
+    ids, codes = np.zeros(0, np.int64), np.zeros(0, np.uint8)
+    empty = Batch(codes, ids, ids, codes, np.zeros((0, width), np.float32))
+    columns = list(zip(empty, *batches, strict=True))
+    ends = np.array([len(batch.op) for batch in batches], np.int64).cumsum()
+    if len(ends) and ends[-1] > _UPDATES_AT_ONCE:
+        return Batch._make(pool.map(len(columns), 1, lambda at: np.concatenate(columns[at.start]))), ends
+    return Batch._make(map(np.concatenate, columns)), ends
 
 
-def _address(
-    batch: Batch,
-    positions: Int64s,
-    workers: int,
-    partitioner: Partitioner,
-    seniority: Seniority | None,
-) -> _Addressed:
-    owners = np.empty((2, len(batch.op)), np.int64)
-    _find_owners(batch, partitioner.multipliers, workers, owners)
-    if seniority:  # the owner of an edge's senior end keeps nothing of it
-        lead = seniority.ranks(batch.dst) - seniority.ranks(batch.src)
-        owners[0, (lead > 0) & (batch.op <= Op.REMOVE_EDGE)] = _NOBODY
-        owners[1, lead < 0] = _NOBODY
-    addressed = _Addressed(batch, positions, owners, np.zeros((2, workers), np.int64))
-    _deal(addressed, addressed.counts, np.empty((0, 3), np.int64), batch.features[:0])
-    return addressed
+def _owners(batch: Batch, workers: int, partitioner: Partitioner, pool: Pool) -> Int64s:
+    owners = np.zeros((2, len(batch.op)), np.int64)
+    if workers > 1:
+        arguments = (batch, partitioner.multipliers, workers, owners)
+        pool.share(len(batch.op), _UPDATES_AT_ONCE, _find_owners, *arguments)
+    return owners
 
 
-def _deal_all(parts: Sequence[_Addressed], workers: int, width: int, pool: Pool) -> list[Table]:
-    """The tables of records and of features."""
-    counts = np.array([part.counts for part in parts], np.int64).reshape(-1, 2, workers)
-    totals = counts.sum(axis=0)
-    cursors = (totals.cumsum(axis=1) - totals) + (counts.cumsum(axis=0) - counts)
-    records = np.empty((totals[_RECORDS].sum(), 3), np.int64)
-    features = np.empty((totals[_FEATURES].sum(), width), np.float32)
-
-    def deal(part: int, thread: int) -> None:
-        _deal(parts[part], cursors[part].copy(), records, features)
-
-    pool.run(partial(deal, part) for part in range(len(parts)))
-    return [Table(records, totals[_RECORDS]), Table(features, totals[_FEATURES])]
+def _deal(addressed: _Addressed, workers: int, pool: Pool) -> list[Table]:
+    """The tables of records and of features. Blocks of updates are counted, and then written."""
+    blocks, rows = -(-len(addressed.updates.op) // _UPDATES_AT_ONCE), addressed.updates.features
+    counts, none = np.zeros((blocks, 2, workers + _PADDING), np.int64), np.empty((0, 3), np.int64)
+    pool.share(
+        blocks, 1, _deal_blocks, addressed, counts, np.zeros(blocks, np.int64), none, rows[:0]
+    )
+    totals, before = counts.sum(axis=0), counts.cumsum(axis=0) - counts
+    records, features = np.empty((totals[_RECORDS].sum(), 3), np.int64), np.empty_like(rows)
+    cursors, first_rows = totals.cumsum(axis=1) - totals + before, before[:, _FEATURES].sum(axis=1)
+    pool.share(blocks, 1, _deal_blocks, addressed, cursors, first_rows, records, features)
+    return [
+        Table(records, totals[_RECORDS, :workers]),
+        Table(features, totals[_FEATURES, :workers]),
+    ]
 
 
 @inline
@@ -211,11 +205,12 @@ def _owner(vertex_id: int, multipliers: tuple[np.uint64, ...], workers: int) -> 
 
 @kernel
 def _find_owners(
-    batch: Batch, multipliers: tuple[np.uint64, ...], workers: int, owners: Int64s
+    work: Work, batch: Batch, multipliers: tuple[np.uint64, ...], workers: int, owners: Int64s
 ) -> None:
-    for i in range(len(batch.op)):
-        owners[0, i] = _owner(batch.src[i], multipliers, workers)
-        owners[1, i] = _owner(batch.dst[i], multipliers, workers)
+    for some in claims(work):
+        for i in some:
+            owners[0, i] = _owner(batch.src[i], multipliers, workers)
+            owners[1, i] = _owner(batch.dst[i], multipliers, workers)
 
 
 @inline
@@ -228,15 +223,26 @@ def _give(records: Int64s, cursors: Int64s, owner: int, row: tuple[int, int, int
         records[at, VERTEX], records[at, NEIGHBOUR], records[at, DETAIL] = row
 
 
-@kernel
-def _deal(addressed: _Addressed, cursors: Int64s, records: Int64s, features: Float32s) -> None:
-    """Write each owner's records and rows from its cursors on. With no room, only count them."""
-    batch, owners, featured = addressed.batch, addressed.owners, 0
-    for i in range(len(batch.op)):
-        op, src, dst = np.int64(batch.op[i]), batch.src[i], batch.dst[i]
-        detail = addressed.positions[i] << POSITION_SHIFT | op << OP_SHIFT | batch.kind[i] << 1
+@inline
+def _deal_block(
+    addressed: _Addressed,
+    some: range,
+    cursors: Int64s,
+    row: int,
+    records: Int64s,
+    features: Float32s,
+) -> None:
+    updates, owners = addressed.updates, addressed.owners
+    batch = np.searchsorted(addressed.ends, some.start)
+    for i in some:
+        while addressed.ends[batch] <= i:
+            batch += 1
+        op, src, dst = np.int64(updates.op[i]), updates.src[i], updates.dst[i]
+        detail = (
+            addressed.positions[batch] << POSITION_SHIFT | op << OP_SHIFT | updates.kind[i] << 1
+        )
         if op == Op.REMOVE_VERTEX:  # any worker may hold its edges
-            for owner in range(cursors.shape[1]):
+            for owner in range(cursors.shape[1] - _PADDING):
                 _give(records, cursors, owner, (src, 0, detail))
             continue
         detail |= (src == dst) << LOOP_SHIFT
@@ -246,9 +252,26 @@ def _deal(addressed: _Addressed, cursors: Int64s, records: Int64s, features: Flo
             continue
         at = np.uint64(cursors[_FEATURES, owners[0, i]])
         for column in range(features.shape[1] if len(features) else 0):
-            features[at, column] = batch.features[np.uint64(featured), column]
+            features[at, column] = updates.features[np.uint64(row), column]
         cursors[_FEATURES, owners[0, i]] += 1
-        featured += 1
+        row += 1
+
+
+@kernel
+def _deal_blocks(
+    work: Work,
+    addressed: _Addressed,
+    cursors: Int64s,
+    first_rows: Int64s,
+    records: Int64s,
+    features: Float32s,
+) -> None:
+    """Write each owner's records and rows from its cursors on. With no room, only count them."""
+    for blocks in claims(work):
+        for block in blocks:
+            first = block * _UPDATES_AT_ONCE
+            some = range(first, min(first + _UPDATES_AT_ONCE, len(addressed.updates.op)))
+            _deal_block(addressed, some, cursors[block], first_rows[block], records, features)
 
 
 @kernel

@@ -59,6 +59,7 @@ class HubState(NamedTuple):
 
     totals: Totals
     bounds: Floats
+    heads: Int64s
     takes_deltas: Bools  # in this window
     lost: Bools
 
@@ -82,7 +83,7 @@ def _prefetch_lists(blocks: Blocks, vertices: Int64s, i: int, stop: int) -> None
 def find_pushes(
     work: Work, graph: Neighbours, changed: Int64s, targets: Filter, pushes: Arcs, count: Int64s
 ) -> None:
-    """List the arcs from changed vertices to target hubs. It gives up once they do not fit."""
+    """List the arcs from changed vertices to target hubs, by slot, for as long as they fit."""
     for some in claims(work):
         found = 0
         for i in some:
@@ -104,33 +105,35 @@ def find_pushes(
                 tag = (entry ^ _OTHER_SIDE) >> COPY_BITS & TAG_MASK
                 pushes.keys[at] = changed[i] << TAG_BITS | tag
                 at += is_wanted(targets, entry)
+        for at in range(stop - found, stop):
+            pushes.vertices[at] = graph.slots[pushes.vertices[at]]
 
 
 @kernel
-def count_deltas(shard: Shard, slots: Int32s, arcs: Arcs, deltas: Int64s) -> None:
-    """Add to each hub's count."""
+def count_deltas(shard: Shard, arcs: Arcs, deltas: Int64s) -> None:
+    """Add to the count of each arc's slot."""
     for first in range(0, len(arcs.vertices), PICKED_AT_ONCE):
         for i in shard.picked[: pick(shard, arcs.vertices, first)]:
-            slot = slots[arcs.vertices[i]]
-            if slot:
-                deltas[slot] += arcs.copies[i] != 0
+            deltas[arcs.vertices[i]] += 1
 
 
 @inline
-def _prefetch_delta(inputs: Inputs, state: HubState, slot: int, vertex: int, key: int) -> None:
-    aggregation, blocks, versions = inputs.weights.aggregation, inputs.blocks, inputs.versions
-    old = published_address(versions, key >> TAG_BITS)
+def _prefetch_delta(inputs: Inputs, state: HubState, slot: int, key: int) -> None:
+    aggregation, old = (
+        inputs.weights.aggregation,
+        published_address(inputs.versions, key >> TAG_BITS),
+    )
     for line in range(0, aggregation.width * size_of(aggregation.floor), CACHE_LINE_BYTES):
         prefetch_at(old + line)
     prefetch_row(state.totals.sums, slot)
     prefetch_row(state.totals.peaks, slot)
-    prefetch_row(state.bounds, bound_of(blocks, blocks.heads[vertex], key))
+    prefetch_row(state.bounds, bound_of(inputs.blocks, state.heads[slot], key))
 
 
 @inline
-def _apply(inputs: Inputs, state: HubState, slot: int, arcs: Arcs, i: int, is_push: bool) -> None:
+def _apply(inputs: Inputs, state: HubState, arcs: Arcs, i: int, is_push: bool) -> None:
     aggregation, blocks, versions = inputs.weights.aggregation, inputs.blocks, inputs.versions
-    key, copies = arcs.keys[i], arcs.copies[i]
+    slot, key, copies = arcs.vertices[i], arcs.keys[i], arcs.copies[i]
     old, new = published_address(versions, key >> TAG_BITS), 0
     if is_push:
         new = address_of(versions.rows, key >> TAG_BITS)
@@ -142,29 +145,30 @@ def _apply(inputs: Inputs, state: HubState, slot: int, arcs: Arcs, i: int, is_pu
         return
     if aggregators.change(aggregation, state.totals, slot, relation, old, new, copies):
         state.lost[slot] = True
-    head = blocks.heads[arcs.vertices[i]]
-    if new and is_hashed(blocks, head):
-        extrema.change(aggregation, state.bounds, bound_of(blocks, head, key), relation, 0, new)
+    if new and is_hashed(blocks, state.heads[slot]):
+        bound = bound_of(blocks, state.heads[slot], key)
+        extrema.change(aggregation, state.bounds, bound, relation, 0, new)
 
 
 @kernel
 def apply_deltas(
-    shard: Shard, inputs: Inputs, slots: Int32s, state: HubState, arcs: Arcs, are_pushes: bool
+    shard: Shard, inputs: Inputs, state: HubState, arcs: Arcs, are_pushes: bool
 ) -> int:
-    """Apply arcs that came or went, or pushes, in order for each hub. Returns how many it did."""
-    applied = 0
+    """Apply arcs that came or went, or pushes, in order for each slot. Returns how many it did."""
+    applied, own = 0, shard.picked
     for first in range(0, len(arcs.vertices), PICKED_AT_ONCE):
-        own, count = shard.picked[: pick(shard, arcs.vertices, first)], 0
-        for i in own:
+        count = 0
+        for i in own[: pick(shard, arcs.vertices, first)]:
             own[count] = i
-            count += state.takes_deltas[slots[arcs.vertices[i]]] & (arcs.copies[i] != 0)
+            count += state.takes_deltas[arcs.vertices[i]]
         for at in range(count):
             far, near = own[min(at + 2 * _AHEAD, count - 1)], own[min(at + _AHEAD, count - 1)]
+            prefetch(arcs.keys, own[min(at + 3 * _AHEAD, count - 1)])
+            prefetch(arcs.copies, far)
             prefetch(inputs.versions.slots, arcs.keys[far] >> TAG_BITS)
             prefetch_row(inputs.versions.rows, arcs.keys[far] >> TAG_BITS)
-            vertex = arcs.vertices[near]
-            _prefetch_delta(inputs, state, slots[vertex], vertex, arcs.keys[near])
-            _apply(inputs, state, slots[arcs.vertices[own[at]]], arcs, own[at], are_pushes)
+            _prefetch_delta(inputs, state, arcs.vertices[near], arcs.keys[near])
+            _apply(inputs, state, arcs, own[at], are_pushes)
         applied += count
     return applied
 

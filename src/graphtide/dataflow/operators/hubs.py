@@ -21,9 +21,10 @@ from graphtide.protocol.arrays import Bools, Int64s
 
 _ROWS_AT_ONCE = 256
 _DELTAS_FOR_THREADS = 1 << 12
+_DELTAS_COUNTED_AT_ONCE = 1 << 17
 _PIECES_AT_ONCE = 8
 _REPAIRS_AT_ONCE = 32
-_ONE_HUB_ALLOWANCE = 3  # its deltas have been found already, so it takes more of them than all do
+_ONE_HUB_ALLOWANCE = 2  # its deltas have been found already, so it takes more of them than all do
 
 
 def neighbours_in(graph: Partition) -> deltas.Neighbours:
@@ -63,16 +64,19 @@ class HubAggregates:
         """
         graph, hubs = self._graph, self._graph.hubs
         lengths = graph.lists.lengths(hubs.vertices.array[slots])
-        pushes = self._find_pushes(inputs, targets, changed, int(lengths.sum()))
+        pushes = None
+        if (into_hubs := changes.into_hubs) is not None:
+            pushes = self._find_pushes(inputs, targets, changed, int(lengths.sum()))
         self.is_dense = pushes is None
-        if pushes is None:
+        if into_hubs is None or pushes is None:
             return self.rescan(inputs, slots)
         if len(slots) == 0:
             return slots
         counts = np.zeros(len(hubs.vertices.array), np.int64)
-        for arcs in (*changes.arcs, pushes):
-            arguments = (hubs.slots.array, arcs, counts)
-            graph.pool.shard(len(arcs.copies), _DELTAS_FOR_THREADS, deltas.count_deltas, *arguments)
+        for arcs in (into_hubs, pushes):
+            graph.pool.shard(
+                len(arcs.copies), _DELTAS_COUNTED_AT_ONCE, deltas.count_deltas, arcs, counts
+            )
         is_scanned = np.zeros(len(counts), np.bool_)
         is_scanned[hubs.slots.array[changes.rehashed]] = True
         is_scanned[slots] |= counts[slots] > _ONE_HUB_ALLOWANCE * self._dense_fraction * lengths
@@ -80,7 +84,7 @@ class HubAggregates:
         takes_deltas = np.zeros_like(is_scanned)
         takes_deltas[touched] = ~is_scanned[touched]
         if takes_deltas.any():
-            is_scanned[self._apply(inputs, takes_deltas, changes.arcs, pushes)] = True
+            is_scanned[self._apply(inputs, takes_deltas, into_hubs, pushes)] = True
         self.rescan(inputs, touched[is_scanned[touched]])
         return touched
 
@@ -115,12 +119,13 @@ class HubAggregates:
         fits = count[0] <= pushes.shape[1]
         return Arcs._make(column[: count[0]] for column in pushes) if fits else None
 
-    def _apply(self, inputs: Inputs, takers: Bools, changed: list[Arcs], pushes: Arcs) -> Int64s:
+    def _apply(self, inputs: Inputs, takers: Bools, changed: Arcs, pushes: Arcs) -> Int64s:
         """Returns the slots that have lost a maximum and have no segments to find it by."""
         graph, hubs, lost = self._graph, self._graph.hubs, np.zeros_like(takers)
-        state = deltas.HubState(self.totals, self._bounds.array, takers, lost)
-        for arcs in (*changed, pushes):
-            arguments = (inputs, hubs.slots.array, state, arcs, arcs is pushes)
+        heads = graph.lists.heads.take(hubs.vertices.array)
+        state = deltas.HubState(self.totals, self._bounds.array, heads, takers, lost)
+        for arcs in (changed, pushes):
+            arguments = (inputs, state, arcs, arcs is pushes)
             self._counters.deltas += sum(
                 graph.pool.shard(
                     len(arcs.copies), _DELTAS_FOR_THREADS, deltas.apply_deltas, *arguments
@@ -129,8 +134,7 @@ class HubAggregates:
         losers = np.flatnonzero(lost)
         has_segments = graph.lists.are_hashed(hubs.vertices.array[losers])
         slots = losers[has_segments]
-        heads = graph.lists.heads[hubs.vertices.array[slots]]
-        repairing = (inputs, heads, slots, state.totals.peaks, state.bounds)
+        repairing = (inputs, heads[slots], slots, state.totals.peaks, state.bounds)
         self._counters.segments_repaired += sum(
             graph.pool.share(len(slots), _REPAIRS_AT_ONCE, segments.repair, *repairing)
         )

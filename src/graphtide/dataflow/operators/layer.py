@@ -112,12 +112,12 @@ class Layer:
         streamed = self._upstream.take_deferred(may_stream) if self._upstream else _NONE
         rounds = self._send_rows(trust, changes, streamed) if self.sends_rows else iter(())
         if graph.seniority:
-            parts = self._update_hubs(graph.hubs.parts, SPREAD, changes, is_incremental)
+            parts = self._update_hubs(graph.hubs.parts, SPREAD, changes)
             rounds = together(rounds, self.partials.send(self.hubs.totals, parts))
         yield from rounds
         owned = graph.hubs.owned
         is_due = np.zeros(len(graph.hubs.vertices.array), np.bool_)
-        is_due[self._update_hubs(owned, OWNED, changes, is_incremental)] = True
+        is_due[self._update_hubs(owned, OWNED, changes)] = True
         is_due[owned] |= self.rows.have_changed(graph.hubs.vertices.array[owned])
         self._counters.dense_passes += self.hubs.is_dense
         self.compute_hubs(np.flatnonzero(is_due))
@@ -181,13 +181,8 @@ class Layer:
         self._upstream.compute_on(thread, vertices)
         return Order.of(vertices[self.rows.have_changed(vertices)])
 
-    def _update_hubs(
-        self, slots: Int64s, kind: int, changes: Changes, is_incremental: bool
-    ) -> Int64s:
+    def _update_hubs(self, slots: Int64s, kind: int, changes: Changes) -> Int64s:
         """For owned hubs, or for parts. Returns the slots whose totals may have changed."""
-        if not is_incremental:
-            self.hubs.is_dense = True
-            return self.hubs.rescan(self.inputs, slots)
         targets = Filter(self._graph.flags, HUB | OWNED | kind, HUB | kind)
         return self.hubs.update(self.inputs, slots, targets, self.rows.changed, changes)
 
