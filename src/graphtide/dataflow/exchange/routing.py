@@ -165,7 +165,9 @@ def _join(batches: list[Batch], width: int, pool: Pool) -> tuple[Batch, Int64s]:
     columns = list(zip(empty, *batches, strict=True))
     ends = np.array([len(batch.op) for batch in batches], np.int64).cumsum()
     if len(ends) and ends[-1] > _UPDATES_AT_ONCE:
-        return Batch._make(pool.map(len(columns), 1, lambda at: np.concatenate(columns[at.start]))), ends
+        return Batch._make(
+            pool.map(len(columns), 1, lambda at: np.concatenate(columns[at.start]))
+        ), ends
     return Batch._make(map(np.concatenate, columns)), ends
 
 

@@ -1,10 +1,11 @@
 """A worker's read server, on the event loop of its process.
 
-Reads are served in turns. A turn takes at most one read from each connection, and about `MAX_IDS`
-ids in all, and answers them with one call of the kernel. The loop runs between turns, so no client
-holds up another, or the rest of the process, for longer than that. A turn costs much the same for
-one read as for many, so while several clients are reading, turns begin `TURN_INTERVAL_S` apart,
-or further if the clients have been asked to pause anyway.
+Reads are served in turns. A turn takes one read from each connection, round after round, up to
+about `MAX_IDS` ids for each core, and answers them with one call of the kernel. So a backlog makes
+each read cheaper. The loop runs between turns, so no client holds up another, or the rest of the
+process, for longer than that. A turn costs much the same for one read as for many, so while several
+clients are reading, turns begin `TURN_INTERVAL_S` apart, or further if the clients have been asked
+to pause anyway.
 
 Waking costs more than a request does, since the dataflow has emptied the caches meanwhile. So while
 turns follow each other closely, the whole loop *dozes* between them, and wakes once for all.
@@ -14,16 +15,17 @@ Watches are answered at every publication and every beat, but the longer the pau
 
 import asyncio
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Protocol
 
 import numpy as np
 
 from graphtide.node.reads.listening import BEAT_S, Connection, Server
-from graphtide.node.reads.pausing import WORKER_COSTS
+from graphtide.node.reads.pausing import worker_costs
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.reads import ID_BYTES, MAX_IDS, MAX_SILENCE_S, UNPUBLISHED, Answer
+from graphtide.protocol.reads import ANSWER, ID_BYTES, MAX_IDS, MAX_SILENCE_S, UNPUBLISHED, Answer
 
 TURN_INTERVAL_S = 0.003
 LONGEST_TURN_INTERVAL_S = 0.01
@@ -66,13 +68,15 @@ class ReadServer(Server):
         seat: tuple[int, int],
         workers: int,
         partitioner: Partitioner,
+        cores: int = 1,
     ) -> None:
-        super().__init__(token, WORKER_COSTS, "reads")
+        super().__init__(token, worker_costs(cores), "reads")
         self.counters = ReadCounters()
         self._source = source
         self._replica, self._partition = seat
         self._workers = workers
         self._partitioner = partitioner
+        self._turn_bytes = cores * MAX_IDS * ID_BYTES
         self._turn: asyncio.Handle | None = None
         self._last_turn_s = 0.0
         self._last_served: list[Connection] = []
@@ -121,22 +125,23 @@ class ReadServer(Server):
         self._turn, began_s = None, time.monotonic()
         taken: list[tuple[Connection, bytearray]] = []
         taken_bytes = 0
-        for connection in list(self._queue):
-            del self._queue[connection]
+        while self._queue and taken_bytes < self._turn_bytes:
+            del self._queue[connection := next(iter(self._queue))]
             if ids := self._next_read(connection):
                 taken.append((connection, ids))
                 taken_bytes += len(ids)
                 if connection.unserved:
                     self._queue[connection] = None
-            if taken_bytes >= MAX_IDS * ID_BYTES:
-                break
         if self._queue:
             self._turn = self._loop.call_soon(self._take_turn)
-        elif len(taken) > 1 and self._turn_interval_s() == TURN_INTERVAL_S:
+        elif (
+            len({connection for connection, _ in taken}) > 1
+            and self._turn_interval_s() == TURN_INTERVAL_S
+        ):
             self._turn = self._loop.call_soon(self._doze, began_s + TURN_INTERVAL_S)
         if taken:
             self._last_turn_s = self._loop.time()
-            self._last_served = [connection for connection, _ in taken]
+            self._last_served = list(dict.fromkeys(connection for connection, _ in taken))
             self._answer_reads(taken)
 
     def _next_read(self, connection: Connection) -> bytearray | None:
@@ -159,12 +164,14 @@ class ReadServer(Server):
         else:
             position, rows = self._source.read(ids)
             stale = self._source.is_stale(position)
+        frames: defaultdict[Connection, list[bytes | Float32s]] = defaultdict(list)
         start = 0
         for connection, own_ids in taken:
-            stop = start + len(own_ids) // ID_BYTES
-            body = rows[start:stop].tobytes()
-            self._answer(connection, Answer.ROWS, position, stale, body)
-            start = stop
+            body = rows[start : (start := start + len(own_ids) // ID_BYTES)]
+            header = ANSWER.pack(Answer.ROWS, stale, self.pause_ms, body.nbytes, position)
+            frames[connection] += header, body
+        for connection, parts in frames.items():
+            connection.send(b"".join(parts))  # type: ignore[arg-type]
         self.counters.turns += 1
         self.counters.reads += len(taken)
         self.counters.ids += len(ids)

@@ -99,7 +99,7 @@ class WorkerProcess:
         if replica is None:
             raise StartOver(f"replica {seat.replica} has been retired")
         config, workers, partitioner = self._config, replica.workers, self._description.partitioner
-        server = ReadServer(self._view, config.token, seat.key, workers, partitioner)
+        server = ReadServer(self._view, config.token, seat.key, workers, partitioner, config.cores)
         read_address = config.host, await server.start(config.host, config.read_port)
         rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         prover = Prover(config.token)
