@@ -26,8 +26,9 @@ def server_environment() -> dict[str, str]:
     """This process's environment, for one that may have another working directory.
 
     Servers use no BLAS, whose threads, one for each core, would spin while NumPy is imported.
+    Kernels are vectorised by hand, so optimising them harder only takes a third longer.
     """
-    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1", "NUMBA_OPT": "2"}
     if path := environment.get("PYTHONPATH"):
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, path.split(os.pathsep)))
     return environment

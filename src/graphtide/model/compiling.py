@@ -25,7 +25,7 @@ def kernel(function: _Function) -> _Function:
     """Compile a function that Python calls, and keep the result on disk."""
     previous, numba.config.CACHE_DIR = numba.config.CACHE_DIR, _cache_folder()
     try:
-        return cast(_Function, numba.njit(cache=True, **_OPTIONS)(function))
+        return cast(_Function, _without_literals(numba.njit(cache=True, **_OPTIONS)(function)))
     finally:
         numba.config.CACHE_DIR = previous
 
@@ -33,12 +33,21 @@ def kernel(function: _Function) -> _Function:
 def inline(function: _Function) -> _Function:
     """Compile a function that only kernels call."""
     compiler = numba.njit(forceinline=True, no_cpython_wrapper=True, **_OPTIONS)
-    return cast(_Function, compiler(function))
+    return cast(_Function, _without_literals(compiler(function)))
 
 
 def uncompiled(function: Callable[..., Any]) -> Callable[..., Any]:
     """An `inline` function as it was written, for Python to call. Arithmetic works on arrays."""
     return cast(Callable[..., Any], cast(Any, function).py_func)
+
+
+def _without_literals(dispatcher: Any) -> Any:
+    """Numba would compile a function again for each constant that a kernel passes to it."""
+    resolve = dispatcher.get_call_template
+    dispatcher.get_call_template = lambda args, keywords: resolve(
+        tuple(map(numba.types.unliteral, args)), keywords
+    )
+    return dispatcher
 
 
 @cache

@@ -24,6 +24,7 @@ from graphtide.protocol.arrays import Bytes, Floats
 LANES = 16
 CACHE_LINE_BYTES = 64
 ROUNDER = 1.5 * 2.0**52  # a float64 of this size has no fraction, and room for 51 bits either way
+BIAS = 1 << 51
 Lanes = Any  # such values exist only in compiled code
 
 _INT32 = ir.IntType(32)
@@ -303,15 +304,23 @@ def maximum(a: Lanes, b: Lanes) -> Lanes:
 
 
 @inline
-def fixed_point(lanes: Lanes, scale: float) -> Lanes:
-    """Float64 lanes as the nearest int64 multiples of 1 / `scale`, which must be under 2^51.
+def biased_fixed_point(lanes: Lanes, scale: float) -> Lanes:
+    """`fixed_point` plus `BIAS`, which a long sum can take off once, at its end.
 
     Adding `ROUNDER` leaves the integer in a float64's low bits. Converting outright is one
     instruction only with AVX-512; elsewhere it goes lane by lane, and doubles the cost of a scan.
-    Larger numbers give nonsense, but always the same nonsense, and no more than 2^51.
     """
     shifted = convert(multiply_add(lanes, splat(scale), splat(ROUNDER)), np.int64)
-    return (shifted & splat((1 << 52) - 1)) - splat(1 << 51)
+    return shifted & splat(2 * BIAS - 1)
+
+
+@inline
+def fixed_point(lanes: Lanes, scale: float) -> Lanes:
+    """Float64 lanes as the nearest int64 multiples of 1 / `scale`, which must be under 2^51.
+
+    Larger numbers give nonsense, but always the same nonsense, and no more than 2^51.
+    """
+    return biased_fixed_point(lanes, scale) - splat(BIAS)
 
 
 @inline

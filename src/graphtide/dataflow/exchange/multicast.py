@@ -36,7 +36,7 @@ CARRIED_BYTES = 48 << 20  # the most that a carrier holds in one trip, for each 
 SLICE_BYTES = MAX_CHUNK_BYTES
 
 _AUDIENCE = -1
-_ARCS_FOR_EVERYONE = 3  # for each worker. With so many, about one worker in 20 has no neighbour
+_ARCS_FOR_EVERYONE = 2  # for each worker. Beyond that, at most one worker in 7 has no neighbour
 _AHEAD = 8
 _TASKS_AHEAD = 2  # for each thread
 _BYTES_FOR_A_THREAD = 1 << 16  # a smaller chunk is not worth waking one

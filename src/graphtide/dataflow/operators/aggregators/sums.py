@@ -12,11 +12,12 @@ import numpy as np
 
 from graphtide.model.compiling import inline
 from graphtide.model.lanes import (
+    BIAS,
     CACHE_LINE_BYTES,
     LANES,
     Lanes,
+    biased_fixed_point,
     convert,
-    fixed_point,
     floating_point,
     load,
     load_at,
@@ -48,13 +49,13 @@ def _cell(aggregation: Aggregation, relation: int, limb: int, column: int) -> in
 
 @inline
 def _term(aggregation: Aggregation, address: int, limb: int, column: int) -> Lanes:
-    """What a row's lanes add to one limb of a sum: below the top, at most `LIMB` / 2 either way."""
+    """What a row's lanes add to one limb of a sum, plus `BIAS`. Below the top it is ±`LIMB` / 2."""
     value = convert(load_at(address, column, aggregation.floor), np.float64)
     scale = aggregation.scales[np.uint64(limb)]
     if limb < len(aggregation.scales) - 1:
         carried = rounded(value * splat(scale / LIMB))
         value = multiply_add(carried, splat(-LIMB / scale), value)
-    return fixed_point(value, scale)
+    return biased_fixed_point(value, scale)
 
 
 @inline
@@ -82,7 +83,7 @@ def add_rows(
     for limb in range(len(aggregation.scales)):
         ahead, offset = run.start + RUN, 0
         for column in range(0, aggregation.width, LANES):
-            total = splat(0)
+            total = splat(-BIAS * len(run))
             for i in run:
                 for line in range(0, step, CACHE_LINE_BYTES):
                     prefetch_at(rows[np.uint64(ahead)] + offset + line)
@@ -104,9 +105,9 @@ def change(
 ) -> None:
     for limb in range(len(aggregation.scales)):
         for column in range(0, aggregation.width, LANES):
-            low, high = _term(aggregation, new, limb, column) if new else splat(0), splat(0)
-            if old:
-                low = low - _term(aggregation, old, limb, column)
+            before = _term(aggregation, old, limb, column) if old else splat(BIAS)
+            after = _term(aggregation, new, limb, column) if new else splat(BIAS)
+            low, high = after - before, splat(0)
             if copies != 1:  # seldom, and multiplying int64 lanes is slow
                 high = (low >> splat(_LOW_BITS)) * splat(copies)
                 low = (low & splat(_LOW_MASK)) * splat(copies)
