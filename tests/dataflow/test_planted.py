@@ -22,7 +22,7 @@ from graphtide.graph.blocks import MAX_LENGTH, NUMBER_SHIFT, START_SHIFT, order_
 from graphtide.graph.changes import Changes
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, Index
-from graphtide.graph.lists import Lists
+from graphtide.graph.lists import NO_ARCS, Lists
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.lab.simulator import replica
@@ -36,6 +36,8 @@ DELTAS = replace(DELTAS_ONLY, batches=20, has_flood=True)
 SCANS = replace(DELTAS, tuning=Tuning(2, 0.0))
 SPREAD = replace(DELTAS, tuning=Tuning(2, 1e9, giant_length=16))
 STREAMED = replace(DELTAS, vertices=200, tuning=Tuning(4, 1e9), has_flood=False)
+# Only among many numbers do keys collide, and get pushed out of their segments.
+CROWDED = replace(DELTAS, workers=1, vertices=600, batches=40, has_flood=False)
 INTERRUPTED = replace(STREAMED, crashes=20, fatal_fraction=0, windows_per_batch=4, cores=2)
 
 
@@ -66,7 +68,7 @@ def never_remove_a_link(link, hubs, arcs):
 
 
 def link_hubs_only_when_they_are_promoted(update, hubs, changed):
-    return update(hubs, [])
+    return update(hubs, NO_ARCS)
 
 
 def free_a_slot_before_readers_have_moved_on(update, hubs, changed):
@@ -172,7 +174,7 @@ def drop_records_from_beyond_the_window(release, router, after, end):
     return due
 
 
-@pytest.mark.parametrize("setup", [DELTAS, SCANS, SPREAD, STREAMED, INTERRUPTED])
+@pytest.mark.parametrize("setup", [DELTAS, SCANS, SPREAD, STREAMED, CROWDED, INTERRUPTED])
 def test_the_trials_pass_without_a_bug(setup):
     for seed in SEEDS[:2]:
         Trial(seed, setup).run()
@@ -193,7 +195,7 @@ def test_the_trials_pass_without_a_bug(setup):
         (Rows, "publish", overwrite_without_an_undo_log, SCANS),
         (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
         (HubAggregates, "_apply", never_raise_a_bound, DELTAS),
-        (HubAggregates, "rescan", bound_a_segment_without_its_displaced_entries, DELTAS),
+        (HubAggregates, "rescan", bound_a_segment_without_its_displaced_entries, CROWDED),
         (Reader, "publish", keep_the_memo_of_the_last_edition, DELTAS),
         (Reader, "publish", keep_the_memo_when_editions_wrap_around, DELTAS),
         (Partition, "_cut", leave_a_spread_vertex_its_edges, SPREAD),

@@ -100,7 +100,7 @@ def test_a_planted_delta_is_caught(monkeypatch, times, seed):
         rows, undo, slots = inputs.versions[:3]
         old, new = undo[slots[pushes.neighbours] - 1], rows[pushes.neighbours]
         is_large = (np.abs(old - new) > 0.1).any(axis=1)
-        is_taken = takers[hubs._graph.hubs.slots.array[pushes.vertices]]
+        is_taken = takers[pushes.vertices]  # which are slots
         copies = np.ones(len(pushes.copies), int)
         if (victims := np.flatnonzero(is_taken & is_large)).size and not planted:
             planted.append(victims[0])

@@ -13,12 +13,13 @@ from graphtide.graph.lists import Arcs, Lists
 from graphtide.model.threads import Pool
 
 COPIES = st.sampled_from([1, 1, 1, 2, -1, -1, -MAX_COPIES, MAX_COPIES])
-CHANGES = st.lists(st.tuples(st.integers(0, 2), st.integers(0, 24), COPIES), max_size=80)
+CHANGES = st.lists(st.tuples(st.integers(1, 3), st.integers(0, 24), COPIES), max_size=80)
 
 
 def empty_lists(count, short_order=8):
+    """They are numbered from 1, as vertices are."""
     lists = Lists(short_order, Pool(), hash_key=0)
-    lists.extend_to(count)
+    lists.extend_to(count + 1)
     return lists
 
 
@@ -44,7 +45,7 @@ def short_lists(blocks):
 @settings(deadline=None, max_examples=300)
 @given(st.lists(CHANGES, max_size=8), st.integers(2, 4))
 def test_lists_are_multisets_and_leave_frozen_ones_alone(windows, short_order):
-    lists, expected = empty_lists(3, short_order), [Counter() for _ in range(3)]
+    lists, expected = empty_lists(3, short_order), [Counter() for _ in range(4)]
     for changes in windows:
         frozen = publish(lists)
         as_published = short_lists(frozen)
@@ -53,20 +54,20 @@ def test_lists_are_multisets_and_leave_frozen_ones_alone(windows, short_order):
         for (number, key, wanted), done in zip(changes, copies, strict=True):
             assert done == max(wanted, -expected[number][key])
             expected[number][key] += done
-        assert [count(lists.gather(np.array([n]))[1]) for n in range(3)] == [+c for c in expected]
+        assert [count(lists.gather(np.array([n]))[1]) for n in range(4)] == [+c for c in expected]
         assert short_lists(frozen) == as_published
 
 
 def test_a_list_is_hashed_while_long_and_gives_its_space_back():
     lists, keys = empty_lists(1), np.arange(100_000)
-    only, sizes = np.zeros(1, np.int64), []
+    only, sizes = np.ones(1, np.int64), []
     for cycle in range(5):
-        lists.change(Arcs(0 * keys, keys + cycle, np.ones_like(keys)))
+        change_one(lists, keys + cycle, 1)
         assert lists.are_hashed(only)
-        lists.change(Arcs(0 * keys[50:], keys[50:] + cycle, -np.ones_like(keys[50:])))
+        change_one(lists, keys[50:] + cycle, -1)
         assert not lists.are_hashed(only)
-        lists.change(Arcs(0 * keys[:50], keys[:50] + cycle, -np.ones_like(keys[:50])))
-        assert lists.heads[0] == 0
+        change_one(lists, keys[:50] + cycle, -1)
+        assert lists.heads[1] == 0
         sizes.append(len(lists.blocks.pool))
     assert sizes[-1] == sizes[1]
 
@@ -76,7 +77,7 @@ def cells_in_use(lists):
 
 
 def change_one(lists, keys, copies):
-    lists.change(Arcs(0 * keys, keys, np.full_like(keys, copies)))
+    lists.change(Arcs(np.ones_like(keys), keys, np.full_like(keys, copies)))
 
 
 @pytest.mark.parametrize(("is_read", "length"), [(True, 31), (False, 23)])
@@ -89,7 +90,7 @@ def test_a_short_list_does_not_keep_the_block_of_its_longest_moment(is_read, len
             publish(lists)
         change_one(lists, np.array([key]), -1)
     assert cells_in_use(lists) == 32
-    assert count(lists.gather(np.array([0]))[1]) == Counter(range(length))
+    assert count(lists.gather(np.array([1]))[1]) == Counter(range(length))
 
 
 def test_a_list_that_is_not_read_does_not_move_back_and_forth_at_a_boundary():
@@ -97,19 +98,20 @@ def test_a_list_that_is_not_read_does_not_move_back_and_forth_at_a_boundary():
     change_one(lists, np.arange(33), 1)
     for copies in (-1, 1, -1, 1):
         change_one(lists, np.arange(8), copies)
-        heads.add(int(lists.heads[0]) >> ORDER_SHIFT)
+        heads.add(int(lists.heads[1]) >> ORDER_SHIFT)
     assert len(heads) == 1
+    assert cells_in_use(lists) == 64
 
 
 def test_a_list_that_its_head_could_not_count_is_refused(monkeypatch):
     monkeypatch.setattr("graphtide.graph.lists.MAX_LENGTH", 1023)  # the real one takes gigabytes
     lists, keys = empty_lists(2), np.arange(1023)
-    for number in range(2):
+    for number in (1, 2):
         lists.change(Arcs(0 * keys + number, keys, np.ones_like(keys)))
     with pytest.raises(MemoryError, match="too many"):
-        lists.change(Arcs(np.array([0]), np.array([5000]), np.array([1])))
-    lists.change(Arcs(0 * keys, keys, -np.ones_like(keys)))
-    assert lists.heads[0] == 0
+        change_one(lists, np.array([5000]), 1)
+    change_one(lists, keys, -1)
+    assert lists.heads[1] == 0
 
 
 def test_the_index_numbers_badly_spread_ids_densely_and_reuses_numbers():

@@ -1,7 +1,7 @@
 """Adjacency lists: a multiset for each number, all in one pool of memory.
 
 `graphtide.graph.blocks` has the layout. Freed blocks are reused, so the pool follows the graph's
-size and not its history.
+size and not its history. Number 0 is nobody's: arcs into it are ignored.
 
 Readers have the heads as they were last published. The short blocks that those point to are copied
 on write, and freed after the next publication. Hashed blocks change in place, and are never read.
