@@ -1,13 +1,16 @@
 """Writers, the sequencer and feeds, on real servers that do not fail."""
 
 import asyncio
+import contextlib
 import os
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import astuple
 
 from graphtide import InvalidInput
+from graphtide.client.columns import vertex_updates
 from graphtide.log import feed as feed_module
 from graphtide.log.asking import ask
 from graphtide.log.connection import NoAnswer
@@ -28,8 +31,8 @@ from graphtide.log.messages import (
 from graphtide.log.parcels import Uploader, unpack
 from graphtide.log.streams import ORDER, SHARDS
 from graphtide.log.writer import LogWriter
-from graphtide.protocol.updates import MAX_BATCH_BYTES
-from tests.log.helpers import drain, probe_patiently, read_labels, record, running_feed
+from graphtide.protocol.updates import MAX_BATCH_BYTES, Op, check, encode
+from tests.log.helpers import SCHEMA, drain, probe_patiently, read_labels, record, running_feed
 from tests.log.rig import LogCluster
 
 
@@ -170,6 +173,39 @@ def test_a_backlog_is_offered_a_part_at_a_time(cluster, monkeypatch):
             assert not await asyncio.to_thread(feed.wait, positions[3], 1)
             assert feed.offer().behind
             assert list(await drain(feed, positions[-1])) == positions
+
+    run(cluster, scenario)
+
+
+def test_feeders_share_an_allowance_of_removals_and_a_larger_batch_opens_a_window(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr(feed_module, "MAX_OFFERED_REMOVALS", 1000)
+    counts = [2000, 2000, 2000, 2000, *[100] * 30, 2000, 2000]
+
+    def removing(count):
+        return encode(check(vertex_updates(Op.REMOVE_VERTEX, np.arange(count)), SCHEMA))
+
+    async def scenario(log, writer, start):
+        end = [await writer.write(removing(count), None, None, 60) for count in counts][-1]
+        async with contextlib.AsyncExitStack() as stack:
+            feeds = [
+                await stack.enter_async_context(running_feed(log, start, index, 3))
+                for index in range(3)
+            ]
+            position, taken = start, 0
+            while position < end:
+                await asyncio.sleep(0.02)
+                offers = [feed.offer().position for feed in feeds]
+                routed = sorted(
+                    (at, len(batch.op))
+                    for feed, offer in zip(feeds, offers, strict=True)
+                    for at, batch in feed.peek(offer)
+                )
+                assert sum(count for at, count in routed if at > position + 1) <= 1000
+                position = min(offers)
+                taken += sum(len(batch.op) for feed in feeds for _, batch in feed.take(position))
+            assert taken == sum(counts)
 
     run(cluster, scenario)
 

@@ -20,7 +20,6 @@ import pyarrow.parquet as pq
 from graphtide.cluster.errors import ClusterError
 from graphtide.cluster.graph_files import TABLES
 from graphtide.cluster.loading.spill import Spill
-from graphtide.dataflow.exchange.routing import merge
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
@@ -147,13 +146,12 @@ class _Attempt(NamedTuple):
         """Replace the copy of a snapshot by Parquet files."""
         image = encoding.decode(np.fromfile(self._copy_of(partition), np.uint8).data)
         self._copy_of(partition).unlink()
-        later = [merge(*routed, after=image.position) for routed in self.spill.read([partition])]
-        if any(len(routed.records) for routed in later):
+        later = self.spill.read_in_order(partition, after=image.position)
+        if len(later.records):
             width, partitioner = self.description.schema.width, self.description.partitioner
             graph = Partition(width, self.replica.workers, partition, partitioner)
             restore(graph, image)
-            for routed in later:
-                graph.apply(*routed)
+            graph.apply(*later)
             image = take_image(graph, image.position)
         for name, table in (("vertices", _vertices(image)), ("edges", _edges(image, seniority))):
             path = self.draft / name / f"{partition:05}.parquet"

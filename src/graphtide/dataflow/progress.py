@@ -8,7 +8,7 @@ from collections.abc import Generator
 from typing import NamedTuple
 
 from graphtide.dataflow.exchange.grid import Grid
-from graphtide.dataflow.exchange.routing import Routed, Router
+from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.exchange.tables import announcement, by_worker, scatter
 from graphtide.dataflow.ports import Audit, Feed, Round
 from graphtide.dataflow.recovery import Trust
@@ -44,7 +44,7 @@ def agree(
     reach, is_behind, mark = _reach(feed, standing)
     own = announcement(grid, reach, is_behind, *standing, *mark)
     announced, *routed = yield from scatter(grid, own, *router.route(feed, reach))
-    router.hold(Routed(*routed))
+    router.hold(*routed)
     reaches, behind, trusts, dense, spread_lengths, tickets, *marks = by_worker(announced)
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log

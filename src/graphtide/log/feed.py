@@ -6,6 +6,9 @@ sends out does not grow with the square of the workers. Parcels go to them by tu
 What is offered has no gaps, and has been checked against its cut. A record that is not a valid
 batch takes its position and changes nothing, for every reader alike. At most `MAX_HELD_BYTES` are
 held or on their way, and more for each further core of the worker.
+
+Every worker is sent every removal of a vertex, so the feeders share one allowance of them for each
+window. A batch that exceeds it waits until it is the first of a window, as only one can be.
 """
 
 import asyncio
@@ -23,7 +26,7 @@ from graphtide.log.cuts import Trimmed, follow
 from graphtide.log.messages import Cut, Location, Placement
 from graphtide.log.parcels import ByteBudget, fetch, unpack
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.updates import Batch, Schema, decode
+from graphtide.protocol.updates import Batch, Op, Schema, decode
 
 MAX_HELD_BYTES = 64 << 20
 MAX_OFFERED_BYTES = 12 << 20  # routing a window takes about ten times its batches' memory
@@ -31,6 +34,7 @@ MAX_OFFERED_BYTES = 12 << 20  # routing a window takes about ten times its batch
 # which is 1.4 s of 1.5M updates a second.
 HELD_BYTES_PER_FURTHER_CORE = 16 << 20
 OFFERED_BYTES_PER_FURTHER_CORE = 6 << 20
+MAX_OFFERED_REMOVALS = 1 << 19  # of vertices, by all feeders together
 BEHIND_MS = 500
 LEAST_FEEDERS = 32
 WORKERS_PER_FEEDER = 16  # beyond that
@@ -52,6 +56,7 @@ class _Held(NamedTuple):
     position: int
     batch: Batch | None
     cost_bytes: int
+    removals: int  # of vertices
 
 
 class _Step(NamedTuple):
@@ -66,7 +71,7 @@ class _Stretch:
     """All that belongs to one `seek`. Guarded by the feed's lock, but for the budgets."""
 
     def __init__(self, position: int, max_held_bytes: int) -> None:
-        self.offered = position
+        self.taken = self.offered = position
         self.offered_ms = 0
         self.newest: Cut | None = None
         self.held: deque[_Held] = deque()
@@ -111,9 +116,11 @@ class LogFeed:
         with self._changed:
             if stretch.trimmed:
                 raise stretch.trimmed
-            offered_bytes = 0
+            offered_bytes, removals_left = 0, MAX_OFFERED_REMOVALS // self._feeders
             for held in stretch.held:
-                if offered_bytes > self._max_offered_bytes:
+                if held.position > stretch.taken + 1:
+                    removals_left -= held.removals
+                if offered_bytes > self._max_offered_bytes or removals_left < 0:
                     return Offer(held.position - 1, behind=True)
                 offered_bytes += held.cost_bytes
             newest = stretch.newest
@@ -146,6 +153,7 @@ class LogFeed:
         with self._changed:
             if position > stretch.offered:
                 raise RuntimeError(f"position {position} is beyond the offer, {stretch.offered}")
+            stretch.taken = max(stretch.taken, position)
             while stretch.held and stretch.held[0].position <= position:
                 taken.append(stretch.held.popleft())
             while stretch.audits and stretch.audits[0].position <= position:
@@ -220,16 +228,17 @@ class LogFeed:
         stretch.fetching.release(_fetch_bytes(placement.location))
         batches, cost_bytes = dict(enumerate(unpack(record))), _cost_bytes(placement)
         return [
-            _Held(position, self._decode(batches.get(slot, b""), position), cost_bytes)
+            self._decode(batches.get(slot, b""), position, cost_bytes)
             for position, slot in enumerate(placement.slots, first)
         ]
 
-    def _decode(self, encoded: bytes, position: int) -> Batch | None:
+    def _decode(self, encoded: bytes, position: int, cost_bytes: int) -> _Held:
         try:
-            return decode(encoded, self._schema)
+            batch = decode(encoded, self._schema)
         except InvalidInput as error:
             logger.warning("position %d holds no valid batch, and is skipped: %s", position, error)
-            return None
+            return _Held(position, None, cost_bytes, 0)
+        return _Held(position, batch, cost_bytes, batch.op.tobytes().count(Op.REMOVE_VERTEX))
 
     async def _advance(self, stretch: _Stretch, steps: asyncio.Queue[_Step]) -> None:
         """Move the offer on, as the fetches complete in order."""

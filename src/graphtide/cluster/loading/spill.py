@@ -11,7 +11,8 @@ from typing import IO
 
 import numpy as np
 
-from graphtide.dataflow.exchange.routing import Routed, route
+from graphtide.dataflow.exchange.removals import NO_RECORDS, take_removals
+from graphtide.dataflow.exchange.routing import Routed, merge, route
 from graphtide.protocol.arrays import Bytes, Int64s
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Batch
@@ -34,10 +35,16 @@ class Spill:
             self._keep(batch, 0)
 
     def write_from_log(self, batches: list[tuple[int, Batch]]) -> None:
-        """Likewise for batches with their positions."""
+        """Likewise for batches with their positions, which `read_in_order` gives back.
+
+        Removals of vertices are written once, as a segment that is in every bucket.
+        """
         if batches:
             positions = np.repeat([at for at, _ in batches], [len(each.op) for _, each in batches])
-            self._keep(_join([each for _, each in batches]), positions)
+            joined = _join([each for _, each in batches])
+            removals, others, positions = take_removals(joined, positions)
+            self._append(Routed(removals, others.features[:0]), self._segments)
+            self._keep(others, positions)
 
     def read(self, buckets: Iterable[int]) -> Iterator[Routed]:
         for offset, size in (each for bucket in buckets for each in self._segments[bucket]):
@@ -46,14 +53,24 @@ class Spill:
                 raise OSError("the scratch file has been cut short")
             yield unpack(content, self._width)
 
+    def read_in_order(self, bucket: int, after: int) -> Routed:
+        """All of a bucket's records beyond a position, in the order of the log."""
+        nothing = (NO_RECORDS, np.zeros((0, self._width), np.float32))
+        records, features = map(np.concatenate, zip(nothing, *self.read([bucket]), strict=True))
+        return merge(records, features, after)
+
     def _keep(self, batch: Batch, positions: Int64s | int) -> None:
         by_bucket = route(batch, len(self._segments), positions, self._partitioner)
         for segments, routed in zip(self._segments, by_bucket, strict=True):
-            if len(routed.records):
-                offset = self._file.tell()
-                self._file.writelines(part.data for part in pack(routed))
-                segments.append((offset, self._file.tell() - offset))
+            self._append(routed, [segments])
         self._file.flush()
+
+    def _append(self, routed: Routed, buckets: list[list[tuple[int, int]]]) -> None:
+        if len(routed.records):
+            offset = self._file.tell()
+            self._file.writelines(part.data for part in pack(routed))
+            for segments in buckets:
+                segments.append((offset, self._file.tell() - offset))
 
 
 def pack(routed: Routed) -> list[Bytes]:

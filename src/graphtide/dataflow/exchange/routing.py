@@ -1,7 +1,8 @@
 """Turning batches into records for the owners of their vertices, and merging what arrives.
 
 Each batch is routed by one worker. Records keep their batch's position and their order within it,
-so an owner that sorts by position, stably, has them in the order of the log.
+so an owner that sorts by position, stably, has them in the order of the log. Removals of vertices
+are for every owner, and come first in their batch: see `graphtide.dataflow.exchange.removals`.
 
 Batches are routed before the window's end is agreed, and so by a spread list that may be about to
 grow. That only adds records, for the owner of an edge's senior end, who drops them.
@@ -13,7 +14,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.exchange.tables import Table
+from graphtide.dataflow.exchange.removals import NO_RECORDS, has_removals, take_removals
+from graphtide.dataflow.exchange.tables import Broadcast, Table
 from graphtide.dataflow.ports import Feed, Garbled
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import (
@@ -45,6 +47,13 @@ class Routed(NamedTuple):
     records: Int64s  # [n, 3]
     features: Float32s  # one row for each record that sets features, in order
 
+    def with_removals(self, removals: Int64s, pool: Pool | None = None) -> "Routed":
+        """These records and the removals of their batches. Records that were in order still are."""
+        if len(removals) == 0:
+            return self
+        joined = Routed(np.concatenate([removals, self.records]), self.features)
+        return _sort(joined, pool or Pool())
+
     def is_sound(self, pool: Pool | None = None) -> bool:
         """Whether kernels may see it. Anything that was received must be asked first."""
         records = np.require(self.records, np.int64, ["C", "W", "A"])
@@ -69,25 +78,33 @@ class Router:
         self._routed_to = min(positions)
         self._held = Routed(np.zeros((0, 3), np.int64), np.zeros((0, graph.width), np.float32))
 
-    def route(self, feed: Feed, reach: int) -> list[Table]:
-        """Each worker's records and features, of the batches up to `reach` not yet routed."""
+    def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
+        """What `hold` takes, for each worker, of the batches up to `reach` not yet routed."""
         graph, is_due = self._graph, self._positions < reach
         batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._routed_to]
         self._routed_to = max(self._routed_to, reach)
         positions = np.array([position for position, _ in batches], np.int64)
         joined, ends = _join([batch for _, batch in batches], graph.width, graph.pool)
+        removals = NO_RECORDS
+        if has_removals(joined):
+            positions = positions.repeat(np.diff(ends, prepend=0))
+            removals, joined, positions = take_removals(joined, positions)
+            ends = np.arange(len(positions)) + 1
         owners = _owners(joined, graph.workers, graph.partitioner, graph.pool)
         if graph.seniority:  # the owner of an edge's senior end keeps nothing of it
             lead = graph.seniority.ranks(joined.dst) - graph.seniority.ranks(joined.src)
             owners[0, (lead > 0) & (joined.op <= Op.REMOVE_EDGE)] = _NOBODY
             owners[1, lead < 0] = _NOBODY
         tables = _deal(_Addressed(joined, positions, ends, owners), graph.workers, graph.pool)
-        return [table.only_for(is_due) for table in tables]
+        return [*(table.only_for(is_due) for table in tables), Broadcast(removals)]
 
-    def hold(self, arrived: Routed) -> None:
+    def hold(self, records: Int64s, features: Float32s, removals: Int64s) -> None:
         """Keep what all routers had for this worker. Raises `Garbled` unless it is sound."""
-        if not arrived.is_sound(self._graph.pool):
+        arrived, pool = Routed(records, features), self._graph.pool
+        are_removals_sound = not len(removals) or Routed(removals, features[:0]).is_sound(pool)
+        if not (arrived.is_sound(pool) and are_removals_sound):
             raise Garbled("a peer's records are not those of any batch")
+        arrived = arrived.with_removals(removals, pool)
         if len(self._held.records):
             arrived = Routed(
                 np.concatenate([self._held.records, arrived.records]),
@@ -107,14 +124,18 @@ def route(
 ) -> list[Routed]:
     """What each partition gets of a batch, if no vertex is spread.
 
-    `positions` is one for the whole batch, or one for each update.
+    `positions` is one for the whole batch, or one for each update. Each partition gets its own
+    copy of every removal of a vertex, so take those out first if the partitions are many.
     """
     batch = Batch._make(np.require(column, None, ["C", "W", "A"]) for column in batch)
-    pool, positions = Pool(), np.array(positions, np.int64, ndmin=1)
+    pool, positions, removals = Pool(), np.array(positions, np.int64, ndmin=1), NO_RECORDS
+    if has_removals(batch):
+        removals, batch, positions = take_removals(batch, np.resize(positions, len(batch.op)))
     ends = np.arange(len(batch.op) + 1 - len(positions), len(batch.op) + 1)
     addressed = _Addressed(batch, positions, ends, _owners(batch, workers, partitioner, pool))
     records, features = _deal(addressed, workers, pool)
-    return [Routed(*part) for part in zip(records.split(), features.split(), strict=True)]
+    parts = zip(records.split(), features.split(), strict=True)
+    return [Routed(*part).with_removals(removals) for part in parts]
 
 
 def merge(records: Int64s, features: Float32s, after: int) -> Routed:
@@ -150,7 +171,7 @@ def _split(routed: Routed, position: int) -> tuple[Routed, Routed]:
 
 
 class _Addressed(NamedTuple):
-    """Batches one after another, and the workers that are to have each update."""
+    """Batches one after another, without removals of vertices, and who is to have each update."""
 
     updates: Batch
     positions: Int64s  # by batch
@@ -243,10 +264,6 @@ def _deal_block(
         detail = (
             addressed.positions[batch] << POSITION_SHIFT | op << OP_SHIFT | updates.kind[i] << 1
         )
-        if op == Op.REMOVE_VERTEX:  # any worker may hold its edges
-            for owner in range(cursors.shape[1] - _PADDING):
-                _give(records, cursors, owner, (src, 0, detail))
-            continue
         detail |= (src == dst) << LOOP_SHIFT
         _give(records, cursors, owners[0, i], (src, dst, detail | 1))
         if op != Op.SET_FEATURES:

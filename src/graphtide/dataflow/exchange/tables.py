@@ -1,4 +1,4 @@
-"""Exchanges of tables: each row goes to one worker, through the grid.
+"""Exchanges of tables: each row goes to one worker, or to all, through the grid.
 
 Every worker hears, at first or second hand, from every other, so each exchange is also a barrier.
 """
@@ -37,7 +37,13 @@ class Table(NamedTuple):
         return np.split(self.rows, self.counts.cumsum()[:-1])
 
 
-def scatter(grid: Grid, *tables: Table) -> Generator[Round, None, list[NDArray[Any]]]:
+class Broadcast(NamedTuple):
+    """Rows, [n, width], that every worker gets. They cross to each group once."""
+
+    rows: NDArray[Any]
+
+
+def scatter(grid: Grid, *tables: Table | Broadcast) -> Generator[Round, None, list[NDArray[Any]]]:
     """For each table, the rows that all workers had for this one.
 
     One sender's rows stay together and in order, and senders come in one order in all the tables.
@@ -45,7 +51,12 @@ def scatter(grid: Grid, *tables: Table) -> Generator[Round, None, list[NDArray[A
     numbers, places = range(len(tables)), len(grid.members)
     if grid.has_carriers:
         got = yield from _hop(grid, grid.carrier_peers, grid.carriers, tables, places)
-        tables = tuple(Table.sort(_rows_of(got, n), _places_of(got, n), places) for n in numbers)
+        tables = tuple(
+            Table.sort(_rows_of(got, n), _places_of(got, n), places)
+            if isinstance(table, Table)
+            else Broadcast(_rows_of(got, n))
+            for n, table in enumerate(tables)
+        )
     members = {member: range(place, place + 1) for place, member in enumerate(grid.members)}
     got = yield from _hop(grid, grid.members, members, tables, 1)
     return [_rows_of(got, number) for number in numbers]
@@ -73,20 +84,28 @@ def _hop(
     grid: Grid,
     peers: Sequence[int],
     carriers: Mapping[int, range],
-    tables: Sequence[Table],
+    tables: Sequence[Table | Broadcast],
     places: int,
 ) -> Generator[Round, None, list["_Parts"]]:
     """Give each carrier the rows for its range of workers, and take in those for our `places`.
 
-    A message is int64 counts [tables, places], followed by the rows of each table in turn. This
-    worker's own is never written out, since with few workers that is most of the rows.
+    A message is int64 counts [tables, places], followed by the rows of each table in turn. A
+    broadcast counts as being for the first place. This worker's own message is never written out,
+    since with few workers that is most of the rows.
     """
-    counts = np.stack([table.counts for table in tables])
+    counts = np.zeros((len(tables), max(to.stop for to in carriers.values())), np.int64)
+    for row, table in zip(counts, tables, strict=True):
+        if isinstance(table, Table):
+            row[:] = table.counts
+        elif len(table.rows):
+            row[[to.start for to in carriers.values()]] = len(table.rows)
     starts = [[0, *ends] for ends in counts.cumsum(axis=1).tolist()]
     messages = {}
     for peer, workers in carriers.items():
         rows = [
             table.rows[at[workers.start] : at[workers.stop]]
+            if isinstance(table, Table)
+            else table.rows
             for table, at in zip(tables, starts, strict=True)
         ]
         if peer == grid.index or any(map(len, rows)):
@@ -140,10 +159,12 @@ class _Messages:
 
     def outgoing(self, peer: int) -> Iterator[Bytes]:
         if parts := self._messages.get(peer):
-            arrays = (parts.counts, *parts.rows)
-            message = np.concatenate([array.ravel().view(np.uint8) for array in arrays])
-            for first in range(0, len(message), MAX_CHUNK_BYTES):
-                yield message[first : first + MAX_CHUNK_BYTES]
+            arrays = [array.ravel().view(np.uint8) for array in (parts.counts, *parts.rows)]
+            if sum(map(len, arrays)) <= MAX_CHUNK_BYTES:  # a larger one is not copied for each peer
+                arrays = [np.concatenate(arrays)]
+            for array in arrays:
+                for first in range(0, len(array), MAX_CHUNK_BYTES):
+                    yield array[first : first + MAX_CHUNK_BYTES]
 
     def receive(self, peer: int, chunk: Bytes) -> None:
         self._chunks[peer].append(chunk.copy())

@@ -1,0 +1,51 @@
+"""Removals of vertices, which every worker must see, since any may hold the vertex's edges.
+
+They travel apart from the other records, as one table for all. That loses their places within
+their batch, so each batch is first reduced to one with the same effect: its removals, and then
+those of its other updates that no later removal in it undoes. No reader sees part of a batch.
+"""
+
+import numpy as np
+
+from graphtide.graph.index import Index
+from graphtide.graph.records import OP_SHIFT, POSITION_SHIFT
+from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.protocol.updates import Batch, Op
+
+NO_RECORDS = np.zeros((0, 3), np.int64)
+
+_UPDATE_BITS = 32
+
+
+def has_removals(updates: Batch) -> bool:
+    """Whether any of the updates removes a vertex."""
+    return bool(updates.op.max(initial=0) == Op.REMOVE_VERTEX)
+
+
+def take_removals(updates: Batch, positions: Int64s) -> tuple[Int64s, Batch, Int64s]:
+    """The removals' records, the updates that outlast them, and those updates' positions.
+
+    `positions` has one for each update, and does not fall.
+    """
+    removals = np.flatnonzero(updates.op == Op.REMOVE_VERTEX)
+    details = positions[removals] << POSITION_SHIFT | int(Op.REMOVE_VERTEX) << OP_SHIFT
+    records = np.stack([updates.src[removals], np.zeros_like(details), details], axis=1)
+    lasts = ~_are_undone(updates, positions, removals)
+    op, src, dst, kind, features = updates
+    rows = features[lasts[op == Op.SET_FEATURES]]
+    return records, Batch(op[lasts], src[lasts], dst[lasts], kind[lasts], rows), positions[lasts]
+
+
+def _are_undone(updates: Batch, positions: Int64s, removals: Int64s) -> Bools:
+    """Which updates remove a vertex, or name one that their batch goes on to remove."""
+    undone: Bools = updates.op == Op.REMOVE_VERTEX
+    removed = Index()
+    keys = np.sort(removed.add(updates.src[removals]) << _UPDATE_BITS | removals)
+    for ids, matter in ((updates.src, ~undone), (updates.dst, updates.op <= Op.REMOVE_EDGE)):
+        numbers = removed.find(ids.copy()) * matter
+        named = np.flatnonzero(numbers)
+        vertices = numbers[named] << _UPDATE_BITS
+        batch_ends = positions.searchsorted(positions[named], side="right")
+        next_removals = keys.searchsorted(vertices | named)
+        undone[named] |= next_removals < keys.searchsorted(vertices | batch_ends)
+    return undone

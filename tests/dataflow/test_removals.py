@@ -1,0 +1,57 @@
+"""Removing vertices costs no worker more for there being many workers."""
+
+import tempfile
+import tracemalloc
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from graphtide.client.columns import vertex_updates
+from graphtide.cluster.loading.spill import Spill
+from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.exchange.routing import Router
+from graphtide.dataflow.exchange.tables import scatter
+from graphtide.graph.partition import Partition
+from graphtide.protocol.partition import UNKEYED
+from graphtide.protocol.updates import Op, Schema, check
+
+REMOVALS = 100_000
+RECORDS_BYTES = 24 * REMOVALS
+BATCH = check(vertex_updates(Op.REMOVE_VERTEX, np.arange(REMOVALS)), Schema(4))
+
+
+def send_to_all_at_once(workers):
+    """Both hops of a worker that has the batch. Returns the bytes sent, and the records kept."""
+    router, sent_bytes = Router(Partition(4, workers), [0] * workers), 0
+    feed = SimpleNamespace(peek=lambda _: [(1, BATCH)])
+    rounds = scatter(Grid(0, workers), *router.route(feed, 1))
+    try:
+        while exchange := next(rounds):
+            unsent = [chunk for peer in exchange.peers for chunk in exchange.outgoing(peer)]
+            sent_bytes += sum(map(len, unsent))
+    except StopIteration as done:
+        router.hold(*done.value)
+    return sent_bytes, router.release(0, 1).records
+
+
+@pytest.mark.parametrize("workers", [16, 250])
+def test_removals_are_made_once_and_sent_once_to_each_peer(workers):
+    send_to_all_at_once(1)  # which compiles
+    tracemalloc.start()
+    try:
+        sent_bytes, records = send_to_all_at_once(workers)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert len(records) == REMOVALS
+    assert peak_bytes < 10 * RECORDS_BYTES
+    assert sent_bytes < 1.01 * len(Grid(0, workers).peers) * RECORDS_BYTES
+
+
+def test_a_backup_writes_removals_once_for_all_partitions():
+    with tempfile.TemporaryFile() as file:
+        spill = Spill(file, 50, 4, UNKEYED)
+        spill.write_from_log([(1, BATCH)])
+        assert file.tell() < 1.01 * RECORDS_BYTES
+        assert len(spill.read_in_order(49, after=0).records) == REMOVALS
