@@ -17,7 +17,8 @@ from tests.lab.bench.test_judging import RIGHT, SCENARIO, record
 )
 def test_a_failed_audit_fails_a_soak(monkeypatch, at_the_end, before_a_kill, unmet):
     outage = Outage(Victim.WORKER, Blow.KILL, "worker-1", [], 5, 10, audit_failures=before_a_kill)
-    evidence = Evidence(0, record(), Mock(), [outage], None, None, Mock(audit_failures=at_the_end))
+    status = Mock(audit_failures=at_the_end)
+    evidence = Evidence(0, record(), Mock(), [outage], None, None, None, status)
     monkeypatch.setattr(soak, "gather_evidence", lambda *_: evidence)
     monkeypatch.setattr(soak, "check_answers", lambda *_: (RIGHT, RIGHT))
     monkeypatch.setattr(soak, "periods", lambda *_: [])

@@ -24,17 +24,16 @@ def plant(applications: int) -> None:
     apply, calls = HubAggregates._apply, itertools.count()
 
     def with_bug(graph, inputs, takers, arcs):
-        is_on_hub = graph.lists.lengths(arcs.vertices) > HUB_ARCS
+        is_on_hub = graph.lists.lengths(graph.hubs.vertices.array[arcs.vertices]) > HUB_ARCS
         shows = inputs.versions.rows[arcs.neighbours].any(axis=1) & (arcs.copies != 0)
-        victims = np.flatnonzero(is_on_hub & shows & takers[graph.hubs.slots.array[arcs.vertices]])
+        victims = np.flatnonzero(is_on_hub & shows & takers[arcs.vertices])
         times = np.ones(len(arcs.copies), np.int64)
         if len(victims) and next(calls) % CALLS_PER_MISTAKE == 0:
             times[victims[0]] = applications
         return Arcs._make(column.repeat(times) for column in arcs)
 
     def apply_with_bug(hubs, inputs, takers, changed, pushes):
-        changed = [with_bug(hubs._graph, inputs, takers, arcs) for arcs in changed]
-        return apply(hubs, inputs, takers, changed, pushes)
+        return apply(hubs, inputs, takers, with_bug(hubs._graph, inputs, takers, changed), pushes)
 
     HubAggregates._apply = apply_with_bug
     # A slow machine makes large windows, which are dense and have no delta to get wrong.
