@@ -43,6 +43,7 @@ check against the model's own output could not see it, because it left the weigh
 
 Refusing by signature alone would refuse PyG's `GraphSAGE`, which accepts `edge_weight` and ignores it, and would miss
 a model that reads `data.edge_weight`. So the trace now passes both `edge_weight` and `edge_attr`, and refuses any use of
-either. Any other argument of a user's own `forward` is refused by name. We considered letting PyG's `GCN` through with a
+either. At first any other argument of a user's own `forward` was refused by name, which also refused a GraphSAGE
+with an unused `batch=None`. Now one whose default is `None` gets weights too, and is refused only if it is used. We considered letting PyG's `GCN` through with a
 warning, since it is often trained unweighted. But a warning is easily missed, and the cost is wrong answers, so the
 user says so with `omit=`.

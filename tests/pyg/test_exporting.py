@@ -144,6 +144,28 @@ def test_an_argument_that_serving_lacks_is_refused_unless_it_is_omitted(build, n
     assert load_model(path.read_bytes()).output_width == 4
 
 
+def sage_with_forward(forward):
+    model = with_forward(forward)
+    model.conv = nn.SAGEConv(4, 4)
+    return model
+
+
+UNABLE_TO_USE_WEIGHTS = [
+    lambda: nn.GraphSAGE(4, 4, num_layers=2, aggr=["mean", "max"]),
+    lambda: nn.GIN(4, 4, 2),
+    lambda: sage_with_forward(lambda m, x, e, edge_weight=None: m.conv(x, e)),
+    lambda: sage_with_forward(lambda m, x, e, batch=None: m.conv(x, e)),
+    lambda: sage_with_forward(lambda m, x, e, **more: m.conv(x, e, **more)),
+    lambda: with_forward(lambda m, x, e, relu=False: m.conv(x.relu() if relu else x, e)),
+]
+
+
+@pytest.mark.parametrize("build", UNABLE_TO_USE_WEIGHTS)
+def test_an_optional_argument_that_cannot_weigh_edges_need_not_be_omitted(build, tmp_path):
+    graphtide.export(build(), path := tmp_path / "model")
+    assert load_model(path.read_bytes()).output_width == 4
+
+
 def test_another_method_and_a_width_can_be_named(tmp_path):
     class Predictor(torch.nn.Module):
         def __init__(self):

@@ -59,8 +59,8 @@ def export(
     features, edges = _probe(width or _first_width(model), kinds or 3, feature_limit)
     x, graph = torch.tensor(features), _as_tensors(edges, direction, kinds)
     omit = {omit} if isinstance(omit, str) else set(omit)
-    ones = torch.ones(graph["edge_index"].shape[1], dtype=x.dtype)
-    inputs = Inputs(x, graph, {name: ones.clone() for name in _EDGE_ATTRIBUTES if name not in omit})
+    attributes = {name: _unit_weights(graph) for name in _EDGE_ATTRIBUTES if name not in omit}
+    inputs = Inputs(x, graph, attributes)
     steps, expected = trace(model, _call(model, method, inputs, omit), inputs)
     content = save_chain(Chain(features.shape[1], direction, steps))
     _check(content, feature_limit, features, edges, expected.numpy())
@@ -132,10 +132,23 @@ def _as_tensors(edges: Int64s, direction: Direction, kinds: int | None) -> dict[
     return {name: torch.tensor(array) for name, array in graph.items()}
 
 
+def _unit_weights(graph: dict[str, Tensor]) -> Tensor:
+    return torch.ones(graph["edge_index"].shape[1], dtype=torch.float64)
+
+
+def _can_use_weights(model: torch.nn.Module) -> bool:
+    convolutions = (each for each in model.modules() if isinstance(each, nn.MessagePassing))
+    names = (name for each in convolutions for name in inspect.signature(each.forward).parameters)
+    return any(name in _EDGE_ATTRIBUTES for name in names)
+
+
 def _call(
     model: torch.nn.Module, method: str, inputs: Inputs, omit: Collection[str]
 ) -> Callable[[], object]:
-    """Raises `InvalidInput` if the method takes an argument that serving would leave out."""
+    """Raises `InvalidInput` if the method needs an argument that serving would leave out.
+
+    An optional one that might be weights by another name is added to the inputs' attributes.
+    """
     function = getattr(model, method.replace("__call__", "forward"))
     parameters = list(inspect.signature(function).parameters.values())
     if isinstance(model, nn.Sequential) and method in ("__call__", "forward"):  # which takes *args
@@ -150,9 +163,11 @@ def _call(
         name = parameter.name
         is_variadic = parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD)
         is_required = parameter.default is parameter.empty and not is_variadic
+        if parameter.default is None and not is_pygs and name not in omit:
+            inputs.attributes.setdefault(name, _unit_weights(inputs.graph))
         if name in inputs.attributes:
             keywords[name] = inputs.attributes[name]
-        elif name not in omit and (is_required or not is_pygs):
+        elif name not in omit and (is_required or (is_variadic and _can_use_weights(model))):
             raise InvalidInput(f"cannot export the model: {not_served(name)}")
         elif is_required:
             keywords[name] = None
