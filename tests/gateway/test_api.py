@@ -218,6 +218,11 @@ def test_a_stores_connections_are_in_the_metrics(rig: Rig, curl: Curl) -> None:
         eventually(lambda: series(curl.get("/metrics").body)["dropped_strangers", "store"] == 1)
 
 
+def test_files_that_can_grow_are_in_the_metrics(curl: Curl) -> None:
+    names = ("store_disk_free_bytes", "output_bytes", "kernel_versions")
+    eventually(lambda: all(series(curl.get("/metrics").body).get((name,)) for name in names))
+
+
 def test_large_bodies_take_turns_and_small_ones_pass_them(curl: Curl) -> None:
     large, address = b'{"ids": [1]}'.ljust(SMALL_BODY_BYTES + 1), urlsplit(curl.url)
     head = (

@@ -125,7 +125,7 @@ def _counts(worker: WorkerStatus) -> _Counts:
 def cluster_metrics(sample: Sample, totals: Totals) -> bytes:
     seen = overview(sample, None)
     gauges = [*_of_log(sample), *_of_replicas(sample, seen), *_of_relays(seen.relays)]
-    return _render([*gauges, *_of_totals(sample, totals)])
+    return _render([*gauges, *_of_files(sample), *_of_totals(sample, totals)])
 
 
 def connection_metrics(sample: Sample, own: Connections, backlog: Backlog) -> bytes:
@@ -135,7 +135,7 @@ def connection_metrics(sample: Sample, own: Connections, backlog: Backlog) -> by
         "reads": [],
         "exchange": [],
         "relay": [each.connections for each in sample.relays if each.connections],
-        "store": sample.stores,
+        "store": [each.connections for each in sample.stores],
     }
     for worker in sample.workers:
         for port, connections in worker.connections.items():
@@ -226,6 +226,18 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
         for state in ("fresh", "stale", "starting", "silent")
     ]
     yield _family(GaugeMetricFamily, "workers", "Seats.", ("replica", "phase", "state"), counts)
+
+
+def _of_files(sample: Sample) -> Iterator[Metric]:
+    if stores := sample.stores:
+        free_bytes = min(each.free_bytes for each in stores)
+        yield _gauge("store_disk_free_bytes", "The least room on any store's disk.", free_bytes)
+        upload_bytes = max(each.upload_bytes for each in stores)
+        yield _gauge("store_upload_bytes", "The most in any store's open uploads.", upload_bytes)
+        output_bytes = max(each.output_bytes for each in stores)
+        yield _gauge("output_bytes", "The largest output.log of a node with a store.", output_bytes)
+    versions = max((each.kernel_versions for each in sample.workers), default=0)
+    yield _gauge("kernel_versions", "The most versions in any worker's kernel cache.", versions)
 
 
 def _of_relays(relays: RelaysOverview) -> Iterator[Metric]:

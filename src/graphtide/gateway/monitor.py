@@ -17,9 +17,8 @@ from graphtide.log.questions import if_answered
 from graphtide.log.registry import Registry
 from graphtide.log.servers.setup import stream_health
 from graphtide.log.streams import StreamHealth
-from graphtide.node.listener import Connections
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
-from graphtide.node.store.status import gather_store_connections
+from graphtide.node.store.status import StoreStatus, gather_store_status
 from graphtide.node.worker.status import WorkerStatus, gather_status
 
 ANSWER_TIMEOUT_S = 1.0
@@ -37,7 +36,7 @@ class Sample:
     streams: dict[str, StreamHealth | None]
     workers: list[WorkerStatus]  # and spares
     relays: list[RelayStatus]  # all that are listed, even those that did not answer
-    stores: list[Connections] = field(default_factory=list)
+    stores: list[StoreStatus] = field(default_factory=list)
     health: HealthReport = field(default_factory=HealthReport)
 
 
@@ -59,7 +58,7 @@ class Monitor:
             stream_health(log),
             gather_status(log, None, ANSWER_TIMEOUT_S),  # nobody knows how many spares to expect
             if_answered(gather_relay_status(log, ANSWER_TIMEOUT_S / 2)),
-            gather_store_connections(log, ANSWER_TIMEOUT_S),
+            gather_store_status(log, ANSWER_TIMEOUT_S),
         )
         (lineup, sequencer, streams, workers, relays, stores), health = await asyncio.gather(
             answers, gather_reports(log)

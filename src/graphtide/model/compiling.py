@@ -17,6 +17,7 @@ import xxhash
 
 CACHED_VERSIONS = 16
 
+_VERSION_PATTERN = "[0-9a-f]" * 16
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
@@ -39,6 +40,12 @@ def inline(function: _Function) -> _Function:
 def uncompiled(function: Callable[..., Any]) -> Callable[..., Any]:
     """An `inline` function as it was written, for Python to call. Arithmetic works on arrays."""
     return cast(Callable[..., Any], cast(Any, function).py_func)
+
+
+@cache
+def count_cached_versions() -> int:
+    """How many versions of the code had kernels on the disk when this was first asked."""
+    return len(list(Path(_cache_folder()).parent.glob(_VERSION_PATTERN)))
 
 
 def _without_literals(dispatcher: Any) -> Any:
@@ -69,7 +76,7 @@ def _evict_old_versions(current: Path) -> None:
     """Keep the versions that were used last. A process that loses its cache compiles again."""
     current.mkdir(exist_ok=True)
     os.utime(current)
-    versions = sorted(current.parent.glob("[0-9a-f]" * 16), key=os.path.getmtime)
+    versions = sorted(current.parent.glob(_VERSION_PATTERN), key=os.path.getmtime)
     for old in versions[:-CACHED_VERSIONS]:
         shutil.rmtree(old)
 

@@ -11,7 +11,7 @@ import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -44,6 +44,20 @@ class Folder:
         sync(path.parent)
         for partial in path.glob(f"*{_PARTIAL}"):
             partial.unlink()
+
+    @property
+    def free_bytes(self) -> int:
+        """On the folder's disk."""
+        return shutil.disk_usage(self._path).free
+
+    @property
+    def upload_bytes(self) -> int:
+        """The room that uploads in progress have taken."""
+        size_bytes = 0
+        for partial in self._path.glob(f"*{_PARTIAL}"):
+            with suppress(FileNotFoundError):  # it has just ended
+                size_bytes += partial.stat().st_size
+        return size_bytes
 
     def blobs(self) -> set[Blob]:
         named = (Blob.parse(path.name) for path in self._path.iterdir())
@@ -120,7 +134,7 @@ class Folder:
 
     def check_room(self, size_bytes: int) -> None:
         """Raises `StorageError` if the disk is too full."""
-        free_bytes = shutil.disk_usage(self._path).free
+        free_bytes = self.free_bytes
         if free_bytes - size_bytes < self._reserve_bytes:
             raise StorageError(
                 f"the disk has no room for {size_bytes:,} bytes: {free_bytes:,} are free, "

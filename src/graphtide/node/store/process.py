@@ -7,6 +7,8 @@ one, but cannot pass off a wrong one. It has nothing to flush, so any signal may
 
 import asyncio
 import logging
+import os
+import sys
 import threading
 from pathlib import Path
 
@@ -23,7 +25,7 @@ from graphtide.node.logs import log_as_json
 from graphtide.node.startup import crash, read_config
 from graphtide.node.store.config import StoreConfig
 from graphtide.node.store.server import StoreServer
-from graphtide.node.store.status import CONNECTIONS_SUBJECT
+from graphtide.node.store.status import STATUS_SUBJECT, StoreStatus
 from graphtide.node.store.upkeep import Upkeep, scrub
 
 logger = logging.getLogger(__name__)
@@ -50,9 +52,15 @@ async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
     def encoded_holdings() -> bytes:
         return msgspec.msgpack.encode(Holdings(store.name, folder.verified()))
 
+    def encoded_status() -> bytes:
+        output_bytes = os.fstat(sys.stderr.fileno()).st_size
+        return msgspec.msgpack.encode(
+            StoreStatus(CONNECTIONS["store"], folder.free_bytes, folder.upload_bytes, output_bytes)
+        )
+
     with (
         answering(log, HOLDINGS_SUBJECT, encoded_holdings),
-        answering(log, CONNECTIONS_SUBJECT, lambda: msgspec.msgpack.encode(CONNECTIONS["store"])),
+        answering(log, STATUS_SUBJECT, encoded_status),
     ):
         await check_format(Registry(log))  # before anything is taken for garbage
         await Upkeep(store, folder, config, Registry(log)).run()

@@ -1,4 +1,4 @@
-"""What stores say about their ports when asked over the log's connection."""
+"""What stores say about their ports and their nodes' disks when asked over the log's connection."""
 
 import msgspec
 
@@ -6,16 +6,23 @@ from graphtide.log.connection import Log
 from graphtide.log.questions import canvass
 from graphtide.node.listener import Connections
 
-CONNECTIONS_SUBJECT = "stores.connections"
+STATUS_SUBJECT = "stores.status"
 
 
-async def gather_store_connections(log: Log, timeout_s: float) -> list[Connections]:
-    """Those of each store that answers in time."""
-    answers: list[Connections] = []
+class StoreStatus(msgspec.Struct):
+    connections: Connections
+    free_bytes: int  # on its disk
+    upload_bytes: int  # in files that are not yet whole
+    output_bytes: int  # in the file that its node's processes log to; 0 if that is a pipe
+
+
+async def gather_store_status(log: Log, timeout_s: float) -> list[StoreStatus]:
+    """That of each store that answers in time."""
+    answers: list[StoreStatus] = []
 
     def take(answer: bytes) -> bool:
-        answers.append(msgspec.msgpack.decode(answer, type=Connections))
+        answers.append(msgspec.msgpack.decode(answer, type=StoreStatus))
         return False
 
-    await canvass(log, [CONNECTIONS_SUBJECT], take, timeout_s)
+    await canvass(log, [STATUS_SUBJECT], take, timeout_s)
     return answers

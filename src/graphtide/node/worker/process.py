@@ -36,6 +36,7 @@ from graphtide.log.registry import (
     read_description,
 )
 from graphtide.log.snapshots.saving import Snapshots, open_storage
+from graphtide.model.compiling import count_cached_versions
 from graphtide.model.files import load_model
 from graphtide.model.threads import Pool
 from graphtide.model.weights import Model
@@ -220,6 +221,7 @@ class _Running(NamedTuple):
         if isinstance(self.driver.feed, LogFeed):
             status.log_buffer_bytes = self.driver.feed.held_bytes
         status.memory_limit_bytes = self.capacity.limit_bytes
+        status.kernel_versions = count_cached_versions()
         status.fullness = self.capacity.fullness
         status.largest_hubs = self.driver.largest_hubs
         status.snapshots_saved = self.snapshotter.saved

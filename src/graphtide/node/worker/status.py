@@ -60,6 +60,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     resident_bytes: int = 0
     log_buffer_bytes: int = 0
     memory_limit_bytes: int = 0
+    kernel_versions: int = 0  # in the cache on its disk, when it started
     fullness: dict[str, float] = {}  # the fraction used of each limit
     largest_hubs: dict[int, int] = {}  # degrees, by id
     snapshots_saved: int = 0
