@@ -34,6 +34,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [worker-recovery.md](worker-recovery.md): generations, spares, and how long recovery takes
 - [freshness-and-pacing.md](freshness-and-pacing.md): proving freshness, and resting between windows
 - [dividing-a-machine.md](dividing-a-machine.md): how many cores a worker gets, through restarts and resizes
+- [removing-many-vertices.md](removing-many-vertices.md): one legal write that took gigabytes at every replay
 - [admitting-by-memory.md](admitting-by-memory.md): refusing writes while there is still room, and naming a crash loop
 - [sharing-a-core.md](sharing-a-core.md): reads, windows and snapshots in one process
 - [read-path.md](read-path.md): fewer messages for each read

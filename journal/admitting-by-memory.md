@@ -74,8 +74,8 @@ cannot know of the watchdog they still crash, and `status` names the loop. Growt
   free, up to a tenth of its limit. With a twentieth, the dense graph took no edge after half had been removed. If the memory is not
   reused after all, the worst that follows is a restart, into a smaller graph.
 - **Removing every vertex in one batch** took 90 bytes for each arc. They are now taken out 65,536 arcs at a time, but the window
-  still lists every arc that went. For all of a full graph of 8.9M edges, the peak was 1,053 MiB: **over the limit**. Nothing
-  bounds that yet, so the docs say to remove a part at a time.
+  still lists every arc that went. For all of a full graph of 8.9M edges, the peak was 1,053 MiB: **over the limit**. The window no
+  longer lists them, and [the peak has another cause now](removing-many-vertices.md#removing-every-vertex).
 
 ## What it costs
 
