@@ -1,7 +1,8 @@
-"""Fits the prices in `lab/capacity/prices.py` to `benchmarks/results/fleet.csv`, and shows the fit.
+"""Fits the prices in `lab/capacity/prices.py` to `benchmarks/results/`, and shows each fit.
 
-It uses the runs of `steady` that saved 95% of their updates, except the early ones, whose windows
-had twice the rounds.
+`workers.csv` has single workers of `steady`, as `one_of_many.py`, `dataflow.py` and `bench`
+measured them. From `fleet.csv` it compares the runs of `steady` that saved 95% of their updates,
+except the early ones, whose windows had twice the rounds.
 """
 
 import csv
@@ -11,41 +12,78 @@ import numpy as np
 from scipy.optimize import nnls
 
 from graphtide.lab.bench.marketplace import SHARE_EDGES, SHARE_VERTICES
-from graphtide.lab.capacity import prices
-from graphtide.lab.capacity.planning import WINDOW_S
+from graphtide.lab.capacity.planning import WINDOW_S, estimate
 from graphtide.lab.capacity.work import Demand, Work, work
 
-RUNS = Path(__file__).parent / "results" / "fleet.csv"
+RESULTS = Path(__file__).parent / "results"
+FLEET_WIDTH = 16
+EMPTY_WORKER_MIB = 200
+FLEET_SLOWNESS = 2  # its most crowded core, over one of the machine of `workers.csv`
+
+# Each is a field of `Work`, and the power of the width by which it is multiplied.
+MEMORY_TERMS = [("vertices", 0), ("vertices", 1), ("arcs", 0), ("mirrors", 0), ("mirrors", 1)]
+WINDOW_TERMS = [("records_per_second", 0), ("outputs_per_second", 1), ("rows_per_second", 0)]
+WINDOW_TERMS += [("rows_per_second", 1), ("scanned_per_second", 0), ("scanned_per_second", 1)]
+
+Run = dict[str, str]
 
 
-def fleet_runs() -> list[dict[str, str]]:
-    with RUNS.open() as file:
+def runs_in(name: str) -> list[Run]:
+    with (RESULTS / name).open() as file:
         return list(csv.DictReader(file))
 
 
-def is_fitted(run: dict[str, str]) -> bool:
+def fleet_runs() -> list[Run]:
+    return runs_in("fleet.csv")
+
+
+def is_fitted(run: Run) -> bool:
     is_plain = (run["workload"], run["is_early"], run["event"]) == ("steady", "no", "")
     return is_plain and float(run["saved"]) >= 0.95 * float(run["offered"])
 
 
-def work_of(run: dict[str, str]) -> Work:
-    shares = float(run["shares"])
-    rates = float(run["saved"]), float(run["ids_read"])
-    demand = Demand(shares * SHARE_VERTICES, shares * SHARE_EDGES, *rates, prices.MEASURED_WIDTH)
-    return work(demand, int(run["workers"]), WINDOW_S)
+def demand_of(run: Run) -> Demand:
+    shares, rates = float(run["shares"]), (float(run["saved"]), float(run.get("ids_read", 0)))
+    edges = shares * SHARE_EDGES * float(run.get("density", 1))
+    return Demand(shares * SHARE_VERTICES, edges, *rates, int(run.get("width", FLEET_WIDTH)))
 
 
-def fit(name: str, terms: list[tuple[float, ...]], measured: list[float]) -> None:
-    table, scale = np.array(terms), np.max(terms, axis=0)
-    found = nnls(table / scale, np.array(measured))[0] / scale
-    print(name, *(f"{price:.2g}" for price in found))
-    print("  fitted over measured:", *(table @ found / measured).round(2))
+def work_of(run: Run) -> Work:
+    return work(demand_of(run), int(run["workers"]), WINDOW_S)
+
+
+def fit(names: list[str], terms: list[list[float]], measured: list[float]) -> None:
+    """It is the relative errors whose squares are least."""
+    table = np.array(terms) / np.array(measured)[:, np.newaxis]
+    scale = table.max(axis=0)
+    found = nnls(table / scale, np.ones(len(table)))[0] / scale
+    print(*(f"{name}: {price:.2g}" for name, price in zip(names, found, strict=True)), sep="\n")
+    print("  fitted over measured:", *(table @ found).round(2), end="\n\n")
+
+
+def fit_workers(terms: list[tuple[str, int]], column: str, unit: float, less: float = 0) -> None:
+    runs = [run for run in runs_in("workers.csv") if run[column]]
+    fit(
+        [name + ", for each column" * power for name, power in terms],
+        [[getattr(work_of(run), n) * int(run["width"]) ** p for n, p in terms] for run in runs],
+        [(float(run[column]) - less) * unit for run in runs],
+    )
+
+
+def compare_with_fleet() -> None:
+    print("workers, updates a second, whether it held, and cores: on the busiest, and by the plan")
+    for run in filter(is_fitted, fleet_runs()):
+        planned = estimate(demand_of(run), int(run["workers"])).busy_cores
+        print(run["workers"], run["saved"], run["holds"], run["busiest_cores"], f"{planned:.2f}")
 
 
 if __name__ == "__main__":
-    runs = list(filter(is_fitted, fleet_runs()))
-    works, width = list(map(work_of, runs)), prices.MEASURED_WIDTH
-    cpu = [prices.cpu_terms(each, width) for each in works]
-    fit("CPU", cpu, [float(run["busiest_cores"]) for run in runs])
-    memory = [prices.memory_terms(each, width) for each in works]
-    fit("memory", memory, [float(run["peak_mib"]) * 2**20 - prices.IDLE_BYTES for run in runs])
+    fit_workers(MEMORY_TERMS, "peak_mib", 2**20, less=EMPTY_WORKER_MIB)
+    fit_workers(WINDOW_TERMS, "window_cpu_ms", FLEET_SLOWNESS / 1e3 / WINDOW_S)
+    reads = [run for run in runs_in("workers.csv") if run["read_ns"]]
+    fit(
+        ["ids_per_second", "ids_per_second, for each column"],
+        [[1, int(run["width"])] for run in reads],
+        [FLEET_SLOWNESS * float(run["read_ns"]) / 1e9 for run in reads],
+    )
+    compare_with_fleet()

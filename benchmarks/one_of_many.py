@@ -36,7 +36,7 @@ from graphtide.protocol.partition import UNKEYED
 RANDOM = np.random.default_rng(0)
 BUYERS = SHARE_VERTICES * 5 // 6
 EDGE_CHANGES, FEATURE_CHANGES = 1320, 180  # a second, in a share
-ROWS_AT_ONCE = 4096
+LANES_AT_ONCE = 1 << 16
 
 
 def owned_ids(count, workers):
@@ -47,25 +47,24 @@ def owned_ids(count, workers):
     return np.concatenate(found)[:count]
 
 
-def draw_image(workers):
+def draw_image(workers, width, density):
     """The image, and the degree of each of its neighbours."""
-    market = Marketplace(workers, 1)
+    market, edges = Marketplace(workers, 1), int(SHARE_EDGES * density)
     degrees = market.degrees(np.arange(0, market.vertices, LISTING_STRIDE, dtype=np.int32))
+    degrees = (degrees * density).round().astype(int)
     giants = np.flatnonzero(degrees > giant_length(workers))
     own = degrees[len(giants) + workers // 2 :: workers]
-    to_listings = np.searchsorted(
-        degrees.cumsum(), RANDOM.integers(degrees.sum(), size=SHARE_EDGES)
-    )
+    to_listings = np.searchsorted(degrees.cumsum(), RANDOM.integers(degrees.sum(), size=edges))
     to_buyers = market.listings + RANDOM.integers(BUYERS * workers, size=own.sum())
     numbers, entries = np.unique(np.append(to_listings, to_buyers), return_inverse=True)
-    lengths = np.append(RANDOM.multinomial(SHARE_EDGES, np.full(BUYERS, 1 / BUYERS)), own)
+    lengths = np.append(RANDOM.multinomial(edges, np.full(BUYERS, 1 / BUYERS)), own)
     ids, spread = market.ids(numbers), market.ids(giants)
     ids[UNKEYED.owners(ids, workers) == 0] ^= 1 << 62  # so that nearly all are mirrors
     spread = spread[UNKEYED.owners(spread, workers) != 0]
-    features = RANDOM.standard_normal((len(lengths), 16), np.float32)
+    features = RANDOM.standard_normal((len(lengths), width), np.float32)
     entries = entries << NUMBER_SHIFT | 1
     image = Image(0, owned_ids(len(lengths), workers), features, lengths, ids, entries, spread)
-    return image, np.append(degrees, SHARE_EDGES // BUYERS)[numbers.clip(0, len(degrees))].astype(
+    return image, np.append(degrees, edges // BUYERS)[numbers.clip(0, len(degrees))].astype(
         np.float32
     )
 
@@ -90,13 +89,15 @@ def records_of(worker, seconds):
     edges = np.column_stack([graph.ids[homes], neighbours, ops << OP_SHIFT])
     featured = graph.ids[RANDOM.choice(graph.owned(), int(FEATURE_CHANGES * seconds))]
     settings = np.column_stack([featured, featured, 0 * featured + (Op.SET_FEATURES << OP_SHIFT)])
-    return np.vstack([edges, settings]), RANDOM.standard_normal((len(featured), 16), np.float32)
+    features = RANDOM.standard_normal((len(featured), graph.width), np.float32)
+    return np.vstack([edges, settings]), features
 
 
-def chunks_of(ids, floor):
-    for first in range(0, len(ids), ROWS_AT_ONCE):
-        some = ids[first : first + ROWS_AT_ONCE]
-        rows = np.maximum(RANDOM.standard_normal((len(some), 16), np.float32), np.float32(floor))
+def chunks_of(ids, floor, width):
+    count = LANES_AT_ONCE // width
+    for first in range(0, len(ids), count):
+        some = ids[first : first + count]
+        rows = np.maximum(RANDOM.standard_normal((len(some), width), np.float32), np.float32(floor))
         packed = pack(some, rows, np.arange(len(some)), np.ones((1, len(some)), np.int32))
         yield deal(packed, members=1)[0][0]
 
@@ -139,24 +140,28 @@ def say(what):
 
 
 def measure(options, image, degrees):
-    ids, worker = image.neighbour_ids, Worker(load_model(stand_in()), 0, options.workers, None)
+    ids, width = image.neighbour_ids, options.width
+    worker = Worker(load_model(stand_in(width)), 0, options.workers, None)
     say(f"{len(ids):,} mirrors, {len(image.spread_ids)} spread")
     restore(worker.graph, image)
     del image
     tuning.return_freed_memory()
     worker.claim_memory()
     say("restored")
-    run_layers(worker, [chunks_of(ids, -np.inf), chunks_of(ids, 0)])
+    run_layers(worker, [chunks_of(ids, -np.inf, width), chunks_of(ids, 0, width)])
     worker._publish()
     say("rebuilt")
     by_features = FEATURE_CHANGES / SHARE_VERTICES * options.window
-    by_edges = by_features + EDGE_CHANGES / SHARE_EDGES * options.window
+    by_edges = by_features + EDGE_CHANGES / SHARE_EDGES / options.density * options.window
     profile, times, during_ns, between_ns = cProfile.Profile(time.thread_time), [], [], []
     for window in range(options.windows + 1):
         changed = [
             draw_changed(ids, degrees, by_features, by_degree) for by_degree in (0, by_edges)
         ]
-        chunks = [list(chunks_of(changed[0], -np.inf)), list(chunks_of(changed[1], 0))]
+        chunks = [
+            list(chunks_of(changed[0], -np.inf, width)),
+            list(chunks_of(changed[1], 0, width)),
+        ]
         records, began = records_of(worker, options.window), time.thread_time()
         if options.profile and window:
             profile.enable()
@@ -187,10 +192,12 @@ def main():
     parser.add_argument("--workers", type=int, default=250)
     parser.add_argument("--window", type=float, default=0.7, help="seconds of stream in each")
     parser.add_argument("--windows", type=int, default=10)
+    parser.add_argument("--width", type=int, default=16)
+    parser.add_argument("--density", type=float, default=1.0, help="edges, over the marketplace's")
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     with multiprocessing.Pool(1) as pool:  # so that drawing does not count towards the peak
-        drawn = list(pool.apply(draw_image, [options.workers]))
+        drawn = list(pool.apply(draw_image, [options.workers, options.width, options.density]))
     tuning.keep_freed_memory()
     compile_kernels()
     measure(options, drawn.pop(0), drawn.pop())

@@ -4,13 +4,12 @@ import json
 
 import matplotlib.pyplot as plt
 import numpy as np
-from fit_capacity import fleet_runs, is_fitted
+from fit_capacity import FLEET_WIDTH, fleet_runs, is_fitted
 from plot import DOCS, FRESH_S, RESULTS, draw_limit
 
 from graphtide.lab.bench.marketplace import SHARE_EDGES, SHARE_VERTICES
 from graphtide.lab.bench.scenario import SHARE_READS_PER_SECOND, SHARE_UPDATES_PER_SECOND
 from graphtide.lab.capacity.planning import Estimate, estimate
-from graphtide.lab.capacity.prices import MEASURED_WIDTH
 from graphtide.lab.capacity.work import Demand
 
 SHARE = np.array([SHARE_VERTICES, SHARE_EDGES, SHARE_UPDATES_PER_SECOND, SHARE_READS_PER_SECOND])
@@ -69,7 +68,7 @@ def plot_events() -> None:
 
 
 def _estimate(workers: int, load: float) -> Estimate:
-    return estimate(Demand(*SHARE * workers * [1, 1, load, load], MEASURED_WIDTH), workers)
+    return estimate(Demand(*SHARE * workers * [1, 1, load, load], FLEET_WIDTH), workers)
 
 
 def _load(run: dict[str, str]) -> float:

@@ -24,7 +24,7 @@ gain nothing, since a replica goes at the pace of its slowest worker.
 100 ms, and so is the thread that answers reads.
 
 **What it does not do.** Workers that `graphtide node` starts on one machine do not know of each other, and each
-takes all of it unless told `--cores`. `graphtide plan` still uses prices that were fitted to workers of one core.
+takes all of it unless told `--cores`.
 
 **The soak keeps two workers**, though the benchmark has one. Its first worker is never restarted, so that a leak
 shows, and with only that one no worker would ever be killed.

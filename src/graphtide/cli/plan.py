@@ -30,13 +30,14 @@ def plan(
     speed: Annotated[
         float, typer.Option(min=0.1, help="Of a core. 1 is a crowded virtual one, 2 a quiet one.")
     ] = 1,
+    network: Annotated[float, typer.Option(min=1, help="MB/s each way, of each machine.")] = 250,
 ) -> None:
     """Project how many machines one replica needs, from measurements of a marketplace."""
     from graphtide.lab.capacity import planning
     from graphtide.lab.capacity.work import Demand
 
     demand = Demand(vertices, edges, updates, reads, width)
-    each = planning.plan(demand, planning.Machine(cores, memory, speed))
+    each = planning.plan(demand, planning.Machine(cores, memory, speed, network))
     typer.echo(
         f"Projected for one replica: {each.workers:,} machines, with one worker each.\n"
         f"Each worker: {each.busy_cores:.2f} of {cores} cores busy, {each.memory_gib:.1f} GiB, "

@@ -10,6 +10,7 @@ from graphtide.lab.bench.marketplace import Marketplace
 from graphtide.lab.capacity import planning
 from graphtide.lab.capacity.planning import Machine, plan
 from graphtide.lab.capacity.work import Demand, work
+from graphtide.node.worker.status import REFUSING_AT
 from graphtide.protocol.partition import UNKEYED
 
 SMALL = Machine(cores=1, memory_gib=4)
@@ -24,9 +25,8 @@ def test_mirrors_are_as_many_as_in_a_marketplace(workers):
     market = Marketplace(shares=1, seed=0, scale=0.2)
     buyers, listings, _ = market.edges(0)
     senders, receivers = np.append(buyers, listings), np.append(listings, buyers)
-    mirrors = len(
-        np.unique(senders * np.int64(workers) + UNKEYED.owners(market.ids(receivers), workers))
-    )
+    homes, needers = (UNKEYED.owners(market.ids(ends), workers) for ends in (senders, receivers))
+    mirrors = len(np.unique((senders * np.int64(workers) + needers)[homes != needers]))
     demand = Demand(market.vertices, market.edge_count, 1, 1, 16)
     assert work(demand, workers, 0.5).mirrors == pytest.approx(mirrors / workers, rel=0.03)
 
@@ -36,7 +36,7 @@ def test_a_plan_is_within_its_limits_and_one_machine_fewer_is_not():
     for workers, fits in ((found.workers, True), (found.workers - 1, False)):
         each = planning.estimate(shares(8), workers)
         has_time = each.busy_cores <= planning.MOST_BUSY
-        assert (has_time and each.memory_gib <= 4 * planning.MOST_MEMORY) == fits
+        assert (has_time and each.memory_gib <= 4 * REFUSING_AT) == fits
 
 
 def test_more_load_and_width_need_more_machines_and_better_ones_fewer():
@@ -50,6 +50,20 @@ def test_more_load_and_width_need_more_machines_and_better_ones_fewer():
 
 def test_one_worker_uses_all_the_cores_of_its_machine():
     assert 1 < plan(shares(100), Machine(8, 64)).busy_cores <= 8 * planning.MOST_BUSY
+
+
+def test_a_lone_worker_receives_nothing_and_still_pays_for_its_updates():
+    calm, busy = (
+        planning.estimate(shares(8)._replace(updates_per_second=n), 1) for n in (1e5, 1e6)
+    )
+    assert busy.received_mb_s == 0
+    assert busy.busy_cores > 2 * calm.busy_cores
+
+
+def test_a_slower_network_needs_more_machines():
+    fast, slow = (plan(shares(1000), Machine(16, 256, network_mb_s=each)) for each in (1000, 250))
+    assert slow.workers > fast.workers
+    assert slow.received_mb_s <= 250 * planning.MOST_BUSY < fast.received_mb_s
 
 
 def test_what_no_fleet_could_carry_is_refused():

@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 from graphtide.lab.capacity import prices
 from graphtide.lab.capacity.work import Demand, work
+from graphtide.node.worker.status import REFUSING_AT
 from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
-MOST_BUSY = 0.7  # of each core: runs held up to about this on their busiest machine
-MOST_MEMORY = 0.9
+MOST_BUSY = 0.7  # of the cores and the link: runs held up to about this on their busiest machine
 MOST_WORKERS = 4096
 MOST_WORKERS_HELD = 250  # in a run that was measured
 MOST_WITHOUT_RELAYS = 16  # workers
@@ -23,6 +23,7 @@ class Machine(NamedTuple):
     cores: int
     memory_gib: float
     speed: float = 1.0  # of a core, over the most crowded of those measured; the least had 2
+    network_mb_s: float = 250  # each way
 
 
 class Estimate(NamedTuple):
@@ -36,19 +37,19 @@ class Estimate(NamedTuple):
 
 def estimate(demand: Demand, workers: int, speed: float = 1.0) -> Estimate:
     each = work(demand, workers, WINDOW_S)
-    cpu = prices.cpu_terms(each, demand.width)
-    memory = prices.IDLE_BYTES
-    memory += prices.total(prices.memory_terms(each, demand.width), prices.MEMORY_PRICES)
-    megabytes = cpu.rows * prices.BYTES_PER_ROW / 1e6
-    busy_cores = prices.total(cpu, prices.CPU_PRICES) / speed
-    return Estimate(workers, busy_cores, memory / _GIB, megabytes)
+    memory = prices.IDLE_BYTES + prices.total(each, demand.width, prices.MEMORY_BYTES)
+    received = each.rows_per_second * prices.ROW_BYTES.at(demand.width)
+    cores = prices.total(each, demand.width, prices.CPU_SECONDS)
+    cores += prices.UPKEEP_CORES + received * prices.NETWORK_SECONDS
+    return Estimate(workers, max(cores, prices.LEAST_CORES) / speed, memory / _GIB, received / 1e6)
 
 
 def plan(demand: Demand, machine: Machine) -> Estimate:
     """Each machine has one worker. Raises `InvalidInput` if no number of them is enough."""
     for each in (estimate(demand, workers, machine.speed) for workers in _worker_counts()):
         has_time = each.busy_cores <= machine.cores * MOST_BUSY
-        if has_time and each.memory_gib <= machine.memory_gib * MOST_MEMORY:
+        has_bandwidth = each.received_mb_s <= machine.network_mb_s * MOST_BUSY
+        if has_time and has_bandwidth and each.memory_gib <= machine.memory_gib * REFUSING_AT:
             return each
     raise InvalidInput(f"not even {MOST_WORKERS:,} workers on such machines would keep up")
 

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.worker import Tuning
 from graphtide.graph.spread import giant_length
 from graphtide.protocol.arrays import Float64s
 
@@ -31,8 +32,12 @@ class Demand(NamedTuple):
 class Work(NamedTuple):
     """Of one worker."""
 
-    arcs: float
+    vertices: float
+    arcs: float  # an edge to a mirror is in the mirror's list too
     mirrors: float
+    records_per_second: float
+    outputs_per_second: float
+    scanned_per_second: float  # arcs, with deltas counted as the scan that costs as much
     rows_per_second: float  # that it receives, for itself or as a carrier
     ids_per_second: float
 
@@ -44,20 +49,32 @@ def work(demand: Demand, workers: int, window_s: float) -> Work:
     # A giant's edges are kept by its followers' owners, so no follower is mirrored for its sake.
     reach = degrees.copy()
     reach[0] *= 1 - (counts * degrees)[is_giant].sum() / demand.edges
-    mirrors = counts * -np.expm1(-reach / workers)
+    needed = counts * -np.expm1(-reach / workers)
 
     feature_rate = FEATURE_FRACTION * demand.updates_per_second / demand.vertices
     edge_rate = (1 - FEATURE_FRACTION) * demand.updates_per_second / demand.edges
     hidden_rates = feature_rate + degrees * (edge_rate + feature_rate)
-    rows_per_window = -np.expm1(-feature_rate * window_s) - np.expm1(-hidden_rates * window_s)
+    new_features, new_hidden = (
+        -np.expm1(-rate * window_s) for rate in (feature_rate, hidden_rates)
+    )
+    is_hub = degrees > 1 << Tuning().hub_order
+    # In each layer, the part of hubs' arcs that carry a change. Their neighbours are buyers.
+    changed = np.array([new_features, new_hidden[0]]) + edge_rate * window_s
+    hub_scans = np.minimum(1, changed / Tuning().dense_fraction).sum()
+    scanned = (counts * degrees) @ np.where(is_hub, hub_scans, new_hidden)
+
     grid = Grid(0, workers)
-    received = mirrors * (1 - 1 / len(grid.members))
+    received = needed * (1 - 1 / len(grid.members))
     if (groups := len(grid.groups)) > 1:
         received += counts * -np.expm1(-reach / groups) * (groups - 1) / workers
     return Work(
-        arcs=2 * demand.edges / workers,
-        mirrors=float(mirrors.sum()),
-        rows_per_second=float(received @ rows_per_window) / window_s,
+        vertices=demand.vertices / workers,
+        arcs=2 * demand.edges / workers * (2 - 1 / workers),
+        mirrors=float(needed.sum()) * (1 - 1 / workers),
+        records_per_second=(2 - FEATURE_FRACTION) * demand.updates_per_second / workers,
+        outputs_per_second=float(counts @ new_hidden) / workers / window_s,
+        scanned_per_second=float(scanned) / workers / window_s,
+        rows_per_second=float(received @ (new_features + new_hidden)) / window_s,
         ids_per_second=demand.reads_per_second / workers,
     )
 
