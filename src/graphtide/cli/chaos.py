@@ -29,6 +29,7 @@ def chaos(
     only: Annotated[
         list[str] | None, typer.Option(help="Only this kind of fault; may be repeated.")
     ] = None,
+    stragglers: Annotated[bool, typer.Option(help="Also slow workers down.")] = False,
     relays: Annotated[int, typer.Option(min=0, help="Read through so many relays.")] = 0,
     replace: Annotated[bool, typer.Option(help="Keep resizing and rolling out models.")] = False,
     ballast: Ballast = 200,
@@ -44,7 +45,7 @@ def chaos(
         raise typer.BadParameter(f"{keep} already exists")
     obstacle = "new nodes get no namespaces" if replace else sandbox.obstacle()
     seed = secrets.randbelow(1_000_000) if seed is None else seed
-    drawn = plan.draw(seed, faults, _possible_kinds(only, obstacle), relays)
+    drawn = plan.draw(seed, faults, _possible_kinds(only, obstacle, stragglers), relays)
     drawn = msgspec.structs.replace(drawn, replaces=replace)
     folder = keep.resolve() if keep else Path(tempfile.mkdtemp(prefix="graphtide-chaos-"))
     typer.echo(f"Seed {seed}: {drawn.shape}, snapshots every {drawn.snapshot_interval_s:g} s")
@@ -110,13 +111,17 @@ def judge(history: HistoryFolder) -> None:
         raise typer.Exit(1)
 
 
-def _possible_kinds(only: list[str] | None, obstacle: str | None) -> list[str]:
-    from graphtide.lab.chaos.plan import KINDS
+def _possible_kinds(
+    only: list[str] | None, obstacle: str | None, stragglers: bool = False
+) -> list[str]:
+    from graphtide.lab.chaos.plan import ALL_KINDS, KINDS
 
-    wanted = only or list(KINDS)
-    if unknown := set(wanted) - set(KINDS):
-        raise typer.BadParameter(f"no fault is called {min(unknown)}; choose from {list(KINDS)}")
-    left_out = [kind for kind in wanted if obstacle and KINDS[kind].needs_sandbox]
+    wanted = only or list(ALL_KINDS if stragglers else KINDS)
+    if unknown := set(wanted) - set(ALL_KINDS):
+        raise typer.BadParameter(
+            f"no fault is called {min(unknown)}; choose from {list(ALL_KINDS)}"
+        )
+    left_out = [kind for kind in wanted if obstacle and ALL_KINDS[kind].needs_sandbox]
     if left_out == wanted:
         raise typer.BadParameter(f"none of these faults is possible here, since {obstacle}")
     if left_out:

@@ -112,7 +112,7 @@ def _busy(status: ClusterStatus, rates: dict[str, Rates]) -> Table:
     table = Table("node", "state", "doing", *numbers, box=None, pad_edge=False)
     nodes = status.nodes
     if len(nodes) > WATCHED_ROWS:
-        nodes = sorted(nodes, key=_is_well)[:WATCHED_ROWS]
+        nodes = sorted(nodes, key=lambda node: (not node.problem, _is_well(node)))[:WATCHED_ROWS]
         table.caption = f"and {len(status.nodes) - WATCHED_ROWS} more"
     for node in nodes:
         lag_s, own = node.worker and node.worker.lag_s, rates.get(node.name)
@@ -124,7 +124,8 @@ def _busy(status: ClusterStatus, rates: dict[str, Rates]) -> Table:
 
 
 def _is_well(node: NodeStatus) -> bool:
-    return node.state == "running" and not (node.worker and node.worker.seat and node.worker.stale)
+    is_stale = node.worker and node.worker.seat and node.worker.stale
+    return node.state == "running" and not is_stale
 
 
 def _state(node: NodeStatus) -> str:
@@ -148,6 +149,8 @@ def _doing(node: NodeStatus, status: ClusterStatus) -> str:
     if worker.seat is None:
         return "stands by"
     seat = f"replica {worker.seat.replica}, partition {worker.seat.partition}"
+    if worker.fault:
+        return f"{seat}: [red]{worker.fault.cause}[/]"
     if not worker.serving:
         return f"{seat}: [yellow]catching up[/]"
     return f"{seat}: {'[yellow]stale[/]' if worker.stale else 'fresh'} at {worker.published}"

@@ -5,7 +5,6 @@ dead, paused or without a quorum.
 """
 
 import asyncio
-from collections import Counter
 from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
@@ -25,8 +24,14 @@ from graphtide.log.snapshots.copies import SnapshotStatus, survey_snapshots
 from graphtide.log.storage.config import Stores
 from graphtide.log.streams import STREAMS, StreamHealth
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
-from graphtide.node.worker.status import WorkerStatus, gather_status, warnings_of
-from graphtide.protocol.access import Access, is_loopback
+from graphtide.node.worker.status import (
+    WorkerStatus,
+    gather_status,
+    shared_machines,
+    stragglers_of,
+    warnings_of,
+)
+from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
 
@@ -41,7 +46,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     pids: list[int] = []
     dir: str = ""
     leads: list[str] = []  # names of streams, and "sequencer" if its sequencer is the active one
-    problem: str | None = None  # of a log node: what it lacks, though it may be running
+    problem: str | None = None  # what is wrong with it, though it may be running
     worker: WorkerStatus | None = None
     relays: list[RelayStatus] = []
 
@@ -163,16 +168,17 @@ def _amiss_among_workers(lineup: Lineup, answers: Answers, roster: Roster) -> st
     answered = {worker.node for worker in answers.workers}
     if silent := roster.seats.keys() - answered - roster.excused:
         return f"an answer from {min(silent)}"
-    fresh = {
-        worker.seat.key
-        for worker in answers.workers
-        if worker.seat and worker.serving and not worker.stale
-    }
+    if stragglers := stragglers_of([w for w in answers.workers if w.node not in roster.excused]):
+        return next(iter(stragglers))
+    serving = {each.seat.key: each for each in answers.workers if each.seat and each.serving}
+    fresh = {seat for seat, worker in serving.items() if not worker.stale}
     held_up = {seat[0] for name, seat in roster.seats.items() if seat and name in roster.excused}
     for replica in lineup.serving:
-        for partition in range(replica.workers):
-            if (replica.number, partition) not in fresh and replica.number not in held_up:
-                return f"fresh rows in replica {replica.number}, partition {partition}"
+        seats = [(replica.number, partition) for partition in range(replica.workers)]
+        if replica.number not in held_up and not fresh.issuperset(seats):
+            # One worker makes all stale, so being stale does not single a partition out.
+            absent = [f", partition {seat[1]}" for seat in seats if seat not in serving]
+            return f"fresh rows in replica {replica.number}{''.join(absent[:1])}"
     return None
 
 
@@ -187,14 +193,8 @@ def _replacements(lineup: Lineup | None) -> list[str]:
 
 
 def _shared_machines(answers: Answers) -> list[str]:
-    """Empty if all workers and spares are on one machine, where it cannot be helped."""
-    serving = {replica.number for replica in answers.lineup.serving} if answers.lineup else set()
-    held = {(member.host, key[0]) for key, member in answers.members.items() if key[0] in serving}
-    replicas = Counter(host for host, _ in held)
-    hosts = {*replicas, *(worker.host for worker in answers.workers)}
-    if sum(not is_loopback(host) for host in hosts) < 2:
-        return []
-    return sorted(host for host, count in replicas.items() if count > 1)
+    seats = ((member.host, key[0]) for key, member in answers.members.items())
+    return shared_machines(seats, answers.lineup, answers.workers) if answers.lineup else []
 
 
 def _log_nodes(access: Access, answers: Answers) -> list[NodeStatus]:
@@ -229,6 +229,7 @@ def _worker_nodes(answers: Answers, roster: Roster) -> list[NodeStatus]:
         node = NodeStatus(name=name, roles=["worker" if is_seated else "spare"], worker=worker)
         node.host = worker.host if worker else hosts.get(name, "")
         node.state = "running" if worker else node.state
+        node.problem = worker.fault.describe(name) if worker and worker.fault else None
         nodes.append(node)
     return nodes
 

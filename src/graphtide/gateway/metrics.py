@@ -7,7 +7,7 @@ Each worker's are apart, for whoever wants to pay for them.
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -18,7 +18,8 @@ from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, overview
 from graphtide.log.streams import REGISTRY
 from graphtide.node.listener import Connections, Port
-from graphtide.node.worker.status import WorkerStatus, highest_fullness
+from graphtide.node.worker.status import WorkerStatus, highest_fullness, shared_machines
+from graphtide.node.worker.stragglers.diagnosis import Cause
 
 UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, and that are gone
 
@@ -167,7 +168,8 @@ def worker_metrics(sample: Sample) -> bytes:
         return _family(kind, f"worker_{name}", about, ("node", "replica", "partition"), series)
 
     families = [
-        family(GaugeMetricFamily, "lag_seconds", "Age of its rows.", lambda w: _lag(w.lag_s))
+        family(GaugeMetricFamily, "lag_seconds", "Age of its rows.", lambda w: _lag(w.lag_s)),
+        family(GaugeMetricFamily, "straggling", "Whether it is to blame.", lambda w: bool(w.fault)),
     ]
     for kind, measures in (CounterMetricFamily, _COUNTERS), (GaugeMetricFamily, _GAUGES):
         families += [family(kind, name, about, attrgetter(path)) for name, path, about in measures]
@@ -205,6 +207,13 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     about = "Age of the rows of the worst partition, in its best replica. Stale from 2."
     yield _gauge("lag_seconds", about, _lag(seen.lag_s))
     yield _gauge("spares", "Idle workers.", len(seen.spares))
+    causes = [each.fault.cause for each in sample.workers if each.fault]
+    stragglers = [((cause,), causes.count(cause)) for cause in get_args(Cause)]
+    about = "Workers that hold up their replicas."
+    yield _family(GaugeMetricFamily, "stragglers", about, ("cause",), stragglers)
+    seats = ((each.host, each.seat.replica) for each in sample.workers if each.seat)
+    shared = shared_machines(seats, sample.lineup, sample.workers)
+    yield _gauge("shared_machines", "Machines that serve in several replicas.", len(shared))
     findings = sum(each.audit_failures for each in sample.workers)
     yield _gauge("audit_failures", "Wrong state found by workers that are running.", findings)
     largest = max((each.resident_bytes for each in sample.workers), default=0)

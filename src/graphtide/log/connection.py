@@ -14,6 +14,7 @@ import logging
 import math
 import random
 import secrets
+import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -37,6 +38,7 @@ _RECONNECT_PAUSE_S = 0.25
 _PING_INTERVAL_S = 2.0
 _PONG_TIMEOUT_S = 5.0
 _LEAST_STAY_S = 0.2
+_MOST_DISTANCE_S = 1.0
 _WARNING_INTERVAL_S = 10.0
 _NO_RESPONDERS = 503
 
@@ -129,6 +131,11 @@ class Log:
             keeper.cancel()
         await asyncio.wait(self._keepers)
 
+    @property
+    def socket(self) -> socket.socket | None:
+        """Of the link in use, for reading its options."""
+        return self._current.socket if self._current else None
+
     def publish(self, subject: str, body: bytes, reply: str = "") -> None:
         """Send a message that may be lost."""
         if self._current:
@@ -177,7 +184,7 @@ class Log:
             request = self._requests[inbox] = _Request(
                 link, subject, is_last, self._loop.create_future()
             )
-            timer = self._loop.call_later(timeout_s, request.finish, "timed out")
+            timer = self._loop.call_later(timeout_s + self._distance_s, request.finish, "timed out")
             try:
                 link.publish(subject, body, inbox, headers)
                 await request.done
@@ -191,6 +198,11 @@ class Log:
                 self.doubt()
         await asyncio.sleep(RETRY_PAUSE_S)
         raise NoAnswer(f"{subject}: {failure}")
+
+    @property
+    def _distance_s(self) -> float:
+        """Behind a slow network every request would time out, and move us to another server."""
+        return min([_MOST_DISTANCE_S, *(link.round_trip_s for link in self._inboxes)])
 
     def doubt(self) -> None:
         """Leave the server in use for the first other one that proves to be alive."""

@@ -9,6 +9,7 @@ import asyncio
 import itertools
 import math
 import re
+import socket
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, cast
@@ -66,12 +67,13 @@ class Link(asyncio.Protocol):
         self.unauthorized = False
         self.server_name = b""
         self.error = ""  # why the server is hanging up, if it has said
+        self.round_trip_s = 0.0  # of the last ping that was answered
         self._max_payload_bytes = math.inf
         self._login = {"user": user, "pass": password}
         self._transport: asyncio.Transport
         self._handlers: dict[int, Handler] = {}
         self._subscription_ids = itertools.count(1)
-        self._pong_callbacks: deque[Callable[[], None]] = deque()
+        self._pong_callbacks: deque[tuple[Callable[[], None], float]] = deque()
         self._unsent: list[bytes] = []
         self._chunks: list[bytes] = []
         self._missing_bytes = 0  # of the message that `_chunks` begins
@@ -111,8 +113,13 @@ class Link(asyncio.Protocol):
 
     def ping(self, on_pong: Callable[[], None]) -> None:
         """Call `on_pong` once the server has dealt with all that was sent before."""
-        self._pong_callbacks.append(on_pong)
+        self._pong_callbacks.append((on_pong, self._loop.time()))
         self._send(b"PING\r\n")
+
+    @property
+    def socket(self) -> socket.socket | None:
+        """While the link is open, for reading its options."""
+        return None if self._transport.is_closing() else self._transport.get_extra_info("socket")
 
     def abort(self) -> None:
         """End the link, and drop what is unsent."""
@@ -165,7 +172,9 @@ class Link(asyncio.Protocol):
         if line == b"PING":
             self._send(b"PONG\r\n")
         elif line == b"PONG" and self._pong_callbacks:
-            self._pong_callbacks.popleft()()
+            on_pong, sent_s = self._pong_callbacks.popleft()
+            self.round_trip_s = self._loop.time() - sent_s
+            on_pong()
         elif line.startswith(b"-ERR "):  # after a fatal one the server hangs up by itself
             reason = line.removeprefix(b"-ERR ").strip(b"'").decode(errors="replace")
             self.unauthorized |= reason.startswith("Authorization")

@@ -340,6 +340,7 @@ class Member(msgspec.Struct, frozen=True):
     read_address: Address
     proof_port: int = 0  # UDP, on the host of its exchange address
     cores: int = 1
+    replaced_for: str = ""  # what was wrong with the last holder, if that was a straggler
 
     @property
     def host(self) -> str:

@@ -6,6 +6,7 @@ from graphtide.log.messages import Enquiry, Probe, Progress, Room, Verdict
 from graphtide.log.registry import Member
 from graphtide.log.sequencing.admission import (
     CRASH_LOOP_RESTARTS,
+    MAX_LAG_S,
     OUTAGE_BYTES_PER_CORE,
     REMOVAL_BYTES_PER_CORE,
     Admission,
@@ -102,6 +103,16 @@ def test_every_replica_needs_room_unless_it_is_down():
     cluster.now_s += 1.5
     cluster.report(0, 100, 100)
     assert cluster.write(6) == [DONE]
+
+
+def test_a_replica_that_lags_does_not_use_up_the_room_of_one_that_keeps_up():
+    cluster = Cluster(replicas=2)
+    assert cluster.write(90) == [DONE]
+    for waited_s, verdict in (MAX_LAG_S - 0.1, WAIT), (0.2, DONE):
+        cluster.now_s += waited_s
+        cluster.report(1, 1000, 1000)
+        cluster.report(0, 100, 100, replica=1)
+        assert cluster.write(60) == [verdict]
 
 
 def test_a_crash_loop_is_named_and_stops_growth_until_some_replica_has_caught_up():

@@ -13,6 +13,9 @@ from graphtide.lab.chaos import disks
 from graphtide.lab.chaos.rig import CLIENT_HOSTS, Rig
 
 REFILL_S = 0.02
+DELAY_S = 0.3  # each way
+LOSS = 0.2  # each way
+STARVED_SLICE_S, STARVED_PAUSE_S = 0.002, 0.1
 
 
 class Strike(NamedTuple):
@@ -80,6 +83,34 @@ def cut_log_link(strike: Strike) -> None:
     """The victim loses one other log node, and nothing else."""
     others = [node for node in strike.rig.config.shape.log_names() if node != strike.victim]
     _split(strike, [strike.victim], [strike.rng.choice(others)])
+
+
+def cut_from_peers(strike: Strike) -> None:
+    """The victim reaches the log and the clients, and no other worker or spare."""
+    _split(strike, [strike.victim], _other_workers(strike))
+
+
+def mute_to_peers(strike: Strike) -> None:
+    """As `cut_from_peers`, but it still hears them."""
+    _cut(strike, [([strike.victim], _other_workers(strike))])
+
+
+def delay(strike: Strike) -> None:
+    _degrade(strike, DELAY_S, 0.0)
+
+
+def lose_packets(strike: Strike) -> None:
+    _degrade(strike, 0.0, LOSS)
+
+
+def starve(strike: Strike) -> None:
+    """The victim runs in short slices, as under a CPU quota."""
+    until = time.monotonic() + strike.seconds
+    while time.monotonic() < until:
+        targets = strike.rig.processes(strike.victim)
+        for _ in range(5):
+            _freeze(targets, lambda: time.sleep(STARVED_PAUSE_S))
+            time.sleep(STARVED_SLICE_S)
 
 
 def maroon(strike: Strike) -> None:
@@ -150,6 +181,17 @@ def _freeze(targets: list[psutil.Process], meanwhile: Callable[[], None]) -> Non
     send_signal(targets, signal.SIGSTOP)
     meanwhile()
     send_signal(targets, signal.SIGCONT)
+
+
+def _other_workers(strike: Strike) -> list[str]:
+    return [node for node in strike.rig.config.shape.seats() if node != strike.victim]
+
+
+def _degrade(strike: Strike, delay_s: float, loss: float) -> None:
+    network = strike.rig.network
+    assert network is not None
+    with network.degraded(strike.victim, delay_s, lambda: strike.rng.random() < loss):
+        time.sleep(strike.seconds)
 
 
 def _split(strike: Strike, one_side: list[str], other_side: list[str]) -> None:

@@ -17,6 +17,7 @@ from graphtide.lab.chaos import faults
 from graphtide.log.streams import ORDER, REGISTRY, SHARDS
 
 SECONDS = (0.5, 2.0, 4.0, 7.0, 12.0)  # on both sides of every timeout in the system
+STRAGGLER_SECONDS = (4.0, 12.0, 25.0)  # on both sides of being named, and of being replaced
 OVERLAP_CHANCE = 0.35
 RELAY_CHANCE = 0.3  # where there are relays, that one takes a fault that any node could
 # Short, so that faults meet snapshots and trimming; long, so that damage is not soon trimmed away.
@@ -77,6 +78,15 @@ KINDS = {
     "old-disk": Kind(faults.old_disk, (*LOG_ROLES, Role.WORKER)),
     "corrupt-disk": Kind(faults.corrupt_disk, LOG_ROLES),
 }
+# Drawn only when they are asked for, so that a seed means what it did before there were these.
+STRAGGLER_KINDS = {
+    "cut-from-peers": Kind(faults.cut_from_peers, (Role.WORKER,), needs_sandbox=True),
+    "mute-to-peers": Kind(faults.mute_to_peers, (Role.WORKER,), needs_sandbox=True),
+    "delay": Kind(faults.delay, (Role.WORKER,), needs_sandbox=True),
+    "lose-packets": Kind(faults.lose_packets, (Role.WORKER,), needs_sandbox=True),
+    "starve": Kind(faults.starve, (Role.WORKER,)),
+}
+ALL_KINDS = KINDS | STRAGGLER_KINDS
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -113,7 +123,8 @@ def draw(seed: int, count: int, kinds: list[str], relays: int = 0) -> Plan:
 def _steps(rng: random.Random, kinds: list[str], relays: int) -> Iterator[Step]:
     while True:
         for kind in rng.sample(kinds, len(kinds)):
-            role = rng.choice(KINDS[kind].roles)
-            if relays and KINDS[kind].roles == ANY_ROLE and rng.random() < RELAY_CHANCE:
+            role = rng.choice(ALL_KINDS[kind].roles)
+            if relays and ALL_KINDS[kind].roles == ANY_ROLE and rng.random() < RELAY_CHANCE:
                 role = Role.RELAY
-            yield Step(kind, role, rng.choice(SECONDS), rng.random() < OVERLAP_CHANCE)
+            seconds = rng.choice(STRAGGLER_SECONDS if kind in STRAGGLER_KINDS else SECONDS)
+            yield Step(kind, role, seconds, rng.random() < OVERLAP_CHANCE)

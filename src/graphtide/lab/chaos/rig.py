@@ -30,16 +30,22 @@ PATIENCE = bootstrap.Patience(300, bootstrap.report_nothing)
 
 
 class Rig:
-    """With `sandboxed`, each node and each client host has a namespace, and each node a disk."""
+    """With `sandboxed`, each node and each client host has a namespace, and each node a disk.
 
-    def __init__(self, path: Path, options: Options, sandboxed: bool) -> None:
+    A node in `lodgers` runs in the namespace of the node that it maps to, as on the same machine.
+    """
+
+    def __init__(
+        self, path: Path, options: Options, sandboxed: bool, lodgers: dict[str, str] | None = None
+    ) -> None:
         self.folder = ClusterFolder.at(path)
         self.folder.path.mkdir(parents=True)
         self._options = options
         nodes = options.shape.names()
         self.network = Network(nodes + CLIENT_HOSTS) if sandboxed else None
         if self.network is not None:
-            placements = {node: self.network.placement(node) for node in nodes}
+            machines = {node: node for node in nodes} | (lodgers or {})
+            placements = {node: self.network.placement(machines[node]) for node in nodes}
             options = replace(options, placements=placements)
             for node in nodes:
                 disks.mount_small_disk(self.folder.data(node))

@@ -21,7 +21,7 @@ from graphtide.lab.chaos import replacements, sandbox
 from graphtide.lab.chaos.clients import Load
 from graphtide.lab.chaos.faults import Strike
 from graphtide.lab.chaos.history import Calm, EventFile, FailedAudits, Fault, Upkeep
-from graphtide.lab.chaos.plan import KINDS, Plan, Step
+from graphtide.lab.chaos.plan import ALL_KINDS, Plan, Step
 from graphtide.lab.chaos.promises import RECOVERY_LIMIT_S
 from graphtide.lab.chaos.recorder import recording
 from graphtide.lab.chaos.rig import Rig
@@ -89,7 +89,7 @@ def _inflict(rig: Rig, step: Step, rng: random.Random, overlaps: bool) -> Fault:
         description += ", overlapping the next" if overlaps else ""
         logger.info("%s", description)
         began = time.monotonic()
-        KINDS[step.kind].inflict(Strike(rig, victim, step.seconds, rng))
+        ALL_KINDS[step.kind].inflict(Strike(rig, victim, step.seconds, rng))
     undone = time.monotonic()
     if not rig.wait_until(_log_has_its_copies if overlaps else _is_whole, RECOVERY_LIMIT_S):
         return Fault(description, began, undone, recovered=None)

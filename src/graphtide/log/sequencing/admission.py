@@ -153,16 +153,24 @@ class Admission:
         return sum(each.workers for each in reports if each.position >= position)
 
     def _note_room(self, now_s: float) -> bool:
-        """Every replica that has caught up must have room. One that has not holds nobody up."""
+        """Every replica that has caught up must have room. One that has not holds nobody up.
+
+        Nor does one that lags while another does not: its backlog would use up all its room.
+        """
         rooms = {
             replica: room for replica, live in self._whole(now_s) if (room := least_room(live))
         }
         self._forget_restarts([seat for seat in self._restarts if seat[0] in rooms])
         if rooms:
+            prompt = [room for room in rooms.values() if not self._lags(room.position, now_s)]
             self._most_additions, self._limit = min(
-                (self._additions_allowed_by(room), room.reason) for room in rooms.values()
+                (self._additions_allowed_by(room), room.reason) for room in prompt or rooms.values()
             )
         return bool(rooms)
+
+    def _lags(self, position: int, now_s: float) -> bool:
+        waiting = self._first_after(position)
+        return waiting < len(self._cuts) and now_s - self._cuts[waiting].at_s > MAX_LAG_S
 
     def _additions_allowed_by(self, room: Room) -> int:
         waiting = self._first_after(room.position)

@@ -27,6 +27,7 @@ class Traffic:
     sent_bytes: int = 0
     received_bytes: int = 0
     waited_s: float = 0.0  # spent with nothing to do until a peer sent or took something
+    is_waiting: bool = False
 
 
 class Mesh:
@@ -92,13 +93,14 @@ class Mesh:
         return True
 
     def _wait(self, poller: select.poll) -> list[tuple[int, int]]:
-        began = time.monotonic()
+        began, self._traffic.is_waiting = time.monotonic(), True
         try:
             while not (ready := poller.poll(REACH_CHECK_MS)):
                 for link in self._links:
                     link.check_reachable()
         finally:
             self._traffic.waited_s += time.monotonic() - began
+            self._traffic.is_waiting = False
         return ready
 
     def _count_round(self) -> None:

@@ -65,6 +65,12 @@ class Rendezvous:
         local.listen(BACKLOG)
         self._listeners = remote, Listener("exchange", local)
 
+    @property
+    def missing(self) -> list[int]:
+        """The peers that the meeting under way still lacks."""
+        meeting = self._meeting
+        return sorted({*meeting.peers} - meeting.connections.keys()) if meeting else []
+
     async def listen(self) -> None:
         """Answer callers until cancelled."""
         try:

@@ -31,6 +31,8 @@ class Generations:
 
     def __init__(self, tenure: Tenure, rendezvous: Rendezvous, driver: Driver, log: Log) -> None:
         self.joined: int | None = None  # the generation whose workers are all connected
+        self.peers = driver.worker.grid.peers
+        self.connections: dict[int, Connection] = {}  # in that generation, by peer
         self._joined_s = 0.0
         self._tenure = tenure
         self._rendezvous = rendezvous
@@ -46,7 +48,9 @@ class Generations:
             connections = await self._meet(generation, over)
             if connections is not None:
                 mesh = Mesh(self._worker.index, connections, self._driver.traffic)
+                self.connections = connections
                 await self._work(generation, mesh, over)
+                self.connections = {}
                 await self._tenure.end(generation)
                 await self._start_over_if_trimmed()
 
@@ -63,7 +67,7 @@ class Generations:
         self, generation: Generation, over: asyncio.Task[bool]
     ) -> dict[int, Connection] | None:
         """None if the generation is over first."""
-        peers = {peer: generation.addresses[peer] for peer in self._worker.grid.peers}
+        peers = {peer: generation.addresses[peer] for peer in self.peers}
         meeting = asyncio.create_task(
             self._rendezvous.meet(generation.number, self._worker.index, peers)
         )

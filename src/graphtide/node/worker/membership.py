@@ -53,11 +53,11 @@ class Tenure:
 
     def __init__(self, registry: Registry, seat: Seat, member: Member, workers: int) -> None:
         self._registry = registry
-        self._seat = seat
-        self._member = member
+        self.seat = seat
+        self.member = member
+        self.members: dict[tuple[int, int], Member] = {}  # of all replicas; replaced, never changed
         self._keys = [(seat.replica, partition) for partition in range(workers)]
         self._since = 0
-        self._members: dict[tuple[int, int], Member] = {}
         self._generation: Generation | None = None
         self._formed = asyncio.Event()
 
@@ -65,13 +65,13 @@ class Tenure:
         """Take the seat, unless its record has changed since `seen`."""
         revision = await self._register(seen)
         if revision is None:
-            raise StartOver(f"another process has just taken {self._seat}")
+            raise StartOver(f"another process has just taken {self.seat}")
         self._since = revision
 
     async def follow(self) -> None:
         """Start and end generations as the registry changes. Raises `StartOver` when displaced."""
         async for membership in watch_membership(self._registry):
-            if membership.revisions.get(self._seat.key, 0) >= self._since:
+            if membership.revisions.get(self.seat.key, 0) >= self._since:
                 self._adopt(membership)
 
     async def current(self) -> Generation:
@@ -82,12 +82,12 @@ class Tenure:
 
     def proof_address(self, partition: int | None) -> Address | None:
         """Where that partition's holder gives proofs of freshness, if it has a holder."""
-        member = None if partition is None else self._members.get((self._seat.replica, partition))
+        member = None if partition is None else self.members.get((self.seat.replica, partition))
         return (member.exchange_address[0], member.proof_port) if member else None
 
     async def end(self, generation: Generation) -> None:
         """See to it that a broken generation is followed by another."""
-        if await happens_within(generation.over, end_delay_s(self._seat.partition)):
+        if await happens_within(generation.over, end_delay_s(self.seat.partition)):
             return
         membership = await read_membership(self._registry)
         self._adopt(membership)
@@ -97,19 +97,19 @@ class Tenure:
             await generation.over.wait()
 
     async def _register(self, seen: Membership) -> int | None:
-        revision = seen.revisions.get(self._seat.key, 0)
-        return await set_member(self._registry, *self._seat.key, self._member, revision)
+        revision = seen.revisions.get(self.seat.key, 0)
+        return await set_member(self._registry, *self.seat.key, self.member, revision)
 
     def _adopt(self, membership: Membership) -> None:
-        holder = membership.members.get(self._seat.key)
+        holder = membership.members.get(self.seat.key)
         if holder is None:
-            raise StartOver(f"replica {self._seat.replica} has been retired")
-        if holder != self._member:
-            raise StartOver(f"{holder.node} has taken over {self._seat}")
-        self._members = membership.members
+            raise StartOver(f"replica {self.seat.replica} has been retired")
+        if holder != self.member:
+            raise StartOver(f"{holder.node} has taken over {self.seat}")
+        self.members = membership.members
         if not all(key in membership.members for key in self._keys):
             return
-        number = membership.generation(self._seat.replica)
+        number = membership.generation(self.seat.replica)
         if self._generation is not None:
             if number <= self._generation.number:
                 return

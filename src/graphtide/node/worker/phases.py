@@ -86,6 +86,10 @@ class PhaseTimer:
         self._began = self._read_clocks()
         self._steal_read_s, self._stolen_s = self._began.wall_s, threads.stolen_s()
 
+    @property
+    def phase(self) -> str:
+        return self._record.current
+
     def record(self) -> PhaseRecord:
         """Any thread may call it."""
         current_s = time.monotonic() - self._began.wall_s

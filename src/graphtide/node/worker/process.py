@@ -62,6 +62,9 @@ from graphtide.node.worker.restoring import fetch_start
 from graphtide.node.worker.snapshotting import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.spreading import keep_listing
 from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus
+from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare
+from graphtide.node.worker.stragglers.usage import UsageMeter
+from graphtide.node.worker.stragglers.watch import StragglerWatch
 from graphtide.node.worker.vacancies import answering_roll_calls, find_seat
 from graphtide.node.worker.view import ServedView
 
@@ -82,6 +85,8 @@ class WorkerProcess:
         self._incarnation = secrets.token_hex(8)
         self._thread = DataflowThread(config.cores)
         self._view = ServedView()
+        self._rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
+        self._requests = ReplacementRequests()
         self._seat: Seat | None = None
         self._running: _Running | None = None
 
@@ -93,7 +98,10 @@ class WorkerProcess:
         ):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._on_thread(compile_kernels))
-                await self._serve(*await find_seat(self._registry, self._config), tasks)
+                tasks.create_task(self._rendezvous.listen())
+                with answering_as_spare(self._log, (self._config.host, self._rendezvous.port)):
+                    seat, seen = await find_seat(self._registry, self._config, self._requests)
+                await self._serve(seat, seen, tasks)
 
     async def _serve(self, seat: Seat, seen: Membership, tasks: asyncio.TaskGroup) -> None:
         replica = (await current_lineup(self._registry)).replica(seat.replica)
@@ -102,18 +110,17 @@ class WorkerProcess:
         config, workers, partitioner = self._config, replica.workers, self._description.partitioner
         server = ReadServer(self._view, config.token, seat.key, workers, partitioner, config.cores)
         read_address = config.host, await server.start(config.host, config.read_port)
-        rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
-        prover = Prover(config.token)
+        rendezvous, prover = self._rendezvous, Prover(config.token)
         proof_port = await prover.listen(config.host, config.exchange_port)
         addresses = (config.host, rendezvous.port), read_address
-        member = Member(config.node, self._incarnation, *addresses, proof_port, config.cores)
+        cause = self._requests.last_cause(seen.members.get(seat.key))
+        member = Member(config.node, self._incarnation, *addresses, proof_port, config.cores, cause)
         tenure = Tenure(self._registry, seat, member, workers)
         await tenure.begin(seen)
         logger.info("holding %s", seat)
         self._seat = seat
         tasks.create_task(tenure.follow())
         tasks.create_task(self._leave_when_retired(replica))
-        tasks.create_task(rendezvous.listen())
 
         snapshots = Snapshots(
             self._registry, replica.layout, self._storage, partitioner, config.node
@@ -129,8 +136,10 @@ class WorkerProcess:
         snapshotter = Snapshotter(driver, snapshots, schedule, self._view.lag_s)
         audits = AuditWatch(self._log, replica, seat, worker.audits)
         capacity = Capacity(config.node, model, workers)
-        self._running = _Running(server, driver, generations, snapshotter, audits, capacity)
-        for part in (generations, snapshotter, audits, dumps):
+        meter = UsageMeter(driver, self._thread.native_ids, config.cores, self._view.lag_s)
+        watch = StragglerWatch(self._log, tenure, generations, rendezvous, meter, workers)
+        self._running = _Running(server, driver, generations, snapshotter, audits, capacity, watch)
+        for part in (generations, snapshotter, audits, dumps, watch):
             tasks.create_task(part.run())
         tasks.create_task(keep_listing(self._registry, worker.spreading))
         gauge = MemoryGauge(config.memory_limit_bytes)
@@ -202,6 +211,7 @@ class _Running(NamedTuple):
     snapshotter: Snapshotter
     audits: AuditWatch
     capacity: Capacity
+    watch: StragglerWatch
 
     def describe(self, status: WorkerStatus, view: ServedView) -> None:
         worker, lag_s = self.driver.worker, view.lag_s()
@@ -212,6 +222,7 @@ class _Running(NamedTuple):
         status.recovering = worker.recovering
         status.stale = lag_s > FRESH_FOR_S
         status.lag_s = lag_s if math.isfinite(lag_s) else None
+        status.fault = self.watch.verdict.fault
         status.counters = worker.counters
         status.traffic = self.driver.traffic
         status.timings = self.driver.timings

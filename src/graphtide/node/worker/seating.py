@@ -44,6 +44,22 @@ def replicas_at(host: str, seats: Sequence[tuple[int, int]], membership: Members
     return {replica for replica, holder in holders if holder and holder.host == host}
 
 
+def misplaced_seats(lineup: Lineup, membership: Membership) -> list[Seat]:
+    """Seats that should move, because their machine has more seats in another replica.
+
+    A move makes its replica stale for a while. So they are all of one replica, and every spare
+    that sees the same membership picks the same. There are none while replicas are being replaced.
+    """
+    seats = lineup.seats()
+    if len(lineup.serving) < len(lineup.replicas) or not membership.members.keys() >= set(seats):
+        return []
+    hosts = {Seat(*key): membership.members[key].host for key in seats}
+    counts = Counter((host, seat.replica) for seat, host in hosts.items())
+    kept = dict(sorted(counts, key=lambda pair: (counts[pair], -pair[1])))  # the last one counts
+    misplaced = [seat for seat, host in hosts.items() if seat.replica != kept[host]]
+    return [seat for seat in misplaced if seat.replica == misplaced[-1].replica]
+
+
 def extend_plan(
     plan: Plan, lineup: Lineup, applicants: Mapping[str, Applicant], membership: Membership
 ) -> Plan:

@@ -3,7 +3,8 @@
 A worker answers from its event loop, whatever its dataflow is doing.
 """
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -12,14 +13,18 @@ from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.ports import AuditReport
 from graphtide.log.asking import SequencerStatus
 from graphtide.log.connection import Log
+from graphtide.log.lineup import Lineup
 from graphtide.log.questions import canvass
 from graphtide.node.exchange.mesh import Traffic
 from graphtide.node.listener import Connections, Port
 from graphtide.node.reads.serving import ReadCounters
 from graphtide.node.worker.config import Seat
 from graphtide.node.worker.phases import PhaseRecord
+from graphtide.node.worker.stragglers.diagnosis import Fault
+from graphtide.protocol.access import is_loopback
 
 STATUS_SUBJECT = "workers.status"
+MOST_NAMED = 8
 WARNING_AT = 0.7  # of any limit
 REFUSING_AT = 0.8
 MEMORY = "memory"  # the other limits are those of `Partition.fullness`
@@ -48,6 +53,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     serving: bool = False
     recovering: bool = False
     stale: bool = True
+    fault: Fault | None = None  # why it holds up its replica, if it does
     lag_s: float | None = None  # how long ago the published rows provably lacked nothing
     counters: Counters = msgspec.field(default_factory=Counters)
     traffic: Traffic = msgspec.field(default_factory=Traffic)
@@ -83,8 +89,28 @@ def highest_fullness(workers: Sequence[WorkerStatus]) -> dict[str, tuple[float, 
     return {limit: (at, node) for at, node, limit in used}
 
 
+def shared_machines(
+    seats: Iterable[tuple[str, int]], lineup: Lineup, workers: Sequence[WorkerStatus]
+) -> list[str]:
+    """Hosts that are in several serving replicas, given each seat's host and replica.
+
+    Empty if all workers and spares are on one machine, where it cannot be helped.
+    """
+    serving = {replica.number for replica in lineup.serving}
+    replicas = Counter(host for host, replica in set(seats) if replica in serving)
+    hosts = {*replicas, *(worker.host for worker in workers)}
+    if sum(not is_loopback(host) for host in hosts) < 2:
+        return []
+    return sorted(host for host, count in replicas.items() if count > 1)
+
+
+def stragglers_of(workers: Sequence[WorkerStatus]) -> dict[str, int]:
+    """In words, each worker or link that holds up a replica, with that replica."""
+    return {w.fault.describe(w.node): w.seat.replica for w in workers if w.fault and w.seat}
+
+
 def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatus]) -> list[str]:
-    """What keeps writes out, or soon will. The gravest comes first."""
+    """What keeps writes out, or soon will, or holds up a replica. The gravest comes first."""
     found = []
     if sequencer:
         found += [f"{node} is in a crash loop" for node in sequencer.crash_looping]
@@ -92,6 +118,8 @@ def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatu
             found.append(f"writes are being held back: {sequencer.reason}")
         elif sequencer.room == 0:
             found.append(f"writes that grow the graph are refused: {sequencer.reason}")
+    held_up = list(stragglers_of(workers).items())[:MOST_NAMED]
+    found += [f"replica {replica} is held up by {cause}" for cause, replica in held_up]
     return found + [
         f"{describe_fullness(node, limit, at)}, and the graph stops growing at {REFUSING_AT:.0%}"
         for limit, (at, node) in highest_fullness(workers).items()

@@ -1,4 +1,6 @@
-"""Finding a seat: the node's own, one that nobody has had, or one whose holder is silent.
+"""Finding a seat: the node's own, one that nobody has had, or one whose holder should give way.
+
+A holder gives way if it is silent, if it is a straggler, or if its machine is in two replicas.
 
 The decisions are in `seating`. Another's seat, or one that nobody has had, is first reserved, so
 that of many nodes that want it, those who lose the race need only choose again.
@@ -9,21 +11,35 @@ of their reservations. It joins a second only as a last resort, when nobody else
 
 import asyncio
 import logging
+import math
 import random
+import secrets
+import time
 from collections import Counter
 from collections.abc import Set
 from contextlib import AbstractContextManager
 
 import msgspec
 
-from graphtide.log.connection import Log
+from graphtide.log.connection import MOST_PATIENCE_S, Log, happens_within
 from graphtide.log.lineup import Lineup, current_lineup, read_lineup
 from graphtide.log.questions import answering, canvass
 from graphtide.log.registry import Entry, Membership, Registry, read_membership, watch_membership
 from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.planning import planned_replica
-from graphtide.node.worker.seating import ROLL_CALL_S, RollCalls, own_seat, replicas_at
+from graphtide.node.worker.seating import (
+    ROLL_CALL_S,
+    RollCalls,
+    misplaced_seats,
+    own_seat,
+    replicas_at,
+)
+from graphtide.node.worker.stragglers.fitness import would_do_well
+from graphtide.node.worker.stragglers.messages import ReplacementRequests, gather_vitals
+from graphtide.node.worker.stragglers.watch import spread_sample
 from graphtide.protocol.access import is_loopback
+
+RECONSIDER_S = 4.0  # in which another spare that has reserved the seat can take it
 
 _RESERVATIONS_PREFIX = "reservations."
 _TAKEOVERS_PREFIX = "takeovers."
@@ -37,24 +53,34 @@ def answering_roll_calls(log: Log, node: str) -> AbstractContextManager[None]:
     return answering(log, _roll_subject(node), node.encode)
 
 
-async def find_seat(registry: Registry, config: WorkerConfig) -> tuple[Seat, Membership]:
+async def find_seat(
+    registry: Registry, config: WorkerConfig, requests: ReplacementRequests | None = None
+) -> tuple[Seat, Membership]:
     """Stand by until there is a seat to take. Returns it, and the membership judged by."""
     lineup = await read_lineup(registry)
     search = _Search(registry, config, lineup, await read_membership(registry))
     if seat := await search.free_seat():
         return seat, search.membership
     logger.info("standing by as a spare")
-    with answering(registry.log, _SPARES_SUBJECT, lambda: msgspec.json.encode(config.replica)):
+    requests = requests or ReplacementRequests()
+    with (
+        answering(registry.log, _SPARES_SUBJECT, lambda: msgspec.json.encode(config.replica)),
+        requests.listening(registry.log),
+    ):
         async with asyncio.TaskGroup() as tasks:
             following = tasks.create_task(search.follow())
-            while not (seat := await search.abandoned_seat() or await search.free_seat()):
+            while not (
+                seat := await search.abandoned_seat()
+                or await search.free_seat()
+                or await search.badly_held_seat(requests)
+            ):
                 continue
             following.cancel()
     return seat, search.membership
 
 
 class _Search:
-    """Alternate `free_seat` and `abandoned_seat`. Each judges by `membership` as it leaves it."""
+    """Call the ways of finding a seat by turns. Each judges by `membership` as it leaves it."""
 
     def __init__(
         self, registry: Registry, config: WorkerConfig, lineup: Lineup, membership: Membership
@@ -68,6 +94,7 @@ class _Search:
         self._waited_for: dict[Seat, Entry] = {}  # other spares' takeovers
         self._planned: dict[int, int | None] = {}  # this machine's replica, by the first new one
         self._joining: set[int] = set()  # where its other spares were found to be taking over
+        self._declined_s = -math.inf
 
     async def follow(self) -> None:
         async for membership in watch_membership(self._registry):
@@ -94,10 +121,52 @@ class _Search:
     async def abandoned_seat(self) -> Seat | None:
         holders = [self.membership.members.get(seat.key) for seat in self._roll_calls.due()]
         answered = await _call_roll(self._registry.log, [each.node for each in holders if each])
+        if answered is None:
+            return None
         abandoned = self._roll_calls.abandoned_seats(self.membership, answered)
         if seat := await self._suitable_seat(abandoned) or await self._last_resort():
             logger.warning("taking over %s from %s", seat, self.membership.members.get(seat.key))
         return seat
+
+    async def badly_held_seat(self, requests: ReplacementRequests) -> Seat | None:
+        """A straggler's, or else one that is misplaced, if this spare would do well in it."""
+        if time.monotonic() - self._declined_s < RECONSIDER_S:
+            return None
+        host, members = self._config.host, self.membership.members
+        held = replicas_at(host, self._lineup.seats(), self.membership)
+        allowed = {seat for key in self._roll_calls.seats if self._suits(seat := Seat(*key), held)}
+        wanted = [seat for seat in allowed if requests.fault_of(members.get(seat.key))]
+        if not wanted and self._keeps_apart and len(held) < 2:
+            wanted = list(allowed.intersection(misplaced_seats(self._lineup, self.membership)))
+            wanted = [seat for seat in wanted if members[seat.key].host != host]
+        if not wanted:
+            return None
+        random.shuffle(wanted)  # so that spares seldom want the same
+        seat, fault = wanted[0], requests.fault_of(members[wanted[0].key])
+        is_wise = await would_do_well(host, seat, self.membership, fault)
+        if is_wise and (fault or await self._are_others_fresh(seat.replica)):
+            alike = [each for each in wanted if members[each.key].host == members[seat.key].host]
+            if taken := await self._suitable_seat(alike):
+                holder = members[taken.key].node
+                reason = fault.describe(holder) if fault else f"{holder}, which is out of place"
+                logger.warning("taking over %s from %s", taken, reason)
+                return taken
+        self._declined_s = time.monotonic()
+        return None
+
+    async def _are_others_fresh(self, replica: int) -> bool:
+        """Whether every other replica has been fresh for a while, with its present members."""
+        holders = {
+            member.node: self.membership.generation(each.number)
+            for each in self._lineup.serving
+            if each.number != replica
+            for partition in spread_sample(range(each.workers))
+            if (member := self.membership.members[each.number, partition])
+        }
+        answers = await gather_vitals(self._registry.log, holders)
+        return len(answers) == len(holders) and all(
+            each.generation == holders[node] and each.is_fresh for node, each in answers.items()
+        )
 
     @property
     def _keeps_apart(self) -> bool:
@@ -196,16 +265,26 @@ async def _replicas_of_spares(log: Log) -> Counter[int | None]:
     return spares
 
 
-async def _call_roll(log: Log, nodes: list[str]) -> set[str]:
-    """Those that answer within `ROLL_CALL_S`."""
+async def _call_roll(log: Log, nodes: list[str]) -> set[str] | None:
+    """Those that answer within `ROLL_CALL_S`, or None if this spare's own link has failed.
+
+    The time runs from when the server has the calls, and all that it has by the end is waited for.
+    Otherwise a spare with a slow network would take every holder for dead.
+    """
     answered: set[str] = set()
+    inbox = f"_INBOX.{secrets.token_hex(12)}"
+    with log.subscription(inbox, lambda answer: answered.add(answer.body.decode(errors="replace"))):
+        for node in nodes:
+            log.publish(_roll_subject(node), b"", inbox)
+        were_sent = await _round_trip(log)
+        await asyncio.sleep(ROLL_CALL_S)
+        return answered if were_sent and await _round_trip(log) else None
 
-    def take(answer: bytes) -> bool:
-        answered.add(answer.decode(errors="replace"))
-        return False  # the wait also paces the calls
 
-    await canvass(log, map(_roll_subject, nodes), take, ROLL_CALL_S)
-    return answered
+async def _round_trip(log: Log) -> bool:
+    answered = asyncio.Event()
+    log.ping(answered.set)
+    return await happens_within(answered, MOST_PATIENCE_S)
 
 
 def _roll_subject(node: str) -> str:

@@ -1,0 +1,108 @@
+"""How well a worker's TCP connections do, by the kernel's own counts.
+
+The kernel at the far end acknowledges whatever its process is doing, so a peer that is busy or
+paused does not look like a bad link. Watching connections that exist costs no traffic.
+"""
+
+import asyncio
+import logging
+import socket
+import struct
+from collections import deque
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple, Protocol
+
+from graphtide.node.worker.stragglers.diagnosis import LinkTrouble
+from graphtide.protocol.access import Address
+
+SLOW_ROUND_TRIP_S = 0.15  # an acknowledgement may be held back for 0.04
+LOSSY_FRACTION = 0.02
+LOSSY_SEGMENTS = 2
+CUT_TIMEOUTS = 3  # in a row, which takes 1.4 s
+LOSS_SPAN_S = 6.0
+PROBE_TIMEOUT_S = 1.5  # a lost SYN is sent again after 1 s
+
+_TCP_INFO = struct.Struct("=2xBB64xI28xI52xI")  # the fields of `Counts`, in `struct tcp_info`
+_GRAVEST_FIRST: tuple[LinkTrouble, ...] = ("cut off", "delayed", "lossy")
+
+logger = logging.getLogger(__name__)
+
+
+class Socket(Protocol):
+    def getsockopt(self, level: int, option: int, size: int, /) -> bytes: ...
+
+
+class Counts(NamedTuple):
+    """Of one connection."""
+
+    timeouts: int  # in a row
+    unanswered_probes: int
+    round_trip_us: int
+    resent_segments: int
+    sent_segments: int
+
+    @classmethod
+    def of(cls, connection: Socket) -> "Counts":
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        return cls._make(_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")))
+
+
+def trouble_between(before: Counts, after: Counts) -> LinkTrouble | None:
+    if max(after.timeouts, after.unanswered_probes) >= CUT_TIMEOUTS:
+        return "cut off"
+    sent = after.sent_segments - before.sent_segments
+    if sent and after.round_trip_us >= SLOW_ROUND_TRIP_S * 1e6:
+        return "delayed"
+    resent = after.resent_segments - before.resent_segments
+    return "lossy" if resent >= max(LOSSY_SEGMENTS, LOSSY_FRACTION * sent) else None
+
+
+def gravest(troubles: Iterable[LinkTrouble | None]) -> LinkTrouble | None:
+    found = set(troubles)
+    return next((each for each in _GRAVEST_FIRST if each in found), None)
+
+
+class LinkWatch:
+    """Compares the counts of connections with what they were a few seconds ago."""
+
+    def __init__(self) -> None:
+        self._history: dict[Socket, deque[tuple[float, Counts]]] = {}
+
+    def troubles(self, hosts: Mapping[Socket, str], now_s: float) -> dict[str, LinkTrouble | None]:
+        """By host, given each open connection's."""
+        self._history = {each: self._history.get(each, deque()) for each in hosts}
+        found: dict[str, LinkTrouble | None] = {}
+        for connection, history in self._history.items():
+            history.append((now_s, Counts.of(connection)))
+            while now_s - history[0][0] > LOSS_SPAN_S:
+                history.popleft()
+            trouble, host = trouble_between(history[0][1], history[-1][1]), hosts[connection]
+            found[host] = gravest([trouble, found.get(host)])
+        return found
+
+
+async def probe(addresses: Iterable[Address], times: int) -> dict[str, LinkTrouble | None]:
+    """By host: what comes of connecting to each address so many times."""
+
+    async def trouble_at(address: Address) -> tuple[str, LinkTrouble | None]:
+        found = await asyncio.gather(*(_connect(address) for _ in range(times)))
+        reached = [each for each in found if each != "cut off"]
+        is_lossy = 0 < len(reached) < times
+        return address[0], "lossy" if is_lossy else gravest(found)
+
+    return dict(await asyncio.gather(*map(trouble_at, addresses)))
+
+
+async def _connect(address: Address) -> LinkTrouble | None:
+    with socket.socket() as connection:
+        connection.setblocking(False)
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                await asyncio.get_running_loop().sock_connect(connection, address)
+        except OSError as error:  # which timeouts are, too
+            logger.debug("%s is out of reach: %r", address, error)
+            return "cut off"
+        counts = Counts.of(connection)
+    if counts.resent_segments:
+        return "lossy"
+    return "delayed" if counts.round_trip_us >= SLOW_ROUND_TRIP_S * 1e6 else None

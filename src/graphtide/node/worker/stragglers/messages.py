@@ -1,0 +1,88 @@
+"""What workers and spares tell each other about stragglers, over the log's connection."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager
+
+import msgspec
+
+from graphtide.log.connection import MOST_PATIENCE_S, Log
+from graphtide.log.link import Message
+from graphtide.log.questions import answering, canvass, if_answered
+from graphtide.log.registry import Member
+from graphtide.node.worker.stragglers.diagnosis import Fault, Vitals
+from graphtide.protocol.access import Address
+
+ANSWER_TIMEOUT_S = 1.0
+REQUEST_LIFE_S = 3.0
+
+_KEPT_S = 60.0
+_REQUESTS_SUBJECT = "workers.stragglers"
+_SPARES_SUBJECT = "workers.spare-addresses"
+
+
+def answering_with_vitals(
+    log: Log, node: str, vitals: Callable[[], Vitals]
+) -> AbstractContextManager[None]:
+    return answering(log, _vitals_subject(node), lambda: msgspec.msgpack.encode(vitals()))
+
+
+async def gather_vitals(log: Log, nodes: Iterable[str]) -> dict[str, Vitals]:
+    """Of those that answer in time, by node."""
+    questions = (log.request(_vitals_subject(node), b"", MOST_PATIENCE_S) for node in set(nodes))
+    answers = await asyncio.gather(*(if_answered(each, ANSWER_TIMEOUT_S) for each in questions))
+    found = (msgspec.msgpack.decode(each.body, type=Vitals) for each in answers if each)
+    return {vitals.node: vitals for vitals in found}
+
+
+def _vitals_subject(node: str) -> str:
+    return f"workers.vitals.{node.encode().hex()}"
+
+
+def answering_as_spare(log: Log, address: Address) -> AbstractContextManager[None]:
+    """Offer a TCP address against which workers can test their network."""
+    return answering(log, _SPARES_SUBJECT, lambda: msgspec.msgpack.encode(address))
+
+
+async def addresses_of_spares(log: Log) -> list[Address]:
+    found: list[Address] = []
+
+    def take(answer: bytes) -> bool:
+        found.append(msgspec.msgpack.decode(answer, type=Address))
+        return False
+
+    await canvass(log, [_SPARES_SUBJECT], take, ANSWER_TIMEOUT_S)
+    return found
+
+
+def request_replacement(log: Log, incarnation: str, fault: Fault) -> None:
+    """Tell the spares. It holds for `REQUEST_LIFE_S`."""
+    log.publish(_REQUESTS_SUBJECT, msgspec.msgpack.encode((incarnation, fault)))
+
+
+class ReplacementRequests:
+    """Those that a spare has lately heard."""
+
+    def __init__(self) -> None:
+        self._heard: dict[str, tuple[Fault, float]] = {}  # by incarnation
+
+    def listening(self, log: Log) -> AbstractContextManager[None]:
+        return log.subscription(_REQUESTS_SUBJECT, self._note)
+
+    def fault_of(self, member: Member | None) -> Fault | None:
+        """Why that worker is asking to be replaced, if it is."""
+        fault, at_s = self._heard.get(member.incarnation if member else "", (None, -math.inf))
+        return fault if time.monotonic() - at_s <= REQUEST_LIFE_S else None
+
+    def last_cause(self, member: Member | None) -> str:
+        """Why it last asked, or nothing if it never did."""
+        heard = self._heard.get(member.incarnation if member else "")
+        return heard[0].cause if heard else ""
+
+    def _note(self, message: Message) -> None:
+        incarnation, fault = msgspec.msgpack.decode(message.body, type=tuple[str, Fault])
+        now_s = time.monotonic()
+        self._heard = {key: e for key, e in self._heard.items() if now_s - e[1] < _KEPT_S}
+        self._heard[incarnation] = fault, now_s

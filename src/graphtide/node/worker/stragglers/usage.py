@@ -1,0 +1,99 @@
+"""How much CPU time a worker gets, and how much more it was ready to use."""
+
+import asyncio
+import math
+import os
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, NoReturn
+
+from graphtide.node.worker import threads
+from graphtide.node.worker.driver import Driver
+from graphtide.node.worker.freshness import FRESH_FOR_S
+from graphtide.node.worker.phases import JOIN, REST
+from graphtide.node.worker.stragglers.diagnosis import Vitals
+
+SPAN_S = 3.0
+CALM_TICK_S = 0.25
+STALE_TICK_S = 0.05
+
+
+class Totals(NamedTuple):
+    """Running totals. All but the last are in seconds."""
+
+    clock: float
+    working: float
+    stalled: float  # timers were late, and the process did not run meanwhile
+    process_ran: float
+    dataflow_ran: float
+    dataflow_queued: float
+    stolen: float  # by the host, from as many CPUs as the worker may use
+    exchanged_bytes: float
+
+
+def denied_s(spent: Totals) -> float:
+    """Each measure misses some causes, such as swapping or a quota, so the largest is taken.
+
+    Waiting behind the worker's own reads does not count: a replacement would get them too.
+    """
+    behind_others_s = max(0.0, spent.dataflow_queued - (spent.process_ran - spent.dataflow_ran))
+    return max(behind_others_s + spent.stolen, spent.working - spent.process_ran, spent.stalled)
+
+
+class UsageMeter:
+    """Keep `run` running on the event loop."""
+
+    def __init__(
+        self, driver: Driver, native_ids: Sequence[int], cores: int, lag_s: Callable[[], float]
+    ) -> None:
+        self._driver = driver
+        self._native_ids = native_ids
+        self._cores = cores
+        self._lag_s = lag_s
+        self._run_queues = threads.RunQueues()
+        self._working_s = self._stalled_s = 0.0
+        self._worst_lag_s = math.inf  # since the last call of `vitals`
+        self._history = deque([(self._read(), 0.0)])
+
+    async def run(self) -> NoReturn:
+        while True:
+            began_s, ran_s = time.monotonic(), time.process_time()
+            self._worst_lag_s = max(self._worst_lag_s, self._lag_s())
+            tick_s = STALE_TICK_S if self._worst_lag_s > FRESH_FOR_S else CALM_TICK_S
+            await asyncio.sleep(tick_s)
+            passed_s, ran_s = time.monotonic() - began_s, time.process_time() - ran_s
+            self._stalled_s += max(0.0, passed_s - tick_s - ran_s)
+            if self._driver.timer.phase not in (REST, JOIN) and not self._driver.traffic.is_waiting:
+                self._working_s += passed_s
+
+    def vitals(self, node: str) -> Vitals:
+        """Over the last few seconds, with nothing about links. Call it about once a second."""
+        history, now = self._history, self._read()
+        history.append((now, self._worst_lag_s))
+        self._worst_lag_s = self._lag_s()
+        while now.clock - history[1][0].clock >= SPAN_S:
+            history.popleft()
+        spent = Totals._make(new - old for old, new in zip(history[0][0], now, strict=True))
+        return Vitals(
+            node=node,
+            lag_s=max(lag_s for _, lag_s in list(history)[1:]),
+            is_recovering=self._driver.worker.recovering,
+            working=spent.working / spent.clock,
+            used_cores=spent.process_ran / spent.clock,
+            denied_cores=denied_s(spent) / spent.clock,
+            bytes_per_s=spent.exchanged_bytes / spent.clock,
+        )
+
+    def _read(self) -> Totals:
+        traffic = self._driver.traffic
+        return Totals(
+            time.monotonic(),
+            self._working_s,
+            self._stalled_s,
+            time.process_time(),
+            sum(map(threads.cpu_s, self._native_ids)),
+            sum(map(self._run_queues.waited_s, self._native_ids)),
+            threads.stolen_s() * min(1.0, self._cores / len(os.sched_getaffinity(0))),
+            traffic.sent_bytes + traffic.received_bytes,
+        )

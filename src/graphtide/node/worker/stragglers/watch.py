@@ -1,0 +1,198 @@
+"""A worker's watch on itself: it measures, asks a few others, and acts on the `diagnosis`.
+
+While its replica keeps up, it sends nothing. Otherwise it asks about a dozen workers at most, only
+if it has symptoms of its own, and ever more rarely while they say that it is not to blame.
+"""
+
+import asyncio
+import logging
+import socket
+import time
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple, NoReturn, TypeVar
+
+from msgspec.structs import replace
+
+from graphtide.log.connection import Log
+from graphtide.log.registry import Member
+from graphtide.node.exchange.rendezvous import Rendezvous
+from graphtide.node.worker.config import Seat
+from graphtide.node.worker.generations import Generations
+from graphtide.node.worker.membership import Tenure
+from graphtide.node.worker.stragglers import links, messages
+from graphtide.node.worker.stragglers.diagnosis import (
+    HELD_UP_LAG_S,
+    WORKERS_PER_EXTRA_S,
+    Fault,
+    LinkTrouble,
+    Verdict,
+    Vitals,
+    diagnose,
+    has_symptoms,
+)
+from graphtide.node.worker.stragglers.usage import UsageMeter
+from graphtide.protocol.access import Address
+
+LOOK_EVERY_S = 1.0
+WITNESSES = 5
+SPARES_LIFE_S = 10.0
+PEER_PROBES = 2
+OUTSIDER_PROBES = 12  # of each: they must show a loss of a tenth of all packets
+
+_LOG = ""  # in place of a host
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+def spread_sample(items: Sequence[T], count: int = WITNESSES) -> list[T]:
+    """At most `count`, evenly spaced, since neighbours are likely to share a rack."""
+    count = min(count, len(items))
+    return [items[place * len(items) // count] for place in range(count)]
+
+
+def one_for_each_host(members: Iterable[Member], but: str) -> list[Member]:
+    return list({each.host: each for each in members if each.host != but}.values())
+
+
+class _Others(NamedTuple):
+    """The other workers, as one of them sees them."""
+
+    peers: dict[int, Member]  # by partition, from the next on, so that each has its own witnesses
+    outsiders: list[Member]  # of other replicas
+    twins: list[Member]  # the outsiders with the same partition
+
+    @classmethod
+    def of(cls, own: Seat, members: Mapping[tuple[int, int], Member]) -> "_Others":
+        keys = sorted(members.keys() - {own.key}, key=lambda key: (key[1] < own.partition, key))
+        return cls(
+            {key[1]: members[key] for key in keys if key[0] == own.replica},
+            [members[key] for key in keys if key[0] != own.replica],
+            [members[key] for key in keys if key[1] == own.partition],
+        )
+
+
+class StragglerWatch:
+    """Keep `run` running."""
+
+    def __init__(
+        self,
+        log: Log,
+        tenure: Tenure,
+        generations: Generations,
+        rendezvous: Rendezvous,
+        meter: UsageMeter,
+        workers: int,
+    ) -> None:
+        self.verdict = Verdict(workers, time.monotonic())
+        self._log = log
+        self._tenure = tenure
+        self._generations = generations
+        self._rendezvous = rendezvous
+        self._meter = meter
+        self._own = tenure.member
+        self._members: Mapping[tuple[int, int], Member] = {}
+        self._others = _Others({}, [], [])
+        self._links = links.LinkWatch()
+        self._vitals = Vitals(node=self._own.node, is_recovering=True)
+        self._spares: list[Address] = []
+        self._spares_asked_s = 0.0
+        self._longest_pause_s = workers // WORKERS_PER_EXTRA_S
+        self._pause_s = self._paused_until_s = 0.0
+
+    async def run(self) -> NoReturn:
+        looked_s = time.monotonic()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._meter.run())
+            with messages.answering_with_vitals(self._log, self._own.node, lambda: self._vitals):
+                while True:
+                    await asyncio.sleep(max(0.0, looked_s + LOOK_EVERY_S - time.monotonic()))
+                    looked_s = time.monotonic()
+                    await self._look()
+
+    async def _look(self) -> None:
+        self._follow_members()
+        vitals = replace(self._meter.vitals(self._own.node), generation=self._generations.joined)
+        found = await self._examine_links(may_probe=vitals.lag_s > HELD_UP_LAG_S)
+        bad = {host: trouble for host, trouble in found.items() if trouble}
+        commonest = Counter(bad.values()).most_common(1)[0][0] if bad else None
+        vitals = replace(vitals, links=len(found), bad_links=len(bad), link_trouble=commonest)
+        self._vitals, named = vitals, self.verdict.fault
+        fault = await self._diagnose_sparingly(bad)
+        self.verdict.note(fault, vitals.lag_s, time.monotonic())
+        if self.verdict.fault and not named:
+            cause = self.verdict.fault.describe(self._own.node)
+            logger.warning("the replica is held up by %s: %s", cause, vitals)
+        if fault and self.verdict.wants_replacing:
+            messages.request_replacement(self._log, self._own.incarnation, fault)
+
+    def _follow_members(self) -> None:
+        members, seat = self._tenure.members, self._tenure.seat
+        if members is self._members:
+            return
+        for key, member in members.items():
+            if member.replaced_for and key[0] == seat.replica and member != self._members.get(key):
+                self.verdict.note_takeover(member.replaced_for, time.monotonic())
+        self._members, self._others = members, _Others.of(seat, members)
+
+    async def _examine_links(self, may_probe: bool) -> dict[str, LinkTrouble | None]:
+        """By host. With fewer than three machines, it takes outsiders to tell the ends apart."""
+        peers = self._others.peers
+        hosts: dict[links.Socket, str] = {
+            connection: peers[peer].host
+            for peer, connection in self._generations.connections.items()
+            if connection.family != socket.AF_UNIX and peer in peers
+        }
+        hosts |= dict.fromkeys(filter(None, [self._log.socket]), _LOG)
+        found = self._links.troubles(hosts, time.monotonic())
+        if may_probe:
+            missing = self._elsewhere(filter(None, map(peers.get, self._rendezvous.missing)))
+            probes = [links.probe((each.exchange_address for each in missing), PEER_PROBES)]
+            if (missing or any(found.values())) and len(self._elsewhere(peers.values())) < 2:
+                probes.append(self._probe_outsiders())
+            for probed in await asyncio.gather(*probes):
+                found |= probed
+        return found
+
+    async def _probe_outsiders(self) -> dict[str, LinkTrouble | None]:
+        """Spares, and the workers of other replicas."""
+        if time.monotonic() - self._spares_asked_s > SPARES_LIFE_S:
+            self._spares_asked_s = time.monotonic()
+            self._spares = await messages.addresses_of_spares(self._log)
+        peers, outsiders, _ = self._others
+        ports = dict([*self._spares, *(each.exchange_address for each in outsiders)])
+        hosts = sorted(ports.keys() - {each.host for each in [self._own, *peers.values()]})
+        return await links.probe(((h, ports[h]) for h in spread_sample(hosts)), OUTSIDER_PROBES)
+
+    async def _diagnose_sparingly(self, bad: dict[str, LinkTrouble]) -> Fault | None:
+        """In an overload all workers have symptoms, and the log has no time for their questions."""
+        if time.monotonic() < self._paused_until_s:
+            return None
+        if not has_symptoms(self._vitals):
+            self._pause_s = 0.0
+            return None
+        fault = await self._diagnose(bad)
+        is_suspect = fault or self.verdict.fault
+        self._pause_s = 0.0 if is_suspect else min(2 * self._pause_s + 1, self._longest_pause_s)
+        self._paused_until_s = time.monotonic() + self._pause_s
+        return fault
+
+    async def _diagnose(self, bad: dict[str, LinkTrouble]) -> Fault | None:
+        """Its own replica has the same work, so others are asked only if that is one machine."""
+        peers, outsiders, twins = self._others
+        witnesses = self._elsewhere(peers.values())
+        linked = filter(None, map(peers.get, self._generations.peers)) if witnesses else outsiders
+        far_ends = self._elsewhere(each for each in linked if each.host in bad)
+        witnesses = witnesses or spread_sample([*peers.values()] or outsiders)
+        asked = far_ends, witnesses, twins
+        heard = await messages.gather_vitals(self._log, (m.node for some in asked for m in some))
+        if witnesses and not any(each.node in heard for each in witnesses):
+            return None
+        answers = ([heard[m.node] for m in some if m.node in heard] for some in asked)
+        return diagnose(self._vitals, *answers)
+
+    def _elsewhere(self, members: Iterable[Member]) -> list[Member]:
+        """A few of them, each on another machine."""
+        return spread_sample(one_for_each_host(members, but=self._own.host))

@@ -1,0 +1,162 @@
+"""What `test_cluster` runs in a sandbox: one fault after another, under load.
+
+Its arguments are a folder, the workers and the replicas, and the names of the faults.
+"""
+
+import random
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from pathlib import Path
+
+from graphtide.cluster.options import Options
+from graphtide.cluster.status import ClusterStatus
+from graphtide.lab.chaos import faults
+from graphtide.lab.chaos.background import in_background
+from graphtide.lab.chaos.clients import Load
+from graphtide.lab.chaos.history import FailedRead, Fault, History
+from graphtide.lab.chaos.judge import judge
+from graphtide.lab.chaos.recorder import recording
+from graphtide.lab.chaos.rig import POLL_S, Rig
+from graphtide.lab.chaos.session import PATIENT_TIMEOUT_S
+from graphtide.node.worker.config import Seat
+from graphtide.node.worker.stragglers.diagnosis import REPLACED_AFTER_S
+
+LOAD = Load(residents=2, batches_per_s=20, reads_per_s=30, ballast_updates=50)
+LIMIT_S = 60
+SEAT = Seat(0, 1)  # not partition 0, which `status` used to blame for everything
+OVERLOAD, SHARING = "overload", "sharing"
+
+
+@contextmanager
+def cut(rig: Rig, victim: str, both_ways: bool = True) -> Iterator[None]:
+    others = [node for node in rig.config.shape.seats() if node != victim]
+    rig.network.cut(others, [victim])
+    if both_ways:
+        rig.network.cut([victim], others)
+    yield
+    rig.network.heal()
+
+
+def starved(rig: Rig, victim: str) -> AbstractContextManager[None]:
+    def starve(over: threading.Event) -> None:
+        while not over.is_set():
+            faults.starve(faults.Strike(rig, victim, 0.1, random.Random(0)))
+
+    return in_background(starve)
+
+
+def lossy(rig: Rig, victim: str) -> AbstractContextManager[None]:
+    rng = random.Random(0)
+    return rig.network.degraded(victim, 0.0, lambda: rng.random() < faults.LOSS)
+
+
+STRAGGLERS = {  # with what `status` may call each
+    "cut": (cut, {"cut off"}),
+    "one-way": (lambda rig, victim: cut(rig, victim, both_ways=False), {"cut off"}),
+    "delay": (lambda rig, victim: rig.network.degraded(victim, 0.3, lambda: False), {"delayed"}),
+    "loss": (lossy, {"lossy", "delayed", "cut off"}),
+    "starve": (starved, {"starved"}),
+}
+
+
+def holders(status: ClusterStatus) -> dict[Seat, str]:
+    workers = (node.worker for node in status.nodes if node.worker)
+    return {worker.seat: worker.node for worker in workers if worker.seat}
+
+
+def await_status(rig: Rig, condition: Callable[[ClusterStatus], object]) -> ClusterStatus:
+    """The status that met the condition. Another may lack a worker that was slow to answer."""
+    deadline_s = time.monotonic() + LIMIT_S
+    while not condition(status := rig.status()):
+        assert time.monotonic() < deadline_s, (status.amiss, status.warnings)
+        time.sleep(POLL_S)
+    return status
+
+
+def settled(rig: Rig) -> dict[Seat, str]:
+    return holders(await_status(rig, lambda status: status.amiss is None))
+
+
+def straggle(rig: Rig, name: str) -> Fault:
+    """It is named, and nothing else is. Its replica is fresh again while the fault goes on."""
+    (harm, causes), before = STRAGGLERS[name], settled(rig)
+    [spare] = rig.config.shape.seats().keys() - before.values()
+    rig.kill([spare])  # or it might take over between two looks at the status
+    victim, began, named = before[SEAT], time.monotonic(), {}
+
+    def is_replaced(status: ClusterStatus) -> bool:
+        for node in status.nodes:
+            if node.worker and node.worker.fault and node.worker.fault.peer is None:
+                named.setdefault((node.name, node.worker.fault.cause), time.monotonic() - began)
+                assert any(node.problem in warning for warning in status.warnings)
+        workers = [node.worker for node in status.nodes if node.worker and node.name != victim]
+        return sum(bool(each.seat) and not each.stale for each in workers) == len(before)
+
+    with harm(rig, victim):
+        await_status(rig, lambda status: is_replaced(status) or named)
+        rig.start([spare])
+        await_status(rig, is_replaced)
+    undone = time.monotonic()
+    print(f"{name}: named after {named}, fresh after {undone - began:.1f} s", flush=True)
+    assert {node for node, _ in named} == {victim}
+    assert {cause for _, cause in named} <= causes
+    after = settled(rig)
+    assert {seat for seat in before if after[seat] != before[seat]} == {SEAT}
+    return Fault(name, began, undone, time.monotonic())
+
+
+def overload(rig: Rig) -> None:
+    """What had one worker replaced, all have at once, beside a spare that is well."""
+    before = settled(rig)
+    with ExitStack() as stack:
+        for node in before.values():
+            stack.enter_context(starved(rig, node))
+        await_status(rig, lambda status: "fresh rows" in (status.amiss or ""))
+        time.sleep(3 * REPLACED_AFTER_S)
+    assert settled(rig) == before
+
+
+def share_a_machine(rig: Rig) -> Fault:
+    """The only spare is on a machine of replica 0, and replica 1 loses one. That comes back."""
+    before = settled(rig)
+    lost, began = before[Seat(1, 0)], time.monotonic()
+    rig.kill([lost])
+    await_status(rig, lambda status: status.shared_machines)
+    rig.start([lost])
+    undone = time.monotonic()
+    await_status(rig, lambda status: not status.shared_machines)
+    print(f"moved out {time.monotonic() - undone:.1f} s after the return", flush=True)
+    assert settled(rig) == before
+    return Fault(SHARING, began, undone, time.monotonic())
+
+
+def main(folder: Path, workers: int, replicas: int, names: list[str]) -> None:
+    options = Options(workers=workers, replicas=replicas, spares=1, cores=1)
+    lodgers = {"spare-0": "worker-0"} if SHARING in names else {}
+    rig, history = Rig(folder / "cluster", options, True, lodgers), folder / "history"
+    with rig.running(), recording(history, rig.access, 0, LOAD, rig.client_prefixes) as events:
+        for name in names:
+            if name == OVERLOAD:
+                overload(rig)
+            else:
+                events.note(share_a_machine(rig) if name == SHARING else straggle(rig, name))
+    check(History.load(history), replicas)
+
+
+def check(history: History, replicas: int) -> None:
+    """Clients also make reads that are meant to time out, such as of a write 0.3 s old."""
+    verdict = judge(history)
+    print(*verdict.costs, verdict.evidence, sep="\n")
+    assert verdict.broken == [], verdict.violations
+    failed = [each for each in history.all(FailedRead) if each.timeout_s >= PATIENT_TIMEOUT_S]
+    for cost in verdict.costs if replicas > 1 else []:
+        assert cost.write_gap_s <= 2
+        assert cost.stale_reads == 0
+        assert not [each for each in failed if cost.fault.began < each.ended < cost.fault.recovered]
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3]), sys.argv[4:])

@@ -1,0 +1,158 @@
+"""Who blames itself, in whole replicas whose workers each see only what a real one would."""
+
+import pytest
+from msgspec.structs import replace
+
+from graphtide.dataflow.exchange.grid import Grid
+from graphtide.node.worker.stragglers import diagnosis
+from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals, diagnose
+from graphtide.node.worker.stragglers.links import Counts, trouble_between
+from graphtide.node.worker.stragglers.usage import Totals, denied_s
+from graphtide.node.worker.stragglers.watch import spread_sample
+
+WAITING = Vitals(node="", lag_s=5.0, working=0.1, used_cores=0.15, bytes_per_s=1e6)
+STARVED = {"working": 0.9, "used_cores": 0.1, "denied_cores": 0.8}
+BUSY = {"working": 0.95, "used_cores": 0.95}
+SIZES = pytest.mark.parametrize("workers", [2, 3, 16, 1000])
+LOG, SPARE = -1, -2
+
+
+def blamed(workers, changes=None, is_bad=lambda *_: False, trouble="cut off", twins=()):
+    """The faults, by partition. `is_bad` says which links are, given the set of their ends."""
+    outsiders = [LOG, SPARE] if workers == 2 else [LOG]
+    bad, vitals, faults = [], [], {}
+    for index in range(workers):
+        linked = [*Grid(index, workers).peers, *outsiders]
+        bad.append([peer for peer in linked if is_bad({index, peer})])
+        links = {"links": len(linked), "bad_links": len(bad[index])}
+        links["link_trouble"] = trouble if bad[index] else None
+        vitals.append(replace(WAITING, node=f"w{index}", **links, **(changes or {}).get(index, {})))
+    for index, own in enumerate(vitals):
+        far_ends = spread_sample([vitals[peer] for peer in bad[index] if peer >= 0])
+        witnesses = spread_sample(vitals[index + 1 :] + vitals[:index])
+        if fault := diagnose(own, far_ends, witnesses, twins):
+            faults[index] = fault
+    return faults
+
+
+@SIZES
+@pytest.mark.parametrize("trouble", ["cut off", "lossy", "delayed"])
+def test_only_the_worker_with_a_bad_network_is_blamed(workers, trouble):
+    def is_bad(ends):
+        return 1 in ends and LOG not in ends
+
+    assert blamed(workers, is_bad=is_bad, trouble=trouble) == {1: Fault(trouble, True)}
+
+
+def test_a_few_machines_that_are_cut_off_together_are_all_blamed():
+    rack = set(range(100, 104))
+    assert blamed(1000, is_bad=lambda ends: len(ends & rack) == 1).keys() == rack
+
+
+@SIZES
+def test_one_cut_link_is_named_and_only_one_end_is_replaced(workers):
+    assert blamed(workers, is_bad=lambda ends: ends == {0, 1}) == {
+        0: Fault("cut off", False, peer="w1"),
+        1: Fault("cut off", True, peer="w0"),
+    }
+
+
+@SIZES
+def test_only_the_starved_worker_is_blamed(workers):
+    [(index, fault)] = blamed(workers, {1: STARVED}).items()
+    assert (index, fault.cause, fault.is_replaceable) == (1, "starved", True)
+
+
+@SIZES
+def test_trouble_that_all_have_is_nobodys_fault(workers):
+    for trouble in STARVED, BUSY:
+        assert blamed(workers, dict.fromkeys(range(workers), trouble)) == {}
+    assert blamed(workers, is_bad=lambda _: True, trouble="delayed") == {}
+    assert blamed(workers, is_bad=lambda ends: LOG in ends, trouble="lossy") == {}
+
+
+@SIZES
+def test_a_worker_that_is_slow_because_of_its_data_is_named_and_not_replaced(workers):
+    overworked = {1: Fault("overworked", False)}
+    assert blamed(workers, {1: BUSY}) == overworked
+    assert blamed(workers, {1: {**BUSY, "used_cores": 0.45, "denied_cores": 0.5}}) == overworked
+    assert blamed(workers, {1: {"bytes_per_s": 2e8}}, lambda e: 1 in e, "delayed") == overworked
+    assert blamed(workers, {1: {**BUSY, "is_recovering": True}}) == {}
+
+
+@SIZES
+def test_the_slowest_of_a_busy_replica_is_replaced_only_if_another_replica_keeps_up(workers):
+    for slowest in STARVED, BUSY:
+        changes = {index: {"working": 0.45, "used_cores": 0.4} for index in range(workers)}
+        for twin_lag_s, is_replaceable in (5.0, False), (0.5, True):
+            twins = [replace(WAITING, lag_s=twin_lag_s)]
+            [(index, fault)] = blamed(workers, changes | {1: slowest}, twins=twins).items()
+            assert (index, fault.is_replaceable) == (1, is_replaceable)
+
+
+def test_a_few_congested_links_replace_nobody():
+    congested = [{1, 2}, {1, 3}, {1, 4}]
+    assert blamed(16, {}, congested.__contains__, "lossy") == {1: Fault("lossy", False)}
+
+
+def test_nobody_is_blamed_while_the_replica_keeps_up_or_for_peers_that_are_down():
+    assert blamed(3, {1: {**STARVED, "lag_s": 1.8}}) == {}
+    assert blamed(3, {1: {"lag_s": 0.5}}, lambda ends: 1 in ends) == {}
+    lonely = replace(WAITING, bad_links=2, link_trouble="cut off")
+    assert diagnose(lonely, [], [], []) is None
+    assert diagnose(lonely, [WAITING], [WAITING], []) is None  # they have come back
+
+
+def course(faults, takeovers=None, lag_s=5.0, workers=8):
+    """With a diagnosis each second: the seconds in which it is named, and in which it asks.
+
+    The replica is fresh in a second whose diagnosis is `WELL`.
+    """
+    verdict, named, asked = Verdict(workers, 0.0), [], []
+    for second, fault in enumerate(faults):
+        if cause := (takeovers or {}).get(second):
+            verdict.note_takeover(cause, second)
+        verdict.note(*((None, 0.1) if fault is WELL else (fault, lag_s)), second)
+        named += [second] * bool(verdict.fault)
+        asked += [second] * verdict.wants_replacing
+    return named, asked
+
+
+LOSSY, WELL = Fault("lossy", True), object()
+
+
+def test_a_fault_has_to_last_and_to_make_rows_stale():
+    assert course([LOSSY] * 7 + [WELL]) == ([2, 3, 4, 5, 6], [5, 6])
+    assert course([LOSSY, LOSSY, WELL] * 10) == ([], [])
+    assert course([LOSSY, LOSSY, None] * 10) == ([], [])
+    assert course([LOSSY] * 7, lag_s=1.5) == ([2, 3, 4, 5, 6], [])
+    assert course([Fault("overworked", False)] * 7) == ([2, 3, 4, 5, 6], [])
+    assert course([LOSSY] * 16, workers=1000)[1] == [15]
+
+
+def test_a_missed_diagnosis_only_puts_the_verdict_off():
+    assert course([LOSSY] * 4 + [None] + [LOSSY] * 4) == ([2, 3, 4, 5, 6, 7, 8], [8])
+
+
+def test_after_a_takeover_that_did_not_help_nobody_is_replaced_for_the_same_cause():
+    assert course([LOSSY] * 400, {0: "lossy"})[1][0] == diagnosis.PROBATION_S
+    assert course([LOSSY] * 6, {0: "starved"})[1] == [5]
+    assert course([WELL] * 6 + [LOSSY] * 6, {0: "lossy"})[1] == [11]
+    assert course([Fault("cut off", True)] * 6, {0: "cut off"})[1] == [5]
+    assert course([LOSSY] * 8, {6: "lossy"})[1] == [5, 6, 7]  # one of a rack, which was asking
+
+
+def test_what_the_kernels_counts_mean():
+    before = Counts(0, 0, 500, 10, 1000)
+    assert trouble_between(before, Counts(1, 0, 40_000, 15, 2000)) is None
+    assert trouble_between(before, Counts(0, 0, 500, 15, 1050)) == "lossy"
+    assert trouble_between(before, Counts(0, 0, 300_000, 10, 1010)) == "delayed"
+    assert trouble_between(before, Counts(0, 0, 300_000, 10, 1000)) is None  # an old measurement
+    assert trouble_between(before, Counts(0, 3, 500, 10, 1000)) == "cut off"
+
+
+def test_waiting_behind_a_workers_own_reads_is_not_starvation():
+    behind_reads = Totals(3, 3, 0, 3, 0.5, 2.5, 0, 0)
+    assert denied_s(behind_reads) == 0
+    assert denied_s(behind_reads._replace(process_ran=0.5)) == 2.5
+    assert denied_s(Totals(3, 3, 0, 8, 8, 0, 16, 0)) == 16  # eight cores, on a crowded host
