@@ -1,10 +1,13 @@
 """A bug in each mechanism that few windows need, which the simulator must catch.
 
-Each bug takes the place of a method, and is given the right one first.
+Each bug takes the place of a method, and is given the right one first. Each setup catches its bugs
+with a third of the seeds or more, so that a harmless change to the engine does not lose one.
 """
 
+import random
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -38,13 +41,18 @@ SPREAD = replace(DELTAS, tuning=Tuning(2, 1e9, giant_length=16))
 STREAMED = replace(DELTAS, vertices=200, tuning=Tuning(4, 1e9), has_flood=False)
 # Only among many numbers do keys collide, and get pushed out of their segments.
 CROWDED = replace(DELTAS, workers=1, vertices=600, batches=40, has_flood=False)
-INTERRUPTED = replace(STREAMED, crashes=20, fatal_fraction=0, windows_per_batch=4, cores=2)
+SWEPT = replace(DELTAS, vertices=600)  # some of which come after the ids that a sweep releases
+INTERRUPTED = replace(
+    STREAMED, batches=60, crashes=60, fatal_fraction=0, windows_per_batch=4, cores=2
+)
 
 
 @pytest.fixture(autouse=True)
 def small_and_repeatable(monkeypatch):
     """Helper threads never start, so a queued task runs only once its result is needed."""
     shrink_pieces(monkeypatch)
+    keys = SimpleNamespace(token_bytes=random.Random(0).randbytes)
+    monkeypatch.setattr("graphtide.graph.index.secrets", keys)
     monkeypatch.setattr(replica, "Pool", partial(Pool, start=lambda _: None))
     monkeypatch.setattr(reader, "LAST_EDITION", 3)
     # Room for a hub's list, which one of the bugs has a read take for a short one.
@@ -174,7 +182,7 @@ def drop_records_from_beyond_the_window(release, router, after, end):
     return due
 
 
-@pytest.mark.parametrize("setup", [DELTAS, SCANS, SPREAD, STREAMED, CROWDED, INTERRUPTED])
+@pytest.mark.parametrize("setup", [DELTAS, SCANS, SPREAD, STREAMED, CROWDED, SWEPT, INTERRUPTED])
 def test_the_trials_pass_without_a_bug(setup):
     for seed in SEEDS[:2]:
         Trial(seed, setup).run()
@@ -184,7 +192,7 @@ def test_the_trials_pass_without_a_bug(setup):
     ("owner", "method", "bug", "setup"),
     [
         (Index, "release", keep_the_cells_of_released_ids, DELTAS),
-        (Index, "release", leave_gaps_in_the_table, DELTAS),
+        (Index, "release", leave_gaps_in_the_table, SWEPT),
         (Hubs, "_link", never_remove_a_link, DELTAS),
         (Hubs, "update", link_hubs_only_when_they_are_promoted, DELTAS),
         (Hubs, "update", free_a_slot_before_readers_have_moved_on, DELTAS),
