@@ -4,21 +4,24 @@ A vertex is a hub while its list is hashed, and always if it is spread. Each hub
 which the layers keep its state. Nobody else needs to know, so a promotion has no protocol.
 
 A changed row is pushed only to hubs. A short list is searched for them. A long one would cost too
-much, so `links` lists each hub's neighbours that are hubs.
+much, so `links` lists each hub's neighbours that are hubs. Among many workers, most rows that change
+are those of mirrors with no hub for a neighbour, and `sources` saves searching their lists.
 """
 
 import numpy as np
 
+from graphtide.graph.blocks import NUMBER_SHIFT, Blocks, start_of, stop_of
 from graphtide.graph.columns import Column, distinct
 from graphtide.graph.lists import Arcs, Filter, Lists
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.threads import Pool, Work, claims
-from graphtide.protocol.arrays import Bytes, Int32s, Int64s
+from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 OWNED, HUB, SPREAD = 1, 2, 4  # a vertex's flags
 
 _LINKS_ORDER = 5
 _ARCS_AT_ONCE = 1 << 14
+_HUBS_AT_ONCE = 64
 
 
 class Hubs:
@@ -29,6 +32,7 @@ class Hubs:
         self.vertices = Column(np.int64)  # by slot; 0 if it is free or being given up
         self.degrees = Column(np.int64)  # by slot, set by whoever adds up the hub's aggregates
         self.links = Lists(_LINKS_ORDER, pool, hash_key)  # by slot
+        self.sources = Column(np.bool_)  # by vertex: whether it has had an arc into a hub
         self._lists, self._flags, self._pool, self._hash_key = lists, flags, pool, hash_key
         self._free = self._demoted = np.zeros(0, np.int64)
         self.owned: Int64s = self._free  # the slots of the hubs that this worker owns
@@ -46,8 +50,9 @@ class Hubs:
 
     def update(self, into_hubs: Arcs) -> Int64s:
         """Follow all changes since the last call. Returns the vertices that were rehashed."""
-        flags = self._flags.array
-        if (links := into_hubs.select(flags.take(into_hubs.neighbours) & HUB != 0)).copies.size:
+        flags, neighbours = self._flags.array, into_hubs.neighbours
+        self.sources.array[neighbours] = True
+        if (links := into_hubs.select(flags.take(neighbours) & HUB != 0)).copies.size:
             self.links.change(links)
         rehashed, promoted, demoted = self._switch()
         if len(demoted):
@@ -56,7 +61,7 @@ class Hubs:
             gone = gone._replace(vertices=demoted.repeat(self.links.lengths(slots)))
             self._link(Arcs.join(gone, gone.reversed()).negated())
         if len(promoted):
-            new = self._lists.arcs(promoted, Filter(flags, HUB, HUB))
+            new = self._survey(promoted)
             self._link(
                 Arcs.join(
                     new, new.select(~np.isin(new.neighbours, promoted, kind="table")).reversed()
@@ -69,8 +74,8 @@ class Hubs:
         self._switch()
         self.links = Lists(_LINKS_ORDER, self._pool, self._hash_key)
         self._extend_to(len(self.vertices.array))
-        hubs = self.vertices.array[self.vertices.array != 0]
-        self._link(self._lists.arcs(hubs, Filter(self._flags.array, HUB, HUB)))
+        self.sources.array[:] = False
+        self._link(self._survey(self.vertices.array[self.vertices.array != 0]))
 
     def settle(self) -> None:
         """Readers have moved on: free the slots of the vertices that are hubs no longer."""
@@ -78,6 +83,12 @@ class Hubs:
             demoted = distinct(self._demoted[self._flags.array[self._demoted] & HUB == 0])
             self._free = np.append(self._free, self.slots.array[demoted])
             self.slots.array[demoted], self._demoted = 0, demoted[:0]
+
+    def _survey(self, hubs: Int64s) -> Arcs:
+        """Flag these hubs' neighbours as sources. Returns the arcs into them from other hubs."""
+        blocks, sources = self._lists.blocks, self.sources.array
+        self._pool.share(len(hubs), _HUBS_AT_ONCE, _flag_neighbours, blocks, hubs, sources)
+        return self._lists.arcs(hubs, Filter(self._flags.array, HUB, HUB))
 
     def _link(self, arcs: Arcs) -> None:
         if len(arcs.copies):
@@ -111,6 +122,17 @@ class Hubs:
     def _extend_to(self, slots: int) -> None:
         for by_slot in (self.vertices, self.degrees, self.links):
             by_slot.extend_to(slots)
+
+
+@kernel
+def _flag_neighbours(work: Work, blocks: Blocks, hubs: Int64s, sources: Bools) -> None:
+    for some in claims(work):
+        for i in some:
+            head = blocks.heads[hubs[i]]
+            for at in range(start_of(head), stop_of(blocks, head)):
+                neighbour = np.uint64(blocks.pool[np.uint64(at)] >> NUMBER_SHIFT)
+                if not sources[neighbour]:  # looking first leaves the cache line shared
+                    sources[neighbour] = True
 
 
 @inline

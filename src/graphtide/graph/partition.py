@@ -136,7 +136,8 @@ class Partition:
         """Number these ids, which have no number yet. They may repeat."""
         given = len(self.index)
         numbers, owners = self.index.add_missing(ids), self.partitioner.owners(ids, self.workers)
-        for by_number in (*self._columns, self.lists, self.features, self.hubs.slots):
+        of_hubs = (self.hubs.slots, self.hubs.sources)
+        for by_number in (*self._columns, self.lists, self.features, *of_hubs):
             by_number.extend_to(len(self.ids))
         is_owned = owners == self.worker
         self.vertices.keepers[numbers], self.flags[numbers] = owners, is_owned * OWNED
@@ -218,7 +219,7 @@ class Partition:
     def release(self, numbers: Int64s) -> None:
         """Forget these idle vertices. No read may be running."""
         self.owned_count -= int(np.count_nonzero(self.flags[numbers]))
-        self.flags[numbers] = 0
+        self.flags[numbers], self.hubs.sources.array[numbers] = 0, False
         self.index.release(numbers)
 
     def _set_features(self, numbers: Int64s, features: Float32s) -> None:

@@ -235,6 +235,6 @@ def _find_audiences(
         else:
             for at in range(start_of(head), stop_of(blocks, head)):
                 entry = blocks.pool[np.uint64(at)]
-                if entry:
-                    keeper = vertices.keepers[np.uint64(entry >> NUMBER_SHIFT)]
-                    audiences[np.uint64(places.groups[keeper]), np.uint64(i)] |= places.bits[keeper]
+                keeper = vertices.keepers[np.uint64(entry >> NUMBER_SHIFT)]
+                bit = places.bits[keeper] * (entry != 0)  # a branch would be mispredicted
+                audiences[np.uint64(places.groups[keeper]), np.uint64(i)] |= bit

@@ -52,6 +52,7 @@ class Neighbours(NamedTuple):
     links: Blocks  # by slot: those of a hub that are hubs
     flags: Bytes
     slots: Int32s
+    sources: Bools
 
 
 class HubState(NamedTuple):
@@ -79,16 +80,37 @@ def _prefetch_lists(blocks: Blocks, vertices: Int64s, i: int, stop: int) -> None
     prefetch_list(blocks, blocks.heads[vertices[min(i + _AHEAD, stop - 1)]], 64)
 
 
+@inline
+def _keep_sources(graph: Neighbours, changed: Int64s, some: range, kept: Int64s) -> range:
+    """Copy to the same part of `kept` those that may have a hub for a neighbour."""
+    stop = some.start
+    for i in some:
+        prefetch(graph.sources, changed[min(i + 4 * _AHEAD, some.stop - 1)])
+        kept[np.uint64(stop)] = changed[i]
+        stop += graph.sources[np.uint64(changed[i])]
+    return range(some.start, stop)
+
+
 @kernel
 def find_pushes(
-    work: Work, graph: Neighbours, changed: Int64s, targets: Filter, pushes: Arcs, count: Int64s
+    work: Work,
+    graph: Neighbours,
+    changed: Int64s,
+    kept: Int64s,
+    targets: Filter,
+    pushes: Arcs,
+    count: Int64s,
 ) -> None:
-    """List the arcs from changed vertices to target hubs, by slot, for as long as they fit."""
-    for some in claims(work):
-        found = 0
+    """List the arcs from changed vertices to target hubs, by slot, for as long as they fit.
+
+    `kept` is working space, as long as `changed`.
+    """
+    for claimed in claims(work):
+        some, found = _keep_sources(graph, changed, claimed, kept), 0
         for i in some:
-            _prefetch_lists(graph.blocks, changed, i, some.stop)
-            pool, cells = _hub_candidates(graph, changed[i])
+            _prefetch_lists(graph.blocks, kept, i, some.stop)
+            prefetch(graph.flags, kept[min(i + _AHEAD, some.stop - 1)])
+            pool, cells = _hub_candidates(graph, kept[i])
             for cell in cells:
                 found += is_wanted(targets, pool[np.uint64(cell)])
         at = fetch_add(count, 0, found)
@@ -96,14 +118,14 @@ def find_pushes(
         if stop > len(pushes.copies):
             return
         for i in some:
-            pool, cells = _hub_candidates(graph, changed[i])
+            pool, cells = _hub_candidates(graph, kept[i])
             for cell in cells:
                 if at == stop:
                     break
                 entry = pool[np.uint64(cell)]
                 pushes.vertices[at], pushes.copies[at] = entry >> NUMBER_SHIFT, entry & MAX_COPIES
                 tag = (entry ^ _OTHER_SIDE) >> COPY_BITS & TAG_MASK
-                pushes.keys[at] = changed[i] << TAG_BITS | tag
+                pushes.keys[at] = kept[i] << TAG_BITS | tag
                 at += is_wanted(targets, entry)
         for at in range(stop - found, stop):
             pushes.vertices[at] = graph.slots[pushes.vertices[at]]

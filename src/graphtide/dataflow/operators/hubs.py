@@ -19,7 +19,8 @@ from graphtide.model.threads import PerThread
 from graphtide.model.weights import Aggregation
 from graphtide.protocol.arrays import Bools, Int64s
 
-_ROWS_AT_ONCE = 256
+_ROWS_AT_ONCE = 1024
+_SAMPLED = 4096  # changed rows, to tell early that a window is dense
 _DELTAS_FOR_THREADS = 1 << 12
 _DELTAS_COUNTED_AT_ONCE = 1 << 17
 _PIECES_AT_ONCE = 8
@@ -30,7 +31,8 @@ _ONE_HUB_ALLOWANCE = 2  # its deltas have been found already, so it takes more o
 def neighbours_in(graph: Partition) -> deltas.Neighbours:
     """The graph as the kernels that follow changes see it."""
     hubs = graph.hubs
-    return deltas.Neighbours(graph.lists.blocks, hubs.links.blocks, graph.flags, hubs.slots.array)
+    by_vertex = (graph.flags, hubs.slots.array, hubs.sources.array)
+    return deltas.Neighbours(graph.lists.blocks, hubs.links.blocks, *by_vertex)
 
 
 class HubAggregates:
@@ -110,11 +112,15 @@ class HubAggregates:
     ) -> Arcs | None:
         """None if they are so many that scanning is cheaper. Then none has been applied."""
         graph, count = self._graph, np.zeros(1, np.int64)
-        if np.count_nonzero(changed) > self._dense_fraction * len(graph.index):
+        sources = graph.hubs.sources.array
+        sample = changed[:: 1 + len(changed) // _SAMPLED]
+        pushing = sources.take(sample[sample != 0]).sum() * (1 + len(changed) // _SAMPLED)
+        if len(changed) > _SAMPLED and pushing > self._dense_fraction * np.count_nonzero(sources):
             return None
         pushes = np.empty((3, int(min(1, self._dense_fraction) * entries)), np.int64)
         if entries and inputs.weights.aggregation.width:
-            arguments = (neighbours_in(graph), changed, targets, Arcs._make(pushes), count)
+            pushers = np.empty_like(changed)
+            arguments = (neighbours_in(graph), changed, pushers, targets, Arcs._make(pushes), count)
             graph.pool.share(len(changed), _ROWS_AT_ONCE, deltas.find_pushes, *arguments)
         fits = count[0] <= pushes.shape[1]
         return Arcs._make(column[: count[0]] for column in pushes) if fits else None
