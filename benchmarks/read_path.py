@@ -94,10 +94,12 @@ async def serve(run, seat, results):
     table = Table(run.start)
     server = ReadServer(table, "token", seat, run.workers, UNKEYED)
     await server.start(*run.worker_addresses[seat])
-    counters = server.counters
-    measuring = asyncio.create_task(
-        run.measure(lambda: (time.process_time(), counters.reads, counters.turns, counters.ids))
-    )
+
+    def costs():
+        counters = server.counters
+        return time.process_time(), counters.reads, counters.turns, counters.ids
+
+    measuring = asyncio.create_task(run.measure(costs))
     measuring.add_done_callback(
         lambda _: results.put(("worker", [*measuring.result(), server.pause_ms]))
     )

@@ -159,7 +159,7 @@ def test_a_flipped_value_is_reported_and_repaired(layer, state):
 def test_a_flip_in_the_copy_that_is_being_read_is_reported():
     replica, hub = marketplace(), np.zeros(1, np.int64)
     worker = replica.workers[1 - UNKEYED.owners(hub, 2)[0]]
-    worker._reader._view.inputs.versions.rows[worker.graph.index.find(hub), 3] += 1
+    worker.reader._view.inputs.versions.rows[worker.graph.index.find(hub), 3] += 1
     assert any(report.wrong_mirrors for report in audit(replica))
 
 

@@ -91,7 +91,7 @@ def compiling_kernels(report: Report) -> Iterator[Callable[[], bool]]:
 
     Yields a function that tells whether that is done.
     """
-    code = "from graphtide.dataflow.warmup import compile_kernels; compile_kernels()"
+    code = "from graphtide.node.worker.warmup import compile_all; compile_all()"
     with tempfile.TemporaryFile("w+") as output:
         compiler = subprocess.Popen(
             [sys.executable, "-c", code], stdout=output, stderr=output, env=server_environment()

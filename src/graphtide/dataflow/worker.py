@@ -97,7 +97,7 @@ class Worker:
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.dump_ticket = 0  # set it on any worker, and after the next window all have it
-        self._reader = Reader(
+        self.reader = Reader(
             model, tuning.hub_order, read_pool, tuning.memo_bytes * read_pool.cores
         )
         # For audits and dumps, which thus take no lock that a client's read waits for.
@@ -112,7 +112,7 @@ class Worker:
     @property
     def published(self) -> int | None:
         """The position that reads see, once there is one."""
-        return self._reader.position
+        return self.reader.position
 
     @property
     def recovering(self) -> bool:
@@ -121,7 +121,7 @@ class Worker:
 
     def read(self, ids: Int64s) -> tuple[int, Float32s]:
         """The published position, and these owned ids' embeddings there. Any thread may call it."""
-        return self._reader.read(ids)
+        return self.reader.read(ids)
 
     def image(self) -> Image:
         """A copy of the graph at `position`."""
@@ -229,11 +229,11 @@ class Worker:
         """Move the readers on, and only then reuse what their last view was made of."""
         graph, hubs, last = self.graph, self.graph.hubs, self.layers[-1]
         of_hubs = (hubs.slots.array, hubs.vertices.array != 0, last.hub_outputs.array.copy())
-        with self._reader.lock:
+        with self.reader.exclusive():
             versions = [layer.rows.publish() for layer in self.layers]
             inputs = Inputs(last.inputs.weights, graph.lists.publish(), versions[-1])
             view = View(0, graph.index.table, inputs, *of_hubs)
-            self._reader.publish(self.position, view)
+            self.reader.publish(self.position, view)
         self._own_reader.publish(self.position, view)
         self._count_window()
         self._trust = Trust.EVERYTHING
@@ -247,7 +247,7 @@ class Worker:
 
     def _sweep(self) -> None:
         if len(idle := self.graph.idle_vertices()):
-            with self._reader.lock:
+            with self.reader.exclusive():
                 self.graph.release(idle)
             for layer in self.layers:
                 layer.rows.reset(idle)

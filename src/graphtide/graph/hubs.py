@@ -4,8 +4,8 @@ A vertex is a hub while its list is hashed, and always if it is spread. Each hub
 which the layers keep its state. Nobody else needs to know, so a promotion has no protocol.
 
 A changed row is pushed only to hubs. A short list is searched for them. A long one would cost too
-much, so `links` lists each hub's neighbours that are hubs. Among many workers, most rows that change
-are those of mirrors with no hub for a neighbour, and `sources` saves searching their lists.
+much, so `links` lists each hub's neighbours that are hubs. Among many workers, most rows that
+change are those of mirrors with no hub for a neighbour, and `sources` saves searching their lists.
 """
 
 import numpy as np

@@ -18,6 +18,10 @@ import xxhash
 CACHED_VERSIONS = 16
 
 _VERSION_PATTERN = "[0-9a-f]" * 16
+_LENDERS = (
+    *("protocol/updates.py", "protocol/reads.py", "node/reads/system_calls.py"),
+    *("model/*.py", "graph/*.py", "dataflow/**/*.py"),
+)
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
@@ -62,7 +66,7 @@ def _cache_folder() -> str:
     # Numba notices a change to a kernel's own file, but not to one that lends it code or constants.
     package = Path(__file__).parent.parent
     digest = xxhash.xxh3_64()
-    for pattern in ("protocol/updates.py", "model/*.py", "graph/*.py", "dataflow/**/*.py"):
+    for pattern in _LENDERS:
         for source in sorted(package.glob(pattern)):
             digest.update(source.read_bytes())
     caches = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")

@@ -218,7 +218,7 @@ def _deal(addressed: _Addressed, workers: int, pool: Pool) -> list[Table]:
 
 
 @inline
-def _owner(vertex_id: int, multipliers: tuple[np.uint64, ...], workers: int) -> int:
+def owner_of(vertex_id: int, multipliers: tuple[np.uint64, ...], workers: int) -> int:
     """As `Partitioner.owners`."""
     half, bits = np.uint64(32), np.uint64(vertex_id) * multipliers[0]
     bits = (bits ^ (bits >> half)) * multipliers[1]
@@ -232,8 +232,8 @@ def _find_owners(
 ) -> None:
     for some in claims(work):
         for i in some:
-            owners[0, i] = _owner(batch.src[i], multipliers, workers)
-            owners[1, i] = _owner(batch.dst[i], multipliers, workers)
+            owners[0, i] = owner_of(batch.src[i], multipliers, workers)
+            owners[1, i] = owner_of(batch.dst[i], multipliers, workers)
 
 
 @inline

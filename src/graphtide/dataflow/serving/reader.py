@@ -1,41 +1,95 @@
 """Reads from the published view, by threads other than the dataflow's.
 
-The lock is held by a read while it runs, and by the dataflow only for the moment that it takes to
-change the view. So a read never waits for a window. It is the window that waits for the read in
-progress, before it reuses anything that the old view was made of.
+A read never waits for a window. It is the window that waits for the reads in progress, for the
+moment that it takes to change the view, and before it reuses anything that the old one was made of.
+`Reader.read` holds a lock meanwhile. A kernel cannot, and is counted with `enter` and `leave`.
 """
 
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.operators.scan import empty_scratch
-from graphtide.dataflow.serving.view import LAST_EDITION, View, empty_memo, fold
-from graphtide.model.threads import PerThread, Pool
+from graphtide.dataflow.operators.scan import Scratch, empty_scratch
+from graphtide.dataflow.serving.view import LAST_EDITION, Memo, View, empty_memo, fold
+from graphtide.model.compiling import inline, kernel
+from graphtide.model.threads import PerThread, Pool, fetch_add
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 
 _IDS_AT_ONCE = 256
 _IDS_FOR_A_THREAD = 1024  # at width 16: about half a millisecond, which is worth waking one for
+_POLL_S = 0.00005
+_OPEN_EDITION, _READERS = range(2)  # the cells of the gate. Edition 0 is open to nobody
+
+
+class Published(NamedTuple):
+    """All that a kernel needs to read, for as long as `enter` lets it."""
+
+    position: int
+    last_layer: View  # Numba would take an attribute named `view` for the method of arrays
+    memo: Memo
+    gate: Int64s
+
+
+@inline
+def enter(published: Published) -> bool:
+    """Whether the view is still the one to read. If it is, it stays so until `leave`."""
+    fetch_add(published.gate, _READERS, 1)
+    is_open = fetch_add(published.gate, _OPEN_EDITION, 0) == published.last_layer.edition
+    if not is_open:
+        leave(published)
+    return is_open  # type: ignore[no-any-return]
+
+
+@inline
+def leave(published: Published) -> None:
+    """End a read."""
+    fetch_add(published.gate, _READERS, -1)
+
+
+@kernel
+def _open_gate(gate: Int64s, edition: int) -> int:
+    """Returns how many readers are inside. Atomics order this with `enter` on any processor."""
+    fetch_add(gate, _OPEN_EDITION, edition - gate[_OPEN_EDITION])
+    return fetch_add(gate, _READERS, 0)  # type: ignore[no-any-return]
 
 
 class Reader:
     """Answers reads on the threads of `pool`, one read at a time."""
 
     def __init__(self, model: Model, short_order: int, pool: Pool, memo_bytes: int) -> None:
-        self.lock = threading.Lock()
         self.position: int | None = None
+        self.width = model.output_width
+        self._lock, self._gate = threading.Lock(), np.zeros(2, np.int64)
         self._view: View | None = None
-        self._pool, self._output_width = pool, model.output_width
-        last = model.layers[-1]
-        self._scratch = PerThread(
-            empty_scratch(last, short_order, np.dtype(np.float32)) for _ in range(pool.cores)
-        )
-        self._memo = empty_memo(last.output_width, memo_bytes)
-        self._ids_for_a_thread = max(_IDS_AT_ONCE, _IDS_FOR_A_THREAD * 16 // last.input_width)
+        self._pool, self._last, self._short_order = pool, model.layers[-1], short_order
+        self._scratch = PerThread(self.empty_scratch() for _ in range(pool.cores))
+        self._memo = empty_memo(self._last.output_width, memo_bytes)
+        self._ids_for_a_thread = max(_IDS_AT_ONCE, _IDS_FOR_A_THREAD * 16 // self._last.input_width)
+
+    def empty_scratch(self) -> Scratch:
+        """Working space for one thread that calls `fold`."""
+        return empty_scratch(self._last, self._short_order, np.dtype(np.float32))
+
+    @contextmanager
+    def exclusive(self) -> Iterator[None]:
+        """No read runs meanwhile."""
+        with self._lock:
+            while _open_gate(self._gate, 0):
+                threading.Event().wait(_POLL_S)  # a kernel cannot wake a thread of Python
+            yield
+            _open_gate(self._gate, self._view.edition if self._view else 0)
+
+    def published(self) -> Published:
+        """For a kernel that reads by itself."""
+        with self._lock:
+            return self._published()
 
     def publish(self, position: int, view: View) -> None:
-        """Switch to a new view, which is given its edition here. The caller holds `lock`."""
+        """Switch to a new view, which is given its edition here. It must be `exclusive`."""
         edition = self._view.edition % LAST_EDITION + 1 if self._view else 1
         if edition == 1:
             self._memo.stamps[:] = 0
@@ -45,12 +99,15 @@ class Reader:
         """The position of the view, and the embeddings there of these ids, which it owns."""
         ids = np.require(ids, np.int64, ["C", "W", "A"])
         embeddings = np.empty((len(ids), self._memo.rows.shape[1]), np.float32)
-        with self.lock:
-            view, position = self._view, self.position
-            if view is None or position is None:
-                raise AssertionError("read before the first window was published")
+        with self._lock:
+            position, view, _, _ = self._published()
             arguments = (view, self._memo, ids, np.empty_like(ids), self._scratch, embeddings)
             self._pool.share(
                 len(ids), _IDS_AT_ONCE, fold, *arguments, per_thread=self._ids_for_a_thread
             )
-        return position, np.ascontiguousarray(embeddings[:, : self._output_width])
+        return position, np.ascontiguousarray(embeddings[:, : self.width])
+
+    def _published(self) -> Published:
+        if self._view is None or self.position is None:
+            raise AssertionError("read before the first window was published")
+        return Published(self.position, self._view, self._memo, self._gate)

@@ -10,13 +10,18 @@ to pause anyway.
 Waking costs more than a request does, since the dataflow has emptied the caches meanwhile. So while
 turns follow each other closely, the whole loop *dozes* between them, and wakes once for all.
 
+Between such turns a connection is lent to `graphtide.node.reads.fast_path`, if it can be, which
+then answers its reads until something out of the ordinary comes.
+
 Watches are answered at every publication and every beat, but the longer the pause, the more rarely.
 """
 
 import asyncio
 import time
 from collections import defaultdict
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import astuple, dataclass
+from functools import partial
 from typing import Protocol
 
 import numpy as np
@@ -58,6 +63,17 @@ class ReadCounters:
     refusals: int = 0
 
 
+class Borrower(Protocol):
+    """Answers the reads of the sockets that it is lent, as the server would."""
+
+    @property
+    def counters(self) -> ReadCounters: ...
+    def borrow(self, descriptor: int, give_back: Callable[[bytes], None], /) -> bool: ...
+    def take_reads(self, descriptor: int, /) -> int: ...
+    def set_pace(self, pause_ms: int, turn_interval_s: float, /) -> None: ...
+    def close(self) -> None: ...
+
+
 class ReadServer(Server):
     """Serves one seat: a partition of a replica of so many workers."""
 
@@ -71,7 +87,7 @@ class ReadServer(Server):
         cores: int = 1,
     ) -> None:
         super().__init__(token, worker_costs(cores), "reads")
-        self.counters = ReadCounters()
+        self._counters = ReadCounters()
         self._source = source
         self._replica, self._partition = seat
         self._workers = workers
@@ -83,6 +99,25 @@ class ReadServer(Server):
         self._queue: dict[Connection, None] = {}  # those that may have a request, in order of turn
         self._watches: dict[Connection, int] = {}
         self._announced_s = 0.0
+        self._borrower: Borrower | None = None
+        self._lent: dict[Connection, int] = {}  # with their descriptors
+
+    @property
+    def counters(self) -> ReadCounters:
+        """With the borrower's."""
+        both = (self._counters, self._borrower.counters if self._borrower else ReadCounters())
+        return ReadCounters(*map(sum, zip(*map(astuple, both), strict=True)))
+
+    def lend_to(self, borrower: Borrower) -> None:
+        """From now on. It is closed with the server."""
+        self._borrower = borrower
+
+    def close(self) -> None:
+        """Stop listening, and hang up on everyone."""
+        if self._borrower is not None:
+            self._borrower.close()
+            self._borrower = None
+        super().close()
 
     def notify_published(self) -> None:
         """Say, from any thread, that the source has published a new position."""
@@ -102,7 +137,7 @@ class ReadServer(Server):
         self._watches.pop(connection, None)
 
     def _refuse(self, connection: Connection, reason: str) -> None:
-        self.counters.refusals += 1
+        self._counters.refusals += 1
         super()._refuse(connection, reason)
 
     def _serve(self, connection: Connection) -> None:
@@ -143,6 +178,30 @@ class ReadServer(Server):
             self._last_turn_s = self._loop.time()
             self._last_served = list(dict.fromkeys(connection for connection, _ in taken))
             self._answer_reads(taken)
+            self._loop.call_soon(self._lend, self._last_served)  # once the answers have left
+
+    def _lend(self, connections: list[Connection]) -> None:
+        if self._borrower is None or self._tls or self._source.published is None:
+            return
+        for connection in connections:
+            transport = connection.transport
+            if connection in self._lent or connection in self._watches or transport.is_closing():
+                continue
+            if not connection.unserved and not transport.get_write_buffer_size():
+                descriptor = transport.get_extra_info("socket").fileno()
+                if self._borrower.borrow(descriptor, partial(self._take_back, connection)):
+                    transport.pause_reading()
+                    self._lent[connection] = descriptor
+
+    def _take_back(self, connection: Connection, unsent: bytes) -> None:
+        self._count_lent_reads(connection)
+        del self._lent[connection]
+        connection.send(unsent)
+        connection.transport.resume_reading()
+
+    def _count_lent_reads(self, connection: Connection) -> None:
+        if self._borrower and (count := self._borrower.take_reads(self._lent[connection])):
+            self._recent_reads[connection] = self._recent_reads.get(connection, 0) + count
 
     def _next_read(self, connection: Connection) -> bytearray | None:
         """The ids of the connection's next whole read, noting the watches that come before it."""
@@ -172,10 +231,10 @@ class ReadServer(Server):
             frames[connection] += header, body
         for connection, parts in frames.items():
             connection.send(b"".join(parts))  # type: ignore[arg-type]
-        self.counters.turns += 1
-        self.counters.reads += len(taken)
-        self.counters.ids += len(ids)
-        self.counters.stale_ids += len(ids) * stale
+        self._counters.turns += 1
+        self._counters.reads += len(taken)
+        self._counters.ids += len(ids)
+        self._counters.stale_ids += len(ids) * stale
 
     def _owns(self, ids: Int64s) -> bool:
         owners = self._partitioner.owners(ids, self._workers)
@@ -203,7 +262,11 @@ class ReadServer(Server):
         self._announce([each for each, at in self._watches.items() if at <= published])
 
     def _beat(self) -> None:
+        for connection in self._lent:
+            self._count_lent_reads(connection)
         super()._beat()
+        if self._borrower is not None:
+            self._borrower.set_pace(self.pause_ms, self._turn_interval_s())
         self._announce(list(self._watches))
 
     def _announce(self, connections: list[Connection]) -> None:

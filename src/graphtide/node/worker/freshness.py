@@ -10,6 +10,8 @@ import time
 from collections import deque
 from typing import NamedTuple
 
+import numpy as np
+
 PROMISE_S = 2.0
 # Time daemons change a clock's rate by 0.05% as a rule. This allows for twenty times that.
 CLOCK_RATE_SLACK = 0.01
@@ -39,6 +41,8 @@ class Freshness:
     def __init__(self) -> None:
         self._pending: deque[_Proof] = deque()  # not reached yet; both fields rise
         self._complete_as_of_s = -math.inf  # when the last proof reached was asked for
+        # For threads that run no Python. It holds for the last position that was asked about.
+        self.fresh_until_s = np.array([-math.inf])
         self._newest = -1
         self._log_is_moving = False
 
@@ -56,6 +60,7 @@ class Freshness:
         """How long ago a view at `position` provably lacked nothing; infinite if never."""
         while self._pending and self._pending[0].position <= position:
             self._complete_as_of_s = self._pending.popleft().asked_s
+            self.fresh_until_s[0] = self._complete_as_of_s + FRESH_FOR_S
         return now_s - self._complete_as_of_s
 
     def is_stale(self, position: int, now_s: float) -> bool:

@@ -21,7 +21,6 @@ import msgspec
 import uvloop
 
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.warmup import compile_for, compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.log.asking import probe
 from graphtide.log.connection import Log, connect
@@ -45,6 +44,7 @@ from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.listener import CONNECTIONS
 from graphtide.node.logs import log_as_json
 from graphtide.node.memory import MemoryGauge, resident_bytes
+from graphtide.node.reads.fast_path import FastPath
 from graphtide.node.reads.serving import ReadServer
 from graphtide.node.startup import crash, crash_on_failed_callbacks, read_config
 from graphtide.node.worker import threads
@@ -67,6 +67,7 @@ from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from graphtide.node.worker.vacancies import answering_roll_calls, find_seat
 from graphtide.node.worker.view import ServedView
+from graphtide.node.worker.warmup import compile_all
 
 T = TypeVar("T")
 
@@ -97,7 +98,7 @@ class WorkerProcess:
             answering_roll_calls(self._log, self._config.node),
         ):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._on_thread(compile_kernels))
+                tasks.create_task(self._on_thread(compile_all))
                 tasks.create_task(self._rendezvous.listen())
                 with answering_as_spare(self._log, (self._config.host, self._rendezvous.port)):
                     seat, seen = await find_seat(self._registry, self._config, self._requests)
@@ -128,6 +129,7 @@ class WorkerProcess:
         model_file = await read_model(self._registry, replica.model)
         model = load_model(model_file, self._description.schema.feature_limit)
         worker = self._view.worker = await self._load(model, replica, seat.partition)
+        server.lend_to(FastPath(worker, self._view.fresh_until_s))
         feed = self._open_feed(seat.partition, workers, tasks)
         dumps = Dumps(self._log, seat, self._view.lag_s)
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
@@ -168,7 +170,7 @@ class WorkerProcess:
                 raise StartOver(f"replica {replica.number} has been retired")
 
     async def _load(self, model: Model, replica: Replica, partition: int) -> Worker:
-        compiling = self._thread.submit(partial(compile_for, model))  # while the snapshot comes
+        compiling = self._thread.submit(partial(compile_all, model))  # while the snapshot comes
         partitioner = self._description.partitioner
         start = await fetch_start(
             self._registry, self._storage, replica.layout, partition, partitioner

@@ -17,6 +17,7 @@ class ServedView:
     def __init__(self) -> None:
         self.worker: Worker | None = None  # set once its snapshot is loaded
         self._freshness = Freshness()
+        self.fresh_until_s = self._freshness.fresh_until_s  # follows each call here
 
     @property
     def published(self) -> int | None:

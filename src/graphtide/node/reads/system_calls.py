@@ -1,0 +1,41 @@
+"""Linux's system calls for kernels, which make them without the interpreter lock.
+
+Every argument is an integer, such as an address. A result is negative if the call failed.
+"""
+
+import platform
+from collections.abc import Callable
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+# `struct epoll_event` as int32s is the events, then the descriptor. Only x86 packs it.
+EVENT_DESCRIPTOR = 1 if platform.machine() == "x86_64" else 2
+EPOLL_CTL_MOD = 3
+
+
+def _function(name: str) -> Callable[..., int]:
+    """A function of the C library that returns an `int`, or a size that fits in one."""
+
+    def declare(_: Any, *arguments: Any) -> Any:
+        def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+            given = zip(cgutils.unpack_tuple(builder, args[0]), signature.args[0], strict=True)
+            words = [context.cast(builder, value, kind, types.int64) for value, kind in given]
+            kind = ir.FunctionType(ir.IntType(32), [word.type for word in words])
+            result = builder.call(cgutils.get_or_insert_function(builder.module, kind, name), words)
+            return builder.sext(result, ir.IntType(64))
+
+        return types.int64(types.StarArgTuple.from_types(arguments)), emit
+
+    return intrinsic(declare)  # type: ignore[no-any-return]
+
+
+clock_gettime = _function("clock_gettime")
+epoll_ctl = _function("epoll_ctl")
+epoll_wait = _function("epoll_wait")
+recv = _function("recv")
+send = _function("send")
+usleep = _function("usleep")
