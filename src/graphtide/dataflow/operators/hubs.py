@@ -15,6 +15,7 @@ from graphtide.graph.columns import Column
 from graphtide.graph.lists import Arcs, Filter
 from graphtide.graph.partition import Partition
 from graphtide.model.compiling import uncompiled
+from graphtide.model.lanes import CACHE_LINE_BYTES
 from graphtide.model.threads import PerThread
 from graphtide.model.weights import Aggregation
 from graphtide.protocol.arrays import Bools, Int64s
@@ -25,6 +26,8 @@ _DELTAS_FOR_THREADS = 1 << 12
 _DELTAS_COUNTED_AT_ONCE = 1 << 17
 _PIECES_AT_ONCE = 8
 _REPAIRS_AT_ONCE = 32
+# A scan's cost is all in fetching rows, while much of a delta's is the same at any width.
+_WIDTH_EXPONENT, _MOST_LINES = 0.8, 10
 _ONE_HUB_ALLOWANCE = 2  # its deltas have been found already, so it takes more of them than all do
 
 
@@ -36,7 +39,7 @@ def neighbours_in(graph: Partition) -> deltas.Neighbours:
 
 
 class HubAggregates:
-    """Deltas on `dense_fraction` of the arcs cost as much as a scan of them all."""
+    """With narrow rows, deltas on `dense_fraction` of the arcs cost as much as a scan of all."""
 
     def __init__(
         self,
@@ -48,7 +51,8 @@ class HubAggregates:
     ) -> None:
         self.is_dense = False  # whether the last update scanned all of its hubs
         self._graph, self._scratch, self._counters = graph, scratch, counters
-        self._dense_fraction = dense_fraction
+        lines = aggregation.width * np.dtype(aggregation.row_type).itemsize / CACHE_LINE_BYTES
+        self._dense_fraction = dense_fraction * min(max(1, lines), _MOST_LINES) ** _WIDTH_EXPONENT
         self._table = TotalsTable(aggregation)
         self._bounds = Column(aggregation.row_type, extrema.state_width(aggregation))
 
