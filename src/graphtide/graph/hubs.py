@@ -10,7 +10,7 @@ change are those of mirrors with no hub for a neighbour, and `sources` saves sea
 
 import numpy as np
 
-from graphtide.graph.blocks import NUMBER_SHIFT, Blocks, start_of, stop_of
+from graphtide.graph.blocks import NUMBER_SHIFT, TAG_BITS, Blocks, start_of, stop_of
 from graphtide.graph.columns import Column, distinct
 from graphtide.graph.lists import Arcs, Filter, Lists
 from graphtide.model.compiling import inline, kernel
@@ -50,9 +50,10 @@ class Hubs:
 
     def update(self, into_hubs: Arcs) -> Int64s:
         """Follow all changes since the last call. Returns the vertices that were rehashed."""
-        flags, neighbours = self._flags.array, into_hubs.neighbours
-        self.sources.array[neighbours] = True
-        if (links := into_hubs.select(flags.take(neighbours) & HUB != 0)).copies.size:
+        are_links = np.empty(len(into_hubs.keys), np.bool_)
+        noting = (self._flags.array, into_hubs.keys, self.sources.array, are_links)
+        self._pool.share(len(are_links), _ARCS_AT_ONCE, _note_sources, *noting)
+        if (links := into_hubs.select(are_links)).copies.size:
             self.links.change(links)
         rehashed, promoted, demoted = self._switch()
         if len(demoted):
@@ -124,15 +125,27 @@ class Hubs:
             by_slot.extend_to(slots)
 
 
+@inline
+def _flag(sources: Bools, vertex: int) -> None:
+    if not sources[np.uint64(vertex)]:  # looking first leaves the cache line shared
+        sources[np.uint64(vertex)] = True
+
+
+@kernel
+def _note_sources(work: Work, flags: Bytes, keys: Int64s, sources: Bools, are_hubs: Bools) -> None:
+    for some in claims(work):
+        for i in some:
+            are_hubs[i] = flags[keys[i] >> TAG_BITS] & HUB != 0
+            _flag(sources, keys[i] >> TAG_BITS)
+
+
 @kernel
 def _flag_neighbours(work: Work, blocks: Blocks, hubs: Int64s, sources: Bools) -> None:
     for some in claims(work):
         for i in some:
             head = blocks.heads[hubs[i]]
             for at in range(start_of(head), stop_of(blocks, head)):
-                neighbour = np.uint64(blocks.pool[np.uint64(at)] >> NUMBER_SHIFT)
-                if not sources[neighbour]:  # looking first leaves the cache line shared
-                    sources[neighbour] = True
+                _flag(sources, blocks.pool[np.uint64(at)] >> NUMBER_SHIFT)
 
 
 @inline

@@ -35,7 +35,7 @@ from graphtide.graph.records import (
 from graphtide.graph.rows import Rows
 from graphtide.graph.spread import LONGEST_LIST, Seniority
 from graphtide.model.compiling import kernel
-from graphtide.model.lanes import padded
+from graphtide.model.lanes import padded, prefetch
 from graphtide.model.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
@@ -46,6 +46,7 @@ MAX_VERTICES = 1 << (63 - NUMBER_SHIFT)  # mirrors included
 MAX_NEIGHBOURS = 100_000_000  # entries of one list
 MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
 
+_AHEAD = 16
 _RECORDS_AT_ONCE = 1 << 12
 _ARCS_REMOVED_AT_ONCE = 1 << 18  # bounds temporary arrays, as removals must work when memory is low
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
@@ -310,6 +311,10 @@ def _place(
             copies = (1 - 2 * op) * ((op <= Op.REMOVE_EDGE) & (vertex != 0) & (neighbour != 0))
             at = i
             if len(introductions):
+                for end in ends[2 * min(i + _AHEAD, some.stop - 1) :][:2]:
+                    prefetch(priorities, end)
+                    prefetch(keepers, end)
+                    prefetch(flags, end)
                 at, lead = 2 * i, np.int64(priorities[neighbour]) - priorities[vertex]
                 copies *= lead >= 0
                 back = copies * ((lead > 0) | (flags[neighbour] & OWNED == 0))
