@@ -9,6 +9,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 
 **The dataflow**
 
+- [one-graph-for-all-cores.md](one-graph-for-all-cores.md): the threaded worker, deltas or a scan, and what one core lost
 - [kernels-in-python.md](kernels-in-python.md): NumPy, a plain Numba loop, or lanes and prefetching
 - [folding-the-last-layer.md](folding-the-last-layer.md): hubs, and why nothing is pushed to a buyer
 - [lost-maxima.md](lost-maxima.md): finding a maximum again without scanning a hub
@@ -37,6 +38,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [removing-many-vertices.md](removing-many-vertices.md): one legal write that took gigabytes at every replay
 - [admitting-by-memory.md](admitting-by-memory.md): refusing writes while there is still room, and naming a crash loop
 - [sharing-a-core.md](sharing-a-core.md): reads, windows and snapshots in one process
+- [reads-without-the-lock.md](reads-without-the-lock.md): a kernel that receives, folds and answers
 - [read-path.md](read-path.md): fewer messages for each read
 - [scattered-reads.md](scattered-reads.md): pauses and relays, and why there is no cache
 - [choosing-a-replica.md](choosing-a-replica.md): failing over without going backwards
