@@ -73,6 +73,9 @@ cannot know of the watchdog they still crash, and `status` names the loop. Growt
 - **That was not enough either,** since the pools keep freed blocks for reuse. A worker now counts the share of its arcs that are gone as
   free, up to a tenth of its limit. With a twentieth, the dense graph took no edge after half had been removed. If the memory is not
   reused after all, the worst that follows is a restart, into a smaller graph.
+- **A resize from one full worker to two left each at 66-78%,** and once refused the next write. Some 50 MiB of that was left
+  over from cutting the old snapshot and saving the first new one, so that is now given back too. Doing so after every
+  start let a growing worker take more, and its recovery then reached 491 MiB of 500.
 - **Removing every vertex in one batch** took 90 bytes for each arc. They are now taken out 65,536 arcs at a time, but the window
   still lists every arc that went. For all of a full graph of 8.9M edges, the peak was 1,053 MiB: **over the limit**. The window no
   longer lists them, and [the peak has another cause now](removing-many-vertices.md#removing-every-vertex).

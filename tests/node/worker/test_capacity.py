@@ -46,6 +46,12 @@ def test_memory_is_given_back_once_after_a_run_of_removals_and_only_near_the_lim
     assert [capacity.should_trim(arcs) for arcs in (800, 700, 700, 700)] == [0, 0, 1, 0]
 
 
+def test_what_a_resize_used_is_given_back_once(capacity):
+    noted(capacity, 790)
+    trims = [capacity.should_trim(1000, is_resized) for is_resized in (False, True, True)]
+    assert trims == [False, True, False]
+
+
 def test_a_hard_limit_ends_the_room_however_much_memory_there_is(capacity):
     assert noted(capacity, 200, arcs=0, degree=0.79).additions
     room = noted(capacity, 200, arcs=0, degree=0.8)

@@ -9,7 +9,7 @@ dumps and removals, all of which need some while they run.
 """
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NoReturn
 
 from graphtide.log.messages import Room
@@ -52,18 +52,21 @@ class Capacity:
         self._bytes_per_end = bytes_per_end(model)
         self._ends_per_addition = ends_per_addition(workers)
         self._most_arcs = 1
+        self._is_resized = False
         self._last_arcs = self._most_arcs_since_trim = 0
 
-    def should_trim(self, arcs: int) -> bool:
+    def should_trim(self, arcs: int, is_resized: bool = False) -> bool:
         """Whether to give back what a run of removals used for its work, now that it has ended.
 
-        Otherwise removing would leave less room than before. Pages that are given back are slow
-        to get again, so that is done only near the limit.
+        The same goes for a resize. Otherwise either would make little room, or none. Pages that
+        are given back are slow to get again, so that is done only near the limit.
         """
+        is_just_resized, self._is_resized = is_resized and not self._is_resized, is_resized
         has_paused, self._last_arcs = arcs >= self._last_arcs, arcs
         self._most_arcs_since_trim = max(self._most_arcs_since_trim, arcs)
         has_shrunk = arcs < _TRIM_BELOW * self._most_arcs_since_trim
-        if has_paused and has_shrunk and self.fullness.get(MEMORY, 0.0) >= WARNING_AT:
+        is_near_limit = self.fullness.get(MEMORY, 0.0) >= WARNING_AT
+        if is_near_limit and (is_just_resized or (has_paused and has_shrunk)):
             self._most_arcs_since_trim = arcs
             return True
         return False
@@ -90,13 +93,17 @@ class Capacity:
 
 
 async def keep_measuring(
-    capacity: Capacity, gauge: MemoryGauge, driver: Driver, view: ServedView
+    capacity: Capacity,
+    gauge: MemoryGauge,
+    driver: Driver,
+    view: ServedView,
+    is_resized: Callable[[], bool],
 ) -> NoReturn:
     """Go on until cancelled."""
     while True:
         position = None if driver.worker.recovering else view.published
         arcs = driver.worker.counters.arcs
-        if capacity.should_trim(arcs):
+        if capacity.should_trim(arcs, is_resized()):
             await asyncio.to_thread(tuning.return_freed_memory)
         memory = await asyncio.to_thread(gauge.read)
         capacity.note(position, memory, arcs, driver.fullness)

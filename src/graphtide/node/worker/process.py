@@ -20,6 +20,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 import uvloop
 
+from graphtide.dataflow.patchwork import Patchwork
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Worker
 from graphtide.log.asking import probe
@@ -89,6 +90,7 @@ class WorkerProcess:
         self._rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         self._requests = ReplacementRequests()
         self._seat: Seat | None = None
+        self._is_repartitioned = False
         self._running: _Running | None = None
 
     async def run(self) -> None:
@@ -145,7 +147,7 @@ class WorkerProcess:
             tasks.create_task(part.run())
         tasks.create_task(keep_listing(self._registry, worker.spreading))
         gauge = MemoryGauge(config.memory_limit_bytes)
-        tasks.create_task(keep_measuring(capacity, gauge, driver, self._view))
+        tasks.create_task(keep_measuring(capacity, gauge, driver, self._view, self._is_resized))
         duties = Duties(
             probe=partial(probe, self._log),
             parent=partial(tenure.proof_address, parent_of(seat.partition, workers)),
@@ -175,6 +177,7 @@ class WorkerProcess:
         start = await fetch_start(
             self._registry, self._storage, replica.layout, partition, partitioner
         )
+        self._is_repartitioned = isinstance(start, Patchwork)
         await asyncio.wrap_future(compiling)
         cores = self._config.cores
         read_pool = Pool(cores, threads.Started(cores - 1, "reads", tuning.wake_promptly).submit)
@@ -184,6 +187,10 @@ class WorkerProcess:
         worker = await self._on_thread(partial(build, model, partition, replica.workers, start))
         tuning.exempt_from_collection()
         return worker
+
+    def _is_resized(self) -> bool:
+        """Whether its graph was cut from another size's, and has a snapshot of its own now."""
+        return bool(self._is_repartitioned and self._running and self._running.snapshotter.saved)
 
     async def _on_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._thread.submit(work))
