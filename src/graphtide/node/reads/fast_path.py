@@ -17,9 +17,11 @@ import socket
 import threading
 import time
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numba import types
+from numba.extending import intrinsic
 
 from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.operators.scan import Scratch
@@ -247,12 +249,25 @@ def _answer(shared: _Shared, published: Published, space: _Space, words: int, id
     return _frame(shared, space, words, position, is_stale)
 
 
+def _skip_optimising(_: Any) -> Any:
+    def emit(context: Any, *_: Any) -> None:
+        context.active_code_library._optimize_final_module = lambda: None
+
+    return types.void(), emit
+
+
+# For a kernel that only calls others, which are optimised already. Going over those once more, as
+# part of `_serve`, takes LLVM's loop passes many minutes.
+_leave_unoptimised: Callable[[], None] = intrinsic(_skip_optimising)
+
+
 @kernel
 def _serve(shared: _Shared, published: Published, space: _Space) -> tuple[int, int, int]:
     """Until it needs a newer `published`, or has a descriptor to give back.
 
     Returns that or `_NOBODY`, and which bytes of `space.answers` it could not send.
     """
+    _leave_unoptimised()
     event, requests = address_of(space.event, 0), address_of(space.requests, 0)
     last, has_company, turn_began_s = _NOBODY, False, _now_s(space)
     while True:
