@@ -21,7 +21,7 @@ speed varied by a third between runs. Whole-rig results are in [performance](../
 | lists for scanning, lists for pushing, and counts of subscribers | one symmetric list for each vertex | the owners of a vertex's neighbours are its subscribers, so the list already says who needs a row |
 | a delta was pushed along each arc as its row arrived | rows are written first, and then deltas are sorted to their hubs | one thread owns each hub's state, so there are no locks or atomic additions |
 | the first layer kept aggregates for every vertex | only hubs keep them; any other vertex is scanned when an input changes | a delta loses one of a small vertex's 16 maxima about every other time, which forced the scan anyway; and at width 128 the state would take 6 GiB |
-| a row was set aside for readers under a lock | an undo log, which readers check and do not lock | the same copy lists what changed, and is what a delta retracts |
+| an undo area for the last layer's mirrors | an undo log for every layer's rows | one copy is what readers see, lists what changed, and is what a delta retracts |
 | a sum was one word that could wrap | two words | any thread can add up any piece of a hub, and the pieces still add up exactly |
 
 The price of having no subscriber counts is that every added edge sends both its ends' rows, since the
