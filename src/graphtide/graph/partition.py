@@ -224,8 +224,9 @@ class Partition:
         self.index.release(numbers)
 
     def _set_features(self, numbers: Int64s, features: Float32s) -> None:
-        rows = np.zeros((len(numbers), padded(self.width)), np.float32)
-        rows[:, : self.width] += features  # which leaves no negative zero
+        rows = np.empty((len(numbers), padded(self.width)), np.float32)
+        np.add(features, np.float32(0), out=rows[:, : self.width])  # which leaves no negative zero
+        rows[:, self.width :] = 0
         self.features.write(numbers, rows)
 
     def _change_edges(self, records: Int64s, ends: Int64s, changes: Changes) -> None:

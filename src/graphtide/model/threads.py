@@ -91,9 +91,15 @@ class Pool:
 
         return self.run([task] * min(self.cores, threads))
 
-    def shard(self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any) -> list[T]:
-        """Call `kernel(shard, *arguments)` for each core's shard. Up to `grain` items are one."""
-        shards = self.cores if count > min(grain, self._largest_grain) else 1
+    def shard(
+        self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any, per_core: int = 1
+    ) -> list[T]:
+        """Call `kernel(shard, *arguments)` for each shard. Up to `grain` items are one shard.
+
+        More shards than cores even out skewed items, but each shard looks at every item.
+        """
+        is_divided = self.cores > 1 and count > min(grain, self._largest_grain)
+        shards = self.cores * per_core if is_divided else 1
 
         def task(number: int, thread: int) -> T:
             return kernel(Shard(number, shards, thread, self._picked[thread]), *arguments)

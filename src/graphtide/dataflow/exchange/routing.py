@@ -10,9 +10,11 @@ grow. That only adds records, for the owner of an edge's senior end, who drops t
 
 from bisect import bisect_right
 from collections.abc import Sequence
-from typing import NamedTuple
+from itertools import starmap
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.removals import NO_RECORDS, has_removals, take_removals
 from graphtide.dataflow.exchange.tables import Broadcast, Table
@@ -84,7 +86,7 @@ class Router:
         batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._routed_to]
         self._routed_to = max(self._routed_to, reach)
         positions = np.array([position for position, _ in batches], np.int64)
-        joined, ends = _join([batch for _, batch in batches], graph.width, graph.pool)
+        joined, ends = _join([batch for _, batch in batches], graph.width)
         removals = NO_RECORDS
         if has_removals(joined):
             positions = positions.repeat(np.diff(ends, prepend=0))
@@ -179,17 +181,18 @@ class _Addressed(NamedTuple):
     owners: Int64s  # [2, updates]: of src and of dst
 
 
-def _join(batches: list[Batch], width: int, pool: Pool) -> tuple[Batch, Int64s]:
+def _join(batches: list[Batch], width: int) -> tuple[Batch, Int64s]:
     """The batches as one, and where each ends."""
-    ids, codes = np.zeros(0, np.int64), np.zeros(0, np.uint8)
-    empty = Batch(codes, ids, ids, codes, np.zeros((0, width), np.float32))
-    columns = list(zip(empty, *batches, strict=True))
+
+    def joined(column: int, dtype: type) -> NDArray[Any]:
+        # `np.concatenate` would give up the interpreter lock for each batch.
+        parts: list[Any] = [np.ascontiguousarray(batch[column], dtype) for batch in batches]
+        return np.frombuffer(bytearray().join(parts), dtype)
+
+    types = (np.uint8, np.int64, np.int64, np.uint8, np.float32)
+    op, src, dst, kind, features = starmap(joined, enumerate(types))
     ends = np.array([len(batch.op) for batch in batches], np.int64).cumsum()
-    if len(ends) and ends[-1] > _UPDATES_AT_ONCE:
-        return Batch._make(
-            pool.map(len(columns), 1, lambda at: np.concatenate(columns[at.start]))
-        ), ends
-    return Batch._make(map(np.concatenate, columns)), ends
+    return Batch(op, src, dst, kind, features.reshape(-1, width)), ends
 
 
 def _owners(batch: Batch, workers: int, partitioner: Partitioner, pool: Pool) -> Int64s:

@@ -23,6 +23,7 @@ from graphtide.protocol.arrays import Bools, Int64s
 _ROWS_AT_ONCE = 1024
 _SAMPLED = 4096  # changed rows, to tell early that a window is dense
 _DELTAS_FOR_THREADS = 1 << 12
+_DELTAS_FOR_SMALL_SHARDS = 1 << 16
 _DELTAS_COUNTED_AT_ONCE = 1 << 17
 _PIECES_AT_ONCE = 8
 _REPAIRS_AT_ONCE = 32
@@ -135,12 +136,12 @@ class HubAggregates:
         heads = graph.lists.heads.take(hubs.vertices.array)
         state = deltas.HubState(self.totals, self._bounds.array, heads, takers, lost)
         for arcs in (changed, pushes):
-            arguments = (inputs, state, arcs, arcs is pushes)
-            self._counters.deltas += sum(
-                graph.pool.shard(
-                    len(arcs.copies), _DELTAS_FOR_THREADS, deltas.apply_deltas, *arguments
-                )
+            count, arguments = len(arcs.copies), (inputs, state, arcs, arcs is pushes)
+            per_core = 1 + 2 * (count > _DELTAS_FOR_SMALL_SHARDS)
+            applied = graph.pool.shard(
+                count, _DELTAS_FOR_THREADS, deltas.apply_deltas, *arguments, per_core=per_core
             )
+            self._counters.deltas += sum(applied)
         losers = np.flatnonzero(lost)
         has_segments = graph.lists.are_hashed(hubs.vertices.array[losers])
         slots = losers[has_segments]
