@@ -18,6 +18,8 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [sums-that-grow.md](sums-that-grow.md): limbs, and which models are refused
 - [exporting-by-watching.md](exporting-by-watching.md): from a forward pass to a model file
 - [windows.md](windows.md): how long, when to go dense, and what overlaps
+- [threads-or-processes.md](threads-or-processes.md): what the interpreter lock costs windows and reads
+- [pipelining-layers.md](pipelining-layers.md): what overlapping windows would give, at best
 - [storing-the-graph.md](storing-the-graph.md): one container for lists of any length
 - [reading-during-a-window.md](reading-during-a-window.md): never writing what a reader can see
 - [the-grid.md](the-grid.md): 62 peers instead of 999, multicast, and rows without their zeros
