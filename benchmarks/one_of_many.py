@@ -47,24 +47,25 @@ def owned_ids(count, workers):
     return np.concatenate(found)[:count]
 
 
-def draw_image(workers, width, density):
+def draw_image(workers, width, density, shares=1):
     """The image, and the degree of each of its neighbours."""
-    market, edges = Marketplace(workers, 1), int(SHARE_EDGES * density)
+    market, buyers = Marketplace(workers * shares, 1), BUYERS * shares
+    edges = int(SHARE_EDGES * shares * density)
     degrees = market.degrees(np.arange(0, market.vertices, LISTING_STRIDE, dtype=np.int32))
     degrees = (degrees * density).round().astype(int)
     giants = np.flatnonzero(degrees > giant_length(workers))
     own = degrees[len(giants) + workers // 2 :: workers]
     to_listings = np.searchsorted(degrees.cumsum(), RANDOM.integers(degrees.sum(), size=edges))
-    to_buyers = market.listings + RANDOM.integers(BUYERS * workers, size=own.sum())
+    to_buyers = market.listings + RANDOM.integers(buyers * workers, size=own.sum())
     numbers, entries = np.unique(np.append(to_listings, to_buyers), return_inverse=True)
-    lengths = np.append(RANDOM.multinomial(edges, np.full(BUYERS, 1 / BUYERS)), own)
+    lengths = np.append(RANDOM.multinomial(edges, np.full(buyers, 1 / buyers)), own)
     ids, spread = market.ids(numbers), market.ids(giants)
     ids[UNKEYED.owners(ids, workers) == 0] ^= 1 << 62  # so that nearly all are mirrors
     spread = spread[UNKEYED.owners(spread, workers) != 0]
     features = RANDOM.standard_normal((len(lengths), width), np.float32)
     entries = entries << NUMBER_SHIFT | 1
     image = Image(0, owned_ids(len(lengths), workers), features, lengths, ids, entries, spread)
-    return image, np.append(degrees, edges // BUYERS)[numbers.clip(0, len(degrees))].astype(
+    return image, np.append(degrees, edges // buyers)[numbers.clip(0, len(degrees))].astype(
         np.float32
     )
 

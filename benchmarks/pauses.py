@@ -11,18 +11,24 @@ import multiprocessing
 import pickle
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import one_of_many
+import psutil
 from one_of_many import EDGE_CHANGES, FEATURE_CHANGES, RANDOM, chunks_of, say
 
+from graphtide.dataflow.exchange.pairing import together
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.changes import Changes
 from graphtide.graph.hubs import SPREAD
+from graphtide.graph.lists import Arcs, Lists
+from graphtide.graph.partition import HUB_ORDER
 from graphtide.graph.snapshots import restore
 from graphtide.lab.bench.marketplace import SHARE_EDGES, SHARE_VERTICES
 from graphtide.model.files import load_model, stand_in
@@ -30,22 +36,24 @@ from graphtide.model.threads import Pool
 from graphtide.node import tuning
 from graphtide.protocol.partition import UNKEYED
 
-WINDOW_S = 0.6
-TIMES_S = defaultdict(list)
+WINDOW_S, WIDTH = 0.6, 16
+COSTS = defaultdict(list)  # milliseconds, and MiB of fresh pages
 
 
 @contextmanager
 def timed(name):
-    began_s = time.perf_counter()
+    resident_bytes, began_s = psutil.Process().memory_info().rss, time.perf_counter()
     yield
-    TIMES_S[name].append(time.perf_counter() - began_s)
+    took_s = time.perf_counter() - began_s
+    COSTS[name].append((took_s * 1e3, (psutil.Process().memory_info().rss - resident_bytes) >> 20))
 
 
 def report():
-    for name, times_s in TIMES_S.items():
-        median, most = np.median(times_s) * 1e3, max(times_s) * 1e3
-        print(f"  {name:36} {len(times_s):3} times, median {median:6.0f}, most {most:6.0f} ms")
-    TIMES_S.clear()
+    for name, costs in COSTS.items():
+        (median_ms, _), (most_ms, most_mib) = np.median(costs, axis=0), np.max(costs, axis=0)
+        print(f"  {name:42} {len(costs):3} times: median {median_ms:4.0f} ms,", end=" ")
+        print(f"at most {most_ms:4.0f} ms and {most_mib:.0f} MiB")
+    COSTS.clear()
 
 
 class Rig:
@@ -53,27 +61,35 @@ class Rig:
 
     def __init__(self, options, image, degrees):
         ids, self.shares = image.neighbour_ids, options.shares
-        pool = Pool(options.cores)
-        self.worker = worker = Worker(load_model(stand_in()), 0, options.workers, None, pool=pool)
+        lowest = partial(tuning.lower_thread_priority, 2 * tuning.BACKGROUND_NICENESS)
+        dump_pool = Pool(options.cores + 1, ThreadPoolExecutor(options.cores, "", lowest).submit)
+        pools = {"pool": Pool(options.cores), "dump_pool": dump_pool}
+        self.worker = worker = Worker(load_model(stand_in()), 0, options.workers, None, **pools)
         restore(worker.graph, image)
         del image
         tuning.return_freed_memory()
         worker.claim_memory()
-        one_of_many.run_layers(worker, [chunks_of(ids, -np.inf), chunks_of(ids, 0)])
+        one_of_many.run_layers(worker, [chunks_of(ids, -np.inf, WIDTH), chunks_of(ids, 0, WIDTH)])
         worker._publish()
         by_features = FEATURE_CHANGES / SHARE_VERTICES * WINDOW_S
         rates = (0, -np.inf), (by_features + EDGE_CHANGES / SHARE_EDGES * WINDOW_S, 0)
         self._rows = [
             [
-                list(chunks_of(one_of_many.draw_changed(ids, degrees, by_features, rate), floor))
+                list(
+                    chunks_of(
+                        one_of_many.draw_changed(ids, degrees, by_features, rate), floor, WIDTH
+                    )
+                )
                 for rate, floor in rates
             ]
             for _ in range(2)
         ]
 
-    def window(self, name, first=lambda changes: None):
-        worker = self.worker
-        records = one_of_many.records_of(worker, WINDOW_S * self.shares)
+    def records(self):
+        return one_of_many.records_of(self.worker, WINDOW_S * self.shares)
+
+    def window(self, name, first=lambda changes: None, records=None):
+        worker, records = self.worker, records or self.records()
         self._rows.reverse()
         with timed(name):
             worker._changes = Changes()
@@ -101,24 +117,45 @@ def first_windows(rig):
 
 
 def audits(rig):
-    for stripe, stripes in ((0, 256), (1, 256), (2, 256), (0, 1)):
+    for stripe, stripes in ((0, 256), (1, 256), (2, 256), (0, 61)):
         rig.worker._due_audit = Audit(0, stripe, stripes)
-        with timed(f"an audit of 1/{stripes}, without its waits"):
-            discard(rig.worker.audit())
+        with timed(f"an audit of 1/{stripes}"):
+            rig.worker.audit()
+            discard(together(*rig.worker._audit.exchanges()))
         rig.worker._publish()
 
 
 def snapshots(rig):
     for _ in range(2):
-        with timed("copying for a snapshot"):
-            image = rig.worker.image()
+        with timed("beginning a copy"):
+            copy = rig.worker.begin_image()
+        rig.window("the window after that")
+        while True:
+            with timed("a slice"):
+                if copy.advance():
+                    break
         with timed("freeing the copy"):
-            del image
+            del copy
 
 
 def dumps(rig):
-    with timed("copying for a dump"):
-        rig.worker.embeddings()
+    """The worker has no peer to wait for here, so the dump gets no idle time."""
+    for _ in range(3):
+        records = rig.records()
+        with timed("beginning a dump"):
+            dump = rig.worker.begin_dump()
+        rig.window("the window beside it", records=records)
+        dump()
+
+
+def list_growth(rig):
+    """A list of its own, which is one entry short of doubling its table."""
+    for order in (18, 22, 24):
+        lists, keys = Lists(HUB_ORDER, rig.worker.graph.pool, 1), np.arange((3 << order - 2) + 1)
+        lists.extend_to(2)
+        lists.change(Arcs(1 + 0 * keys[1:], keys[1:], 1 + 0 * keys[1:]))
+        with timed(f"doubling a list of {len(keys):,}"):
+            lists.change(Arcs(1 + keys[:1], keys[:1], 1 + keys[:1]))
 
 
 def spreading(rig):
@@ -146,10 +183,13 @@ def index_growth(rig):
             graph.index.add(RANDOM.integers(2**63, size=int(EDGE_CHANGES * WINDOW_S * rig.shares)))
     with timed("freeing the old table"):
         del table
-        rig.worker._reader._view = rig.worker._own_reader._view = None
+        for reader in (rig.worker.reader, rig.worker._audit_reader, rig.worker._dump_reader):
+            reader._view = None
 
 
-CHORES = {each.__name__: each for each in (audits, snapshots, dumps, spreading, index_growth)}
+CHORES = {
+    each.__name__: each for each in (audits, snapshots, dumps, spreading, list_growth, index_growth)
+}
 
 
 def draw(options):
@@ -157,7 +197,9 @@ def draw(options):
     if options.cache and options.cache.exists():
         return pickle.loads(options.cache.read_bytes())
     with multiprocessing.Pool(1) as pool:
-        drawn = list(pool.apply(one_of_many.draw_image, [options.workers, options.shares]))
+        drawn = list(
+            pool.apply(one_of_many.draw_image, [options.workers, WIDTH, 1, options.shares])
+        )
     if options.cache:
         options.cache.write_bytes(pickle.dumps(drawn))
     return drawn
@@ -173,6 +215,7 @@ def main():
     options = parser.parse_args()
     drawn = draw(options)
     tuning.keep_freed_memory()
+    tuning.share_interpreter_promptly()
     compile_kernels()
     rig = Rig(options, drawn.pop(0), drawn.pop())
     say(f"{len(rig.worker.graph.ids):,} vertices and mirrors")

@@ -149,14 +149,14 @@ def keep_the_memo_when_editions_wrap_around(publish, reader, position, view):
     reader._memo.stamps[:] = stamps
 
 
-def leave_a_spread_vertex_its_edges(cut, graph, spread, changes):
+def leave_a_spread_vertex_its_edges(cut, graph, spread, changes, is_symmetric):
     pass
 
 
-def cut_the_edges_that_stay_with_their_owner(cut, graph, spread, changes):
+def cut_the_edges_that_stay_with_their_owner(cut, graph, spread, changes, is_symmetric):
     search = graph._search_for_arcs_from
-    graph._search_for_arcs_from = lambda numbers: search(numbers[:0])
-    cut(graph, spread, changes)
+    graph._search_for_arcs_from = lambda numbers, lists: search(numbers[:0], lists)
+    cut(graph, spread, changes, False)
     del graph._search_for_arcs_from
 
 
@@ -165,7 +165,9 @@ def send_a_slice_without_its_last_row(compute_order, layer, vertices, thread):
 
 
 def let_old_tasks_run_after_the_recovery(join, worker, feed):
-    left, publish = list(worker.graph.pool._queue), partial(Worker._publish, worker)
+    left = vars(worker).setdefault("left", [])  # over all interruptions of one recovery
+    left += worker.graph.pool._queue
+    publish = partial(Worker._publish, worker)
 
     def publish_and_run_them():
         publish()

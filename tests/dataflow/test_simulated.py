@@ -28,6 +28,7 @@ def test_random_trials_are_exact_and_reach_every_mechanism(first_seed):
         assert events[name] > 0
     assert events["resumptions"] > 0
     assert events["spread"] > 0
+    assert events["images in slices"] > 0
 
 
 @pytest.mark.parametrize("workers", range(1, 17))
@@ -62,6 +63,8 @@ def shrink_pieces(monkeypatch, slice_bytes=500):
     monkeypatch.setattr(routing, "_UPDATES_AT_ONCE", 50)
     monkeypatch.setattr(partition, "_ARCS_REMOVED_AT_ONCE", 50)
     monkeypatch.setattr(snapshots, "_ENTRIES_AT_ONCE", 40)
+    monkeypatch.setattr(snapshots, "_CELLS_IN_A_SLICE", 100)
+    monkeypatch.setattr(index_module, "_LEAST_CELLS_COPIED", 1)
     monkeypatch.setattr(reader, "_IDS_AT_ONCE", 7)
 
 

@@ -101,6 +101,14 @@ def test_a_flipped_partial_is_reported_and_repaired(layer):
     assert read(replica, IDS).tobytes() == right
 
 
+def test_a_flipped_partial_that_changes_no_output_is_reported():
+    replica = marketplace(ALWAYS_DELTAS, workers=3)
+    spread(replica, [0])
+    owner = owner_of(replica, 0)
+    owner.layers[0].partials._latest.totals.sums[(owner.index + 1) % 3, 0] ^= 1
+    assert audit(replica)[owner.index].wrong_aggregators == 1
+
+
 def test_a_spread_vertex_that_was_removed_is_not_dumped():
     replica = Replica(MODEL, 3, 0)
     write(replica, Op.ADD_EDGE, [1, 2, 3], [0, 0, 2])

@@ -125,6 +125,22 @@ def test_the_index_numbers_badly_spread_ids_densely_and_reuses_numbers():
     assert sorted(index.add(np.arange(2, 102))) == sorted(numbers[:100])
 
 
+def test_the_index_grows_in_slices_while_ids_come_and_go(monkeypatch):
+    monkeypatch.setattr("graphtide.graph.index._LEAST_CELLS_COPIED", 1)
+    random, index, expected = np.random.default_rng(0), Index(), {}
+    everyone, steps_while_growing = random.integers(2**63, size=3000), 0
+    for _ in range(1500):
+        ids = random.choice(everyone, random.choice([1, 3, 3, 8]))
+        expected |= zip(ids.tolist(), index.add(ids).tolist(), strict=True)
+        gone = [each for each in set(random.choice(everyone, 2).tolist()) if each in expected]
+        index.release(np.array([expected.pop(each) for each in gone], np.int64))
+        assert index.find(everyone).tolist() == [
+            expected.get(each, 0) for each in everyone.tolist()
+        ]
+        steps_while_growing += index._larger is not None
+    assert steps_while_growing > 100
+
+
 @pytest.mark.parametrize("count", [0, 3, 17, 40, 5000])
 @pytest.mark.parametrize("disorder", [0, 0.05, 0.5, 1])
 @pytest.mark.parametrize("density", [0.02, 0.1, 0.6])

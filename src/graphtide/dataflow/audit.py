@@ -1,9 +1,13 @@
 """Checking derived state against what it is derived from, one stripe of the vertices at a time.
 
 Every replica audits at the same marked position, so the digests of a partition must be equal.
+
+An audit has no rounds of its own, since each would wait for the slowest worker. A worker checks
+what it can alone, between two windows. The rest travels with the agreement that opens the next
+window, before which nothing changes.
 """
 
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 
 import numpy as np
 
@@ -12,39 +16,45 @@ from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport, Round
 from graphtide.graph.blocks import MAX_COPIES
 from graphtide.graph.columns import distinct
-from graphtide.graph.hubs import HUB, OWNED
+from graphtide.graph.hubs import HUB
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Bools, Float32s, Floats, Int64s
 from graphtide.protocol.partition import HALF
 
-_VERTICES_AT_ONCE = 1 << 16
 
+class StripeAudit:
+    """To be made between two windows. `read` gives the published embeddings of some ids."""
 
-def audit(
-    mark: Audit, graph: Partition, layers: Sequence[Layer], read: Callable[[Int64s], Float32s]
-) -> Generator[Round, None, AuditReport]:
-    """Runs between two windows. `read` gives the published embeddings of some ids."""
-    vertices, hubs = _stripe(graph, mark), graph.hubs
-    digest = _digest(graph, vertices[graph.are_live(vertices)], read)
-    owned = hubs.slots.array[
-        np.append(vertices[graph.flags[vertices] & HUB != 0], graph.spread_owned)
-    ]
-    parts = hubs.parts[_in_stripe(graph, hubs.vertices.array[hubs.parts], mark)]
-    wrong_aggregators = wrong_mirrors = 0
-    for layer in layers:
-        if layer.sends_rows:
-            wrong_mirrors += yield from _check_mirrors(graph, layer, vertices)
-        checked = distinct(owned.astype(np.int64)), parts
-        wrong_aggregators += yield from _check_outputs(graph, layer, vertices, *checked)
-    return AuditReport(*mark, wrong_aggregators, wrong_mirrors, digest)
+    def __init__(
+        self,
+        mark: Audit,
+        graph: Partition,
+        layers: Sequence[Layer],
+        read: Callable[[Int64s], Float32s],
+    ) -> None:
+        self._graph, self._layers, hubs = graph, layers, graph.hubs
+        self._vertices = vertices = graph.owned(lambda some: _in_stripe(graph, some, mark))
+        self._parts = hubs.parts[_in_stripe(graph, hubs.vertices.array[hubs.parts], mark)]
+        digest = _digest(graph, vertices[graph.are_live(vertices)], read)
+        owned = np.append(vertices[graph.flags[vertices] & HUB != 0], graph.spread_owned)
+        owned = distinct(hubs.slots.array[owned].astype(np.int64))
+        wrong = sum(_check_outputs(layer, vertices, owned, self._parts) for layer in layers)
+        self.report = AuditReport(*mark, wrong, 0, digest)  # complete once all exchanges have ended
 
+    def exchanges(self) -> list[Iterator[Round]]:
+        """Those that compare mirrors and partials with their sources. None needs another."""
+        of_rows = [self._check_mirrors(layer) for layer in self._layers if layer.sends_rows]
+        return of_rows + [
+            self._check_partials(layer) for layer in self._layers if self._graph.seniority
+        ]
 
-def _stripe(graph: Partition, mark: Audit) -> Int64s:
-    def among(some: slice) -> Int64s:
-        owned: Int64s = some.start + np.flatnonzero((graph.flags[some] & OWNED).view(np.bool_))
-        return owned.compress(_in_stripe(graph, owned, mark))
+    def _check_mirrors(self, layer: Layer) -> Iterator[Round]:
+        wrong = yield from _check_mirrors(self._graph, layer, self._vertices)
+        self.report = self.report._replace(wrong_mirrors=self.report.wrong_mirrors + wrong)
 
-    return np.concatenate(graph.pool.map(len(graph.ids), _VERTICES_AT_ONCE, among))
+    def _check_partials(self, layer: Layer) -> Iterator[Round]:
+        wrong = yield from layer.partials.count_wrong(layer.hubs.totals, self._parts)
+        self.report = self.report._replace(wrong_aggregators=self.report.wrong_aggregators + wrong)
 
 
 def _in_stripe(graph: Partition, vertices: Int64s, mark: Audit) -> Bools:
@@ -65,9 +75,7 @@ def _check_mirrors(graph: Partition, layer: Layer, vertices: Int64s) -> Generato
     return sum(wrong)
 
 
-def _check_outputs(
-    graph: Partition, layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s
-) -> Generator[Round, None, int]:
+def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:
     """Compute everything again. `owned` and `parts` are slots of hubs."""
     slots = np.append(owned, parts)
 
@@ -77,8 +85,6 @@ def _check_outputs(
 
     before = state()
     layer.hubs.rescan(layer.inputs, slots)
-    if graph.seniority:
-        yield from layer.partials.send(layer.hubs.totals, parts)
     layer.compute_hubs(owned)
     differs = [(old != new).any(axis=1) for old, new in zip(before, state(), strict=True)]
     wrong = np.count_nonzero(np.any(differs, axis=0))

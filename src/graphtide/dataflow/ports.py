@@ -7,6 +7,7 @@ from graphtide.protocol.arrays import Bytes
 from graphtide.protocol.updates import Batch
 
 MAX_CHUNK_BYTES = 1 << 20
+ROUTINE_STRIPES = 256  # an audit that somebody has asked for has fewer
 UNLIMITED = 2**63 - 1  # the offer of a worker that has no share of the log
 
 
@@ -58,6 +59,11 @@ class AuditReport(NamedTuple):
     wrong_aggregators: int  # vertices whose sums, maxima or output differed from a rescan
     wrong_mirrors: int  # mirrors that differed from their owner's row
     digest: int  # of the stripe's ids, degrees, features and embeddings; 63 bits
+
+    @property
+    def has_findings(self) -> bool:
+        """Whether the worker found any of its own state wrong."""
+        return bool(self.wrong_aggregators or self.wrong_mirrors)
 
 
 class Feed(Protocol):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.exchange.tables import announcement, by_worker, scatter
-from graphtide.dataflow.ports import Audit, Feed, Round
+from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Feed, Round
 from graphtide.dataflow.recovery import Trust
 
 _NO_MARK = Audit(-1, 0, 0)
@@ -68,7 +68,7 @@ def _reach(feed: Feed, standing: Standing) -> tuple[int, bool, Audit]:
     """
     offer, marks = feed.offer(), feed.marks()
     is_costly = standing.is_dense or standing.trust < Trust.EVERYTHING
-    stops = [mark.position for mark in marks if mark.stripes == 1 or not is_costly]
+    stops = [mark.position for mark in marks if mark.stripes < ROUTINE_STRIPES or not is_costly]
     reach = min([offer.position, *stops])
     last = max((mark for mark in marks if mark.position <= reach), default=_NO_MARK)
     return reach, offer.behind or reach < offer.position, last

@@ -38,7 +38,9 @@ class Spreading:
         """The longest list that this worker knows."""
         return max(self._heard, self._graph.seniority.ids, key=len)
 
-    def adopt(self, lengths: Sequence[int], changes: Changes) -> Iterator[Round]:
+    def adopt(
+        self, lengths: Sequence[int], changes: Changes, *, is_symmetric: bool
+    ) -> Iterator[Round]:
         """Apply the longest list, given how long each worker said its `known` was."""
         longest, index = max(lengths), self._grid.index
         listed = self.known[: lengths[index]]
@@ -49,7 +51,9 @@ class Spreading:
             (told,) = yield from scatter(self._grid, table)
             listed = np.append(listed, told)
         if longest > len(self._graph.seniority):
-            self._graph.spread(listed[len(self._graph.seniority) :], changes)
+            self._graph.spread(
+                listed[len(self._graph.seniority) :], changes, is_symmetric=is_symmetric
+            )
 
     def survey(self, changes: Changes) -> None:
         """After a window: look for hubs that have grown too large, or that it changed too much."""

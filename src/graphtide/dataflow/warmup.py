@@ -64,11 +64,12 @@ def compile_kernels(model: Model | None = None) -> None:
     tuning = Tuning(hub_order=2, dense_fraction=100, most_direct=1)
     workers = [Worker(model, index, 2, None, tuning, pool=_EagerPool()) for index in range(2)]
     feeds: list[Feed] = [_Steps(batches), EmptyFeed()]
-    for _ in batches:
+    for _ in range(len(batches) + 1):  # the last ends the audit
         _run_together([worker.window(feed) for worker, feed in zip(workers, feeds, strict=True)])
+        for worker in workers:
+            worker.audit()
         workers[0].read(ids)
         workers[0].spreading.learn(ids[1:2])
-    _run_together([worker.audit() for worker in workers])
     workers[0].graph.release(ids[:0])
     restore(Partition(model.schema.width, 2, pool=_EagerPool()), workers[0].image())
 

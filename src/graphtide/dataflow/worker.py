@@ -14,9 +14,10 @@ from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from typing import NamedTuple
 
-from graphtide.dataflow.audit import audit
+from graphtide.dataflow.audit import StripeAudit
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.exchange.grid import MOST_DIRECT, Grid
+from graphtide.dataflow.exchange.pairing import carrying
 from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.layer import build_layers
@@ -31,7 +32,7 @@ from graphtide.dataflow.spreading import Spreading
 from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
-from graphtide.graph.snapshots import restore, take_image
+from graphtide.graph.snapshots import ImageCopy, restore, take_image
 from graphtide.graph.spread import giant_length
 from graphtide.model.threads import Pool
 from graphtide.model.weights import Model
@@ -56,7 +57,8 @@ class Worker:
     """Partition `index` of `workers`, starting from an image, a patchwork or an empty graph.
 
     Call `join` first, and again after any interruption. Then call `window` and `audit` by turns, in
-    step with all. Those use the threads of `pool`, and `read` uses those of `read_pool`.
+    step with all. Those use the threads of `pool`, and `read` uses those of `read_pool`. A dump
+    uses the helpers of `dump_pool`.
     """
 
     def __init__(
@@ -70,6 +72,7 @@ class Worker:
         partitioner: Partitioner = UNKEYED,
         pool: Pool | None = None,
         read_pool: Pool | None = None,
+        dump_pool: Pool | None = None,
     ) -> None:
         tuning, pool, read_pool = tuning or Tuning(), pool or Pool(), read_pool or Pool()
         self._patchwork = start if isinstance(start, Patchwork) else None
@@ -93,6 +96,8 @@ class Worker:
         self.counters = Counters()
         self.audits: deque[AuditReport] = deque(maxlen=_AUDITS_KEPT)
         self._due_audit: Audit | None = None
+        self._audit: StripeAudit | None = None  # waits for the next agreement
+        self._is_refuted = False  # by an audit, which the peers have yet to hear of
         self._trust = Trust.NOTHING
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
@@ -100,8 +105,9 @@ class Worker:
         self.reader = Reader(
             model, tuning.hub_order, read_pool, tuning.memo_bytes * read_pool.cores
         )
-        # For audits and dumps, which thus take no lock that a client's read waits for.
-        self._own_reader = Reader(model, tuning.hub_order, pool, 0)
+        # Audits and dumps take no lock that a client's read waits for.
+        self._audit_reader = Reader(model, tuning.hub_order, pool, 0)
+        self._dump_reader = Reader(model, tuning.hub_order, dump_pool or Pool(), 0)
         self.layers = build_layers(
             model, self.grid, self.graph, self.counters, tuning.dense_fraction
         )
@@ -127,20 +133,26 @@ class Worker:
         """A copy of the graph at `position`."""
         return self._unrestored or take_image(self.graph, self.position)
 
+    def begin_image(self) -> ImageCopy:
+        """As `image`, a slice at a time, between which windows may run. Call `join` first."""
+        return ImageCopy(self.graph, self.position)
+
     def embeddings(self) -> tuple[int, Int64s, Float32s]:
         """The published position, and the ids and embeddings of all live vertices there.
 
         Call it between windows, and not while recovering. It holds up no read.
         """
-        owned = self.graph.owned()
-        ids = self.graph.ids[owned[self.graph.are_live(owned)]]
-        position, embeddings = self._own_reader.read(ids)
-        return position, ids, embeddings
+        return self.begin_dump()()
+
+    def begin_dump(self) -> Callable[[], tuple[int, Int64s, Float32s]]:
+        """As `embeddings`, beside the next window. The function that it returns waits for them."""
+        ids = self.graph.ids[self.graph.owned(self.graph.are_live)]
+        return self._dump_reader.begin_reading(ids)
 
     def join(self, feed: Feed) -> Iterator[Round]:
         """Begin a generation: go back in the log to the graph that is furthest behind."""
         self.graph.pool.abandon()  # what was left of the interrupted round
-        self._trust, self._due_audit = min(self._trust, Trust.MIRRORS), None
+        self._trust, self._due_audit, self._audit = min(self._trust, Trust.MIRRORS), None, None
         whole_at = self._patchwork.whole_at if self._patchwork else self.position
         positions, wholes = yield from tell_all(self.grid, self.position, whole_at)
         self._agreed_to, self._whole_at = min(positions), max(wholes)
@@ -166,7 +178,9 @@ class Worker:
         if plan.end == self._agreed_to and not self.recovering:
             return
         self.on_phase("apply")
-        yield from self.spreading.adopt(plan.spread_lengths, self._changes)
+        yield from self.spreading.adopt(
+            plan.spread_lengths, self._changes, is_symmetric=not self._patchwork
+        )
         self._advance_graph(feed, plan.end)
         passed = plan.mark
         if plan.tops_up:
@@ -186,20 +200,24 @@ class Worker:
         if passed:
             self._due_audit = passed._replace(position=plan.end)
 
-    def audit(self) -> Iterator[Round]:
-        """Check a stripe of the vertices, if the last window passed a mark."""
+    def audit(self) -> None:
+        """Check a stripe of the vertices, if the last window passed a mark. The next reports."""
         mark, self._due_audit = self._due_audit, None
         if mark:
-            report = yield from audit(mark, self.graph, self.layers, self._read_own)
-            self.audits.append(report)
-            if report.wrong_aggregators or report.wrong_mirrors:
-                self._trust = Trust.REFUTED
+            self._audit = StripeAudit(mark, self.graph, self.layers, self._read_own)
+        if self._is_refuted or (self._audit and self._audit.report.has_findings):
+            self._trust, self._is_refuted = Trust.REFUTED, False
 
     def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
         self.on_phase("route")
         is_dense, spread_length = self.layers[-1].hubs.is_dense, len(self.spreading.known)
         standing = Standing(self._trust, is_dense, spread_length, self.dump_ticket)
-        plan = yield from agree(self.grid, feed, self._router, standing)
+        audit, self._audit = self._audit, None
+        agreeing = agree(self.grid, feed, self._router, standing)
+        plan = yield from carrying(agreeing, *(audit.exchanges() if audit else ()))
+        if audit:
+            self.audits.append(audit.report)
+            self._is_refuted = audit.report.has_findings and self._trust is not Trust.REFUTED
         self._trust, self.dump_ticket = self._trust.among(plan.trusts), plan.dump_ticket
         return plan
 
@@ -227,6 +245,7 @@ class Worker:
 
     def _publish(self) -> None:
         """Move the readers on, and only then reuse what their last view was made of."""
+        self._dump_reader.finish_reading()
         graph, hubs, last = self.graph, self.graph.hubs, self.layers[-1]
         of_hubs = (hubs.slots.array, hubs.vertices.array != 0, last.hub_outputs.array.copy())
         with self.reader.exclusive():
@@ -234,7 +253,8 @@ class Worker:
             inputs = Inputs(last.inputs.weights, graph.lists.publish(), versions[-1])
             view = View(0, graph.index.table, inputs, *of_hubs)
             self.reader.publish(self.position, view)
-        self._own_reader.publish(self.position, view)
+        self._audit_reader.publish(self.position, view)
+        self._dump_reader.publish(self.position, view)
         self._count_window()
         self._trust = Trust.EVERYTHING
         graph.lists.settle(self._changes.touched)
@@ -253,7 +273,7 @@ class Worker:
                 layer.rows.reset(idle)
 
     def _read_own(self, ids: Int64s) -> Float32s:
-        return self._own_reader.read(ids)[1]
+        return self._audit_reader.read(ids)[1]
 
     def _count_window(self) -> None:
         self.counters.windows += 1

@@ -30,6 +30,12 @@ def distinct(values: Int64s) -> Int64s:
     return values.take(np.flatnonzero(np.diff(values, prepend=values[:1] - 1)))
 
 
+def places_in(ordered: Int64s, values: Int64s) -> tuple[Int64s, Bools]:
+    """Where each value is among some that are in order, and whether it is there at all."""
+    places = ordered.searchsorted(values)
+    return places, ordered.searchsorted(values, "right") > places
+
+
 def room_for(length: int, like: NDArray[Any]) -> NDArray[Any]:
     """Zeros with rows like those of `like`, and at least twice `length` of them."""
     row_bytes = int(np.prod(like.shape[1:])) * like.itemsize

@@ -11,7 +11,7 @@ change are those of mirrors with no hub for a neighbour, and `sources` saves sea
 import numpy as np
 
 from graphtide.graph.blocks import NUMBER_SHIFT, TAG_BITS, Blocks, start_of, stop_of
-from graphtide.graph.columns import Column, distinct
+from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.lists import Arcs, Filter, Lists
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.threads import Pool, Work, claims
@@ -63,11 +63,8 @@ class Hubs:
             self._link(Arcs.join(gone, gone.reversed()).negated())
         if len(promoted):
             new = self._survey(promoted)
-            self._link(
-                Arcs.join(
-                    new, new.select(~np.isin(new.neighbours, promoted, kind="table")).reversed()
-                )
-            )
+            from_older = new.select(~places_in(promoted, new.neighbours)[1])
+            self._link(Arcs.join(new, from_older.reversed()))
         return rehashed
 
     def rebuild(self) -> None:

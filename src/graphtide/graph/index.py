@@ -1,8 +1,11 @@
 """Dense numbers for sparse vertex ids, so that all other state is plain arrays.
 
 Number 0 stands for every id that is not in the index, and is never given out. Another thread may
-look ids up while some are added: it finds a new id's number, or 0. To grow, a new table is built
-beside the old one.
+look ids up while some are added: it finds a new id's number, or 0.
+
+To grow, a larger table is built beside the one in use, a slice whenever ids are added. It holds
+exactly the ids whose search begins among the cells copied so far. Both tables keep ids in the order
+of their hashes, so a slice reads and writes memory in order, and touches few fresh pages.
 
 Ids come from outsiders, who could choose them to collide. So the hash is keyed: its multipliers
 are random, differ for each index, and are kept in the table's last row.
@@ -12,10 +15,10 @@ import secrets
 
 import numpy as np
 
-from graphtide.graph.columns import Column
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import LANES, aligned_zeros, first_lane, load, prefetch, splat
-from graphtide.protocol.arrays import Int64s
+from graphtide.graph.columns import Column, room_for
+from graphtide.model.compiling import inline, kernel, uncompiled
+from graphtide.model.lanes import LANES, first_lane, load, prefetch, splat
+from graphtide.protocol.arrays import Bools, Int64s
 
 FREE = -1
 
@@ -25,6 +28,8 @@ _STRIDE = 16  # ids between two chances to find the trail again
 # How full a table is when it is built, and when it is built again. A large one saves memory.
 _LOOSE_LOADS, _TIGHT_LOADS = (0.4, 0.6), (0.6, 0.8)
 _MOST_WITH_LOOSE_LOADS = 1 << 22
+_LEAST_CELLS_COPIED = 1 << 18
+_CELLS_FOR_AN_ID = 16  # so a table fills by at most a sixteenth while it is copied
 _KEY, _NUMBER = range(2)  # the key is the id's complement, so that zero means an empty cell
 
 
@@ -36,7 +41,9 @@ class Index:
         self._ids.extend_to(1)
         self._free: Int64s = np.zeros(0, np.int64)
         self._multipliers = np.frombuffer(secrets.token_bytes(16), np.int64) | 1
-        self._rebuild(0)
+        self.table, self._capacity = self._empty_table(0)
+        self._larger: tuple[Int64s, int] | None = None  # the next table, and its capacity
+        self._cells_copied = 0
 
     @property
     def ids(self) -> Int64s:
@@ -67,8 +74,7 @@ class Index:
 
     def add_missing(self, ids: Int64s) -> Int64s:
         """As `add`, for ids that are known to have no number. They may repeat."""
-        if len(self) + len(ids) > self._capacity:
-            self._rebuild(len(self) + len(ids))
+        self._grow(len(ids))
         reused = self._free[: len(ids)]
         unused = np.append(reused, len(self.ids) + np.arange(len(ids) - len(reused)))
         numbers = np.empty(len(ids), np.int64)
@@ -76,23 +82,42 @@ class Index:
         self._free = self._free[given:]
         self._ids.extend_to(len(self.ids) + given - len(reused))
         self.ids[numbers] = ids
+        if self._larger:
+            copied = unused[:given][self._are_copied(unused[:given])]
+            _insert(self._larger[0], self.ids[copied], copied, np.empty_like(copied))
         return numbers
 
     def release(self, numbers: Int64s) -> None:
         """Forget the ids that have these numbers. No other thread may be looking ids up."""
         _delete(self.table, self.ids[numbers])
+        if self._larger:
+            _delete(self._larger[0], self.ids[numbers[self._are_copied(numbers)]])
         self.ids[numbers] = FREE
         self._free = np.concatenate([self._free, numbers])
 
-    def _rebuild(self, count: int) -> None:
-        """Make a table for `count` ids and some more."""
+    def _grow(self, adding: int) -> None:
+        """If the table is too full, copy enough of it to make up for so many more ids."""
+        while self._larger or len(self) + adding > self._capacity:
+            self._larger = self._larger or self._empty_table(len(self) + adding)
+            first, cells = self._cells_copied, len(self.table) - 1
+            stop = min(cells, first + max(_LEAST_CELLS_COPIED, _CELLS_FOR_AN_ID * adding))
+            _copy_cells(self.table, self._larger[0], first, stop)
+            self._cells_copied = stop % cells
+            if stop < cells:
+                return
+            (self.table, self._capacity), self._larger = self._larger, None
+
+    def _empty_table(self, count: int) -> tuple[Int64s, int]:
+        """A table for `count` ids and some more, and how many it may hold."""
         least, most = _TIGHT_LOADS if count > _MOST_WITH_LOOSE_LOADS else _LOOSE_LOADS
-        table = aligned_zeros((17 + int(count / least), 2), np.int64)
+        cells = 16 + int(count / least)
+        table = room_for(cells // 2 + 1, np.zeros((0, 2), np.int64))[: cells + 1]
         table[-1] = self._multipliers
-        numbers = np.flatnonzero(self.ids != FREE)
-        _insert(table, self.ids[numbers], numbers, np.empty_like(numbers))
-        self.table: Int64s = table
-        self._capacity = int(most * (len(table) - 1))
+        return table, int(most * cells)
+
+    def _are_copied(self, numbers: Int64s) -> Bools:
+        copied: Bools = uncompiled(first_cell)(self.table, self.ids[numbers]) < self._cells_copied
+        return copied
 
 
 @inline
@@ -105,16 +130,22 @@ def first_cell(table: Int64s, vertex_id: int) -> int:
 
 
 @inline
+def _probe(table: Int64s, vertex_id: int) -> int:
+    """The cell that holds an id, or the empty one where it would go."""
+    cell, key = first_cell(table, vertex_id), ~vertex_id
+    while table[cell, _KEY] != key and table[cell, _KEY] != 0:
+        cell = cell + 1 if cell + 2 < len(table) else 0
+    return cell
+
+
+@inline
 def _cell(table: Int64s, ids: Int64s, i: int) -> int:
-    """The cell that holds `ids[i]`, or the empty one where it would go."""
+    """As `_probe`, for one of many ids that are taken in order."""
     if i + _AHEAD < len(ids):
         ahead = 2 * first_cell(table, ids[i + _AHEAD])
         prefetch(table, ahead)
         prefetch(table, ahead + 4)  # two cells on, which may be in the next line
-    cell, key = first_cell(table, ids[i]), ~ids[i]
-    while table[cell, _KEY] != key and table[cell, _KEY] != 0:
-        cell = cell + 1 if cell + 2 < len(table) else 0
-    return cell
+    return _probe(table, ids[i])
 
 
 @kernel
@@ -189,6 +220,18 @@ def _insert(table: Int64s, ids: Int64s, unused: Int64s, numbers: Int64s) -> int:
             given += 1
         numbers[i] = table[cell, _NUMBER]
     return given
+
+
+@kernel
+def _copy_cells(table: Int64s, larger: Int64s, first: int, stop: int) -> None:
+    """Copy the ids whose search begins at these cells, wherever probing has put them."""
+    cell, left = first, stop - first
+    while left > 0 or table[cell, _KEY]:
+        key = table[cell, _KEY]
+        if key and first <= first_cell(table, ~key) < stop:
+            place = _probe(larger, ~key)
+            larger[place, _KEY], larger[place, _NUMBER] = key, table[cell, _NUMBER]
+        cell, left = cell + 1 if cell + 2 < len(table) else 0, left - 1
 
 
 @kernel

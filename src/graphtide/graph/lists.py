@@ -181,13 +181,15 @@ class Lists:
         hashed: Bools = uncompiled(order_of)(self.heads.take(lists)) > self._short_order
         return hashed
 
-    def gather(self, lists: Int64s, wanted: Filter = EVERY_ENTRY) -> tuple[Int64s, Int64s]:
+    def gather(
+        self, lists: Int64s, wanted: Filter = EVERY_ENTRY, into: Int64s | None = None
+    ) -> tuple[Int64s, Int64s]:
         """How many wanted entries each of these lists has, and all those, list after list."""
         lengths, blocks, share = self.lengths(lists), self.blocks, self._threads.share
         if wanted.mask:
             share(len(lists), _LISTS_AT_ONCE, _count_wanted, blocks, lists, wanted, lengths)
         starts = np.append(0, lengths.cumsum())
-        entries = np.empty(starts[-1], np.int64)
+        entries = np.empty(starts[-1], np.int64) if into is None else into
         share(len(lists), _LISTS_AT_ONCE, _gather, blocks, lists, wanted, starts, entries)
         return lengths, entries
 

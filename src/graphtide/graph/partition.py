@@ -11,6 +11,7 @@ Features and arcs are a pure function of the records applied, however those were
 """
 
 import secrets
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -49,6 +50,7 @@ MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
 _AHEAD = 16
 _RECORDS_AT_ONCE = 1 << 12
 _ARCS_REMOVED_AT_ONCE = 1 << 18  # bounds temporary arrays, as removals must work when memory is low
+_FLAGS_AT_ONCE = 1 << 20
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
 _SWEEP_SLACK = 64
 _LEAST_SWEPT = 1 << 15  # numbers, after each window
@@ -87,6 +89,9 @@ class Partition:
         self.seniority = Seniority(np.zeros(0, np.int64))
         self.spread_owned: Int64s = np.zeros(0, np.int64)  # numbers, in the order of the list
         self.owned_count = self._swept_to = 0
+        # Each is told of vertices before their lists or features change. While there is any, no
+        # number is released.
+        self.watchers: list[Callable[[Int64s], None]] = []
         self.add_vertices(np.zeros(0, np.int64))
 
     @property
@@ -104,9 +109,14 @@ class Partition:
         """The vertices as kernels see them, until one is added."""
         return Vertices._make(column.array for column in self._columns)
 
-    def owned(self) -> Int64s:
-        """The numbers of all vertices that are owned here."""
-        return np.flatnonzero((self.flags & OWNED).view(np.bool_))
+    def owned(self, wanted: Callable[[Int64s], Bools] | None = None) -> Int64s:
+        """The numbers of the vertices that are owned here, in order: all, or those `wanted`."""
+
+        def among(some: slice) -> Int64s:
+            owned: Int64s = some.start + np.flatnonzero((self.flags[some] & OWNED).view(np.bool_))
+            return owned.compress(wanted(owned)) if wanted else owned
+
+        return np.concatenate(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, among))
 
     def are_live(self, numbers: Int64s) -> Bools:
         """Which of these owned vertices have an edge, or features other than zeros."""
@@ -179,7 +189,7 @@ class Partition:
         self._set_features(ends.take(2 * np.flatnonzero(sets_features)), features)
         self._change_edges(records, ends, changes)
 
-    def spread(self, ids: Int64s, changes: Changes) -> None:
+    def spread(self, ids: Int64s, changes: Changes, *, is_symmetric: bool = True) -> None:
         """Append these vertices to the spread list, and keep only what it assigns here."""
         self.add_vertices(ids[self.index.find(ids) == 0])
         numbers, (flags, keepers, priorities) = self.index.find(ids), self.vertices
@@ -190,7 +200,7 @@ class Partition:
         if (owned := numbers[flags[numbers] & OWNED != 0]).size:
             self.spread_owned = np.append(self.spread_owned, owned)
             changes.introduce(owned, np.arange(self.workers)[:, np.newaxis])
-            self._cut(owned, changes)
+            self._cut(owned, changes, is_symmetric)
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
         """Before the layers run: bring `hubs` up to date, and complete `changes`."""
@@ -206,6 +216,8 @@ class Partition:
 
         Each call looks at the next slice of the numbers.
         """
+        if self.watchers:
+            return np.zeros(0, np.int64)
         first, count = self._swept_to, len(self.ids)
         some = slice(first, min(count, first + max(_LEAST_SWEPT, count // 64)))
         self._swept_to = some.stop % count
@@ -227,6 +239,8 @@ class Partition:
         rows = np.empty((len(numbers), padded(self.width)), np.float32)
         np.add(features, np.float32(0), out=rows[:, : self.width])  # which leaves no negative zero
         rows[:, self.width :] = 0
+        for watcher in self.watchers:
+            watcher(numbers)
         self.features.write(numbers, rows)
 
     def _change_edges(self, records: Int64s, ends: Int64s, changes: Changes) -> None:
@@ -240,13 +254,16 @@ class Partition:
         self._change_arcs(arcs, changes)
 
     def _change_arcs(self, arcs: Arcs, changes: Changes) -> None:
+        for watcher in self.watchers:
+            watcher(arcs.vertices)
         self.lists.change(arcs)
         changes.note_arcs(self.hubs.arcs_into(arcs), _LEAST_ARCS_KEPT + self.lists.copies // 32)
 
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
         numbers = distinct(self.index.find(ids))
         if not is_symmetric:
-            self._change_arcs(self._search_for_arcs_from(numbers).negated(), changes)
+            every = np.flatnonzero(self.lists.heads)
+            self._change_arcs(self._search_for_arcs_from(numbers, every).negated(), changes)
         arcs_before = self.lists.lengths(numbers).cumsum() // _ARCS_REMOVED_AT_ONCE
         for some in np.split(numbers, np.flatnonzero(np.diff(arcs_before)) + 1):
             inbound = self.lists.arcs(some).negated()
@@ -254,23 +271,28 @@ class Partition:
         owned = numbers[self.flags[numbers] & OWNED != 0]
         self._set_features(owned, np.zeros((len(owned), self.width), np.float32))
 
-    def _cut(self, spread: Int64s, changes: Changes) -> None:
+    def _cut(self, spread: Int64s, changes: Changes, is_symmetric: bool) -> None:
         """Leave these owned vertices' edges to the owners of the ends that they now outrank."""
         flags, _, priorities = self.vertices
-        listed, found = self.lists.arcs(spread), self._search_for_arcs_from(spread)
-        dropped = listed.select(priorities[listed.vertices] > priorities[listed.neighbours])
-        at_mirrors = dropped.select(flags[dropped.neighbours] & OWNED == 0).reversed()
-        # Edges between two owned vertices stay, as the outranked end lists them. A snapshot has
-        # them only there.
-        is_outranked = priorities[found.vertices] < priorities[found.neighbours]
-        staying = found.select(is_outranked & (flags[found.vertices] & OWNED != 0)).reversed()
-        self._change_arcs(Arcs.join(dropped.negated(), at_mirrors.negated(), staying), changes)
+        listed = self.lists.arcs(spread)
+        outranked = listed.select(priorities[listed.vertices] > priorities[listed.neighbours])
+        is_here = flags[outranked.neighbours] & OWNED != 0
+        dropped = outranked.select(~is_here).negated()
+        self._change_arcs(Arcs.join(dropped, dropped.reversed()), changes)
+        if not is_symmetric:
+            # Edges between two owned vertices stay, as the outranked end lists them. A snapshot has
+            # them only there.
+            found = self._search_for_arcs_from(spread, self.owned())
+            staying = found.select(priorities[found.vertices] < priorities[found.neighbours])
+            self._change_arcs(
+                Arcs.join(outranked.select(is_here).negated(), staying.reversed()), changes
+            )
 
-    def _search_for_arcs_from(self, numbers: Int64s) -> Arcs:
-        """It reads every list, and so does not rely on their being symmetric."""
+    def _search_for_arcs_from(self, numbers: Int64s, lists: Int64s) -> Arcs:
+        """It reads all these lists, and so does not rely on their being symmetric."""
         is_sought = np.zeros(len(self.ids), np.uint8)
         is_sought[numbers] = 1
-        return self.lists.arcs(np.flatnonzero(self.lists.heads), Filter(is_sought, 1, 1))
+        return self.lists.arcs(lists, Filter(is_sought, 1, 1))
 
 
 @kernel

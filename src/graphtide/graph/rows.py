@@ -134,6 +134,8 @@ class Rows:
         """Touch the undo log for so many rows, so that the first windows wait for no fresh page."""
         undo = self.versions.undo[len(self.changed) : min(changing, self._length)]
         self._pool.map(len(undo), _ROWS_AT_ONCE, lambda some: undo[some].fill(0))
+        self.versions.slots[: self._length] |= 0  # the first window writes to every page of it
+        self.versions.changed[: len(undo)] |= 0
 
     def write(self, vertices: Int64s, rows: Floats) -> None:
         """Set these rows, on all threads. Where a vertex repeats, its last row stays."""

@@ -1,9 +1,13 @@
 """From a partition to its image and back, on all threads.
 
+An image is copied a slice at a time while the graph goes on changing. A vertex that is about to
+change is copied first, out of turn, so all of the image is of the position at which it was begun.
+
 An image has only the lists of owned vertices. Restoring gives every list its final size before its
 first entry, so none is ever moved. The mirrors' lists are the reverse of the owned ones.
 """
 
+from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
@@ -18,10 +22,11 @@ from graphtide.graph.blocks import (
     put,
 )
 from graphtide.graph.changes import Changes
+from graphtide.graph.columns import distinct, places_in
 from graphtide.graph.hubs import OWNED, SPREAD
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE
-from graphtide.graph.lists import Arcs
+from graphtide.graph.lists import Arcs, Filter
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.spread import LONGEST_LIST
@@ -32,32 +37,109 @@ from graphtide.protocol.arrays import Bools, Bytes, Int64s
 from graphtide.protocol.formats import UnknownFormat
 
 _ENTRIES_AT_ONCE = 1 << 18  # for each thread
+_CELLS_IN_A_SLICE = 1 << 20  # of 8 bytes, for each thread: a few milliseconds
 _ROWS_AT_ONCE = 1 << 14
 _LISTS_AT_ONCE = 256
 _AHEAD = 32
 
 
+class ImageCopy:
+    """All of a partition that cannot be derived. Call `advance` until it gives the image."""
+
+    def __init__(self, graph: Partition, position: int) -> None:
+        self._graph, self._vertices, spread = graph, graph.owned(), graph.spread_owned
+        self._is_left = np.ones(len(self._vertices), np.bool_)
+        self._is_left[self._vertices.searchsorted(spread)] = False
+        self._ends = (graph.lists.lengths(self._vertices) * self._is_left).cumsum()
+        lengths, entries = _kept_entries(graph, spread)
+        # Vertices are written in the order in which they are copied, so pages are touched in turn.
+        self._written = self._entries_written = 0
+        self._image = Image(
+            position,
+            np.empty(len(self._vertices), np.int64),
+            np.empty((len(self._vertices), graph.width), np.float32),
+            np.empty(len(self._vertices), np.int64),
+            np.empty(len(graph.ids), np.int64),
+            np.empty(self._ends[-1:].sum() + len(entries), np.int64),
+            graph.seniority.ids,
+        )
+        self._write(spread, lengths)[:] = entries
+        self._slices = self._copy_in_slices()
+        graph.watchers.append(self._copy_before_change)
+
+    def advance(self) -> Image | None:
+        """Copy one more slice."""
+        return next(self._slices)
+
+    def _copy_in_slices(self) -> Iterator[Image | None]:
+        graph, image, at = self._graph, self._image, 0
+        cells = _CELLS_IN_A_SLICE * graph.pool.cores
+        while at < len(self._vertices):
+            stop = min(
+                at + 1 + cells // graph.width, self._ends.searchsorted(self._ends[at] + cells)
+            )
+            self._copy(at + np.flatnonzero(self._is_left[at:stop]))
+            at = stop
+            yield None
+        # A number that was free may have an id by now. No entry refers to it, so it does no harm.
+        for at in range(0, len(image.neighbour_ids), cells):
+            _copy_on_threads(graph.pool, graph.ids[at:], image.neighbour_ids[at : at + cells])
+            yield None
+        graph.watchers.remove(self._copy_before_change)
+        used = slice(self._written)
+        yield image._replace(
+            vertex_ids=image.vertex_ids[used],
+            features=image.features[used],
+            lengths=image.lengths[used],
+        )
+
+    def _copy_before_change(self, vertices: Int64s) -> None:
+        places, are_owned = places_in(self._vertices, distinct(vertices))
+        places = places[are_owned]
+        self._copy(places[self._is_left[places]])
+
+    def _copy(self, places: Int64s) -> None:
+        graph, vertices = self._graph, self._vertices[places]
+        # Not `are_live`, which goes by the degree of a vertex that may have been spread just now.
+        is_live = graph.lists.lengths(vertices) > 0
+        is_live[~is_live] = graph.features.array[vertices[~is_live]].any(axis=1)
+        vertices = vertices[is_live]
+        graph.lists.gather(vertices, into=self._write(vertices, graph.lists.lengths(vertices)))
+        self._is_left[places] = False
+
+    def _write(self, vertices: Int64s, lengths: Int64s) -> Int64s:
+        """All but their entries. Returns the place for those."""
+        graph, image, first = self._graph, self._image, self._entries_written
+        rows = slice(self._written, self._written + len(vertices))
+        image.vertex_ids[rows], image.lengths[rows] = graph.ids.take(vertices), lengths
+
+        def copy_features(some: slice) -> None:
+            features = graph.features.array.take(vertices[some], axis=0)
+            image.features[rows][some] = features[:, : graph.width]
+
+        graph.pool.map(len(vertices), _ROWS_AT_ONCE, copy_features)
+        self._written, self._entries_written = rows.stop, first + lengths.sum()
+        return image.entries[first : self._entries_written]
+
+
 def take_image(graph: Partition, position: int) -> Image:
-    """A copy of all that cannot be derived."""
-    plain, spread = graph.owned(), graph.spread_owned
-    plain = plain[graph.flags.take(plain) & SPREAD == 0]
-    vertices = np.append(plain[graph.are_live(plain)], spread)
-    lengths, entries = graph.lists.gather(vertices)
-    # Of the spread vertices' arcs, which come last, those from outranked vertices can be derived.
-    unspread, priorities = len(vertices) - len(spread), graph.vertices.priorities
-    which = np.arange(len(spread)).repeat(lengths[unspread:])
-    first = len(entries) - len(which)
-    kept = np.flatnonzero(priorities[spread[which]] <= priorities[entries[first:] >> NUMBER_SHIFT])
-    lengths[unspread:] = np.bincount(which[kept], minlength=len(spread))
-    entries[first : first + len(kept)] = entries[first + kept]
-    features = np.empty((len(vertices), graph.width), np.float32)
+    """An `ImageCopy`, all at once."""
+    copy = ImageCopy(graph, position)
+    while (image := copy.advance()) is None:
+        pass
+    return image
 
-    def copy_features(some: slice) -> None:
-        features[some] = graph.features.array.take(vertices[some], axis=0)[:, : graph.width]
 
-    graph.pool.map(len(vertices), _ROWS_AT_ONCE, copy_features)
-    arcs = (lengths, graph.ids.copy(), entries[: first + len(kept)])
-    return Image(position, graph.ids.take(vertices), features, *arcs, graph.seniority.ids)
+def _kept_entries(graph: Partition, spread: Int64s) -> tuple[Int64s, Int64s]:
+    """Of spread vertices' arcs, those from outranked vertices can be derived."""
+    lengths, entries = graph.lists.gather(spread, Filter(graph.flags, SPREAD, SPREAD))
+    which, priorities = np.arange(len(spread)).repeat(lengths), graph.vertices.priorities
+    is_kept = priorities[spread[which]] <= priorities[entries >> NUMBER_SHIFT]
+    return np.bincount(which[is_kept], minlength=len(spread)), entries[is_kept]
+
+
+def _copy_on_threads(pool: Pool, source: Int64s, target: Int64s) -> None:
+    pool.map(len(target), _CELLS_IN_A_SLICE, lambda some: np.copyto(target[some], source[some]))
 
 
 def restore(graph: Partition, image: Image) -> None:
@@ -73,7 +155,7 @@ def restore(graph: Partition, image: Image) -> None:
 
     _require(all(graph.pool.map(len(vertices), _ROWS_AT_ONCE, copy_features)))
     _fill_lists(graph, image, vertices, number_of)
-    graph.spread(image.spread_ids, Changes())
+    graph.spread(image.spread_ids, Changes(), is_symmetric=False)
 
 
 def _require(is_sound: bool) -> None:

@@ -78,8 +78,8 @@ def exempt_from_collection() -> None:
     gc.freeze()
 
 
-def lower_thread_priority() -> None:
+def lower_thread_priority(by: int = BACKGROUND_NICENESS) -> None:
     """Let reads and the log preempt the calling thread. On Linux each thread has a niceness."""
     thread = threading.get_native_id()
     niceness = os.getpriority(os.PRIO_PROCESS, thread)
-    os.setpriority(os.PRIO_PROCESS, thread, niceness + BACKGROUND_NICENESS)
+    os.setpriority(os.PRIO_PROCESS, thread, niceness + by)

@@ -1,13 +1,14 @@
-"""An audit of every vertex on every replica, on demand."""
+"""An audit of every vertex on every replica, on demand, a stripe at a time."""
 
 import asyncio
 import logging
 from collections import defaultdict
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
-from graphtide.dataflow.ports import AuditReport
+from graphtide.dataflow.ports import ROUTINE_STRIPES, AuditReport
 from graphtide.log.connection import Log
 from graphtide.log.lineup import read_lineup
+from graphtide.log.messages import Mark
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.node.worker.config import Seat
@@ -16,6 +17,7 @@ from graphtide.protocol.errors import Unavailable
 
 ATTEMPTS = 3
 POLL_S = 0.25
+VERTICES_IN_A_STRIPE = 5_000  # for each core, which checks them in about 50 ms
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +35,7 @@ class Verification(NamedTuple):
         digests = defaultdict(set)
         for seat, report in sorted(self.reports.items()):
             digests[seat.partition].add(report.digest)
-            if report.wrong_aggregators or report.wrong_mirrors:
+            if report.has_findings:
                 findings.append(
                     f"replica {seat.replica}, partition {seat.partition} had"
                     f" {report.wrong_aggregators} wrong aggregators and {report.wrong_mirrors}"
@@ -42,25 +44,48 @@ class Verification(NamedTuple):
         differing = (partition for partition, found in digests.items() if len(found) > 1)
         return findings + [f"the replicas differ on partition {each}" for each in differing]
 
+    def followed_by(self, later: Self) -> Self:
+        """Both as one. Digests add up, as they do over the vertices of a stripe."""
+        reports = dict(later.reports)
+        for seat in reports.keys() & self.reports.keys():
+            one, other = self.reports[seat], reports[seat]
+            reports[seat] = other._replace(
+                wrong_aggregators=one.wrong_aggregators + other.wrong_aggregators,
+                wrong_mirrors=one.wrong_mirrors + other.wrong_mirrors,
+                digest=(one.digest + other.digest) % 2**63,
+            )
+        return self._replace(position=later.position, reports=reports)
+
 
 async def verify(log: Log, timeout_s: float) -> Verification:
-    """Mark an audit, and gather every worker's report. Raises `Unavailable` if one is missing.
+    """Audit every stripe in turn. Raises `Unavailable` if a report is missing for `timeout_s`.
 
-    A replica that is recovering passes over marks, so one that goes unanswered is made again.
+    Each worker's reports are added up, and so are those of several positions.
     """
+    statuses = await gather_status(log, None, POLL_S)
+    most = max((each.counters.vertices / each.cores for each in statuses), default=0)
+    stripes = min(1 + int(most / VERTICES_IN_A_STRIPE), ROUTINE_STRIPES - 1)
+    whole = await _audit_patiently(log, Mark(0, stripes), timeout_s)
+    for stripe in range(1, stripes):
+        whole = whole.followed_by(await _audit_patiently(log, Mark(stripe, stripes), timeout_s))
+    return whole
+
+
+async def _audit_patiently(log: Log, mark: Mark, timeout_s: float) -> Verification:
+    """A replica that is recovering passes over marks, so one that goes unanswered is made again."""
     for _ in range(ATTEMPTS):
         try:
             async with asyncio.timeout(timeout_s / ATTEMPTS):
-                return await _audit(log, timeout_s)
+                return await _audit(log, mark, timeout_s)
         except TimeoutError:
             logger.warning("not every worker has answered the audit's mark")
     raise Unavailable(f"not every worker finished an audit within {timeout_s:g} s")
 
 
-async def _audit(log: Log, timeout_s: float) -> Verification:
+async def _audit(log: Log, mark: Mark, timeout_s: float) -> Verification:
     serving = (await read_lineup(Registry(log))).serving
     seats = {Seat(each.number, index) for each in serving for index in range(each.workers)}
-    position = await LogWriter(log).mark_audit(stripe=0, stripes=1, timeout_s=timeout_s)
+    position = await LogWriter(log).mark_audit(mark.stripe, mark.stripes, timeout_s)
     reports: dict[Seat, AuditReport] = {}
     while len(reports) < len(seats):
         for status in await gather_status(log, None, POLL_S):

@@ -5,6 +5,7 @@ import random
 import msgspec
 import pytest
 
+from graphtide.dataflow.ports import ROUTINE_STRIPES
 from graphtide.log.messages import (
     HEARTBEAT_S,
     MAX_BOOKMARK_BYTES,
@@ -30,7 +31,7 @@ from graphtide.log.sequencing import ledger as ledger_limits
 from graphtide.log.sequencing import term as term_limits
 from graphtide.log.sequencing.admission import OUTAGE_BYTES_PER_CORE, Admission
 from graphtide.log.sequencing.ledger import Ledger
-from graphtide.log.sequencing.term import ANNOUNCEMENT_WAIT_S, AUDIT_STRIPES, STORED_LIFE_S, Term
+from graphtide.log.sequencing.term import ANNOUNCEMENT_WAIT_S, STORED_LIFE_S, Term
 
 SHARDS = 2
 
@@ -194,7 +195,7 @@ def test_audit_marks_rotate_while_there_are_writes_and_stop_without():
     for second in range(1, 21):
         commit_one(term, second, second)
         marks.append(step(term, second).cut.mark)
-    assert list(filter(None, marks)) == [Mark(stripe, AUDIT_STRIPES) for stripe in range(4)]
+    assert list(filter(None, marks)) == [Mark(stripe, ROUTINE_STRIPES) for stripe in range(4)]
     assert step(term, 100).cut.mark is None
 
 

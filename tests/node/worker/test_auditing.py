@@ -25,6 +25,13 @@ def test_partitions_may_differ_but_replicas_may_not() -> None:
     assert Verification(9, reports).findings == ["the replicas differ on partition 1"]
 
 
+def test_a_finding_in_an_early_stripe_outlasts_the_later_ones() -> None:
+    early = Verification(9, {Seat(0, 0): report(1, mirrors=1), Seat(1, 0): report(2)})
+    late = Verification(12, dict.fromkeys(early.reports, report(2**63 - 1)))
+    assert early.followed_by(late).findings == early.findings
+    assert len(early.findings) == 2
+
+
 def test_a_wrong_aggregator_or_mirror_is_a_finding() -> None:
     reports = {Seat(0, 0): report(0, aggregators=1), Seat(0, 1): report(1, mirrors=2)}
     first, second = Verification(9, reports).findings

@@ -1,24 +1,44 @@
-"""Two exchanges for the rounds of one. A round waits for everyone, however little it carries."""
+"""Many exchanges in the rounds of one. A round waits for everyone, however little it carries."""
 
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
+from functools import reduce
 from itertools import zip_longest
+from typing import TypeVar
 
 import numpy as np
 
 from graphtide.dataflow.ports import Round
 from graphtide.protocol.arrays import Bytes
 
+T = TypeVar("T")
+
 _DIVIDER = np.zeros(2, np.uint8)  # no exchange has a chunk of this length
 
 
-def together(first: Iterator[Round], second: Iterator[Round]) -> Iterator[Round]:
-    """The rounds of two exchanges on one grid, neither of which needs the other's result."""
-    for one, other in zip_longest(first, second):
-        yield _Pair(one, other) if one and other else one or other
+def together(*exchanges: Iterator[Round]) -> Iterator[Round]:
+    """The rounds of exchanges on one grid, none of which needs another's result."""
+    for rounds in zip_longest(*exchanges):
+        yield reduce(lambda rest, one: _Pair(one, rest), filter(None, reversed(rounds)))
+
+
+def carrying(
+    main: Generator[Round, None, T], *others: Iterator[Round]
+) -> Generator[Round, None, T]:
+    """As `together`, and it returns what `main` does."""
+    results: list[T] = []
+
+    def keeping_result() -> Iterator[Round]:
+        results.append((yield from main))
+
+    yield from together(keeping_result(), *others)
+    return results[0]
 
 
 class _Pair:
-    """Two rounds among the same peers. A divider comes before the second's chunks, if any."""
+    """Two rounds among the same peers. A divider comes before the second's chunks, if any.
+
+    The second may be a pair too, but not the first.
+    """
 
     def __init__(self, first: Round, second: Round) -> None:
         self.peers = first.peers

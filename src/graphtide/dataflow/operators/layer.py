@@ -103,6 +103,7 @@ class Layer:
         # Changes spread along arcs, so in a sparse graph they reach few rows.
         changing = min(2 * self._graph.owned_count, self._graph.lists.copies // 8)
         self.rows.claim_memory(changing if self._upstream else 0)
+        self._dirty.array.fill(False)
 
     def run(self, trust: Trust, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""

@@ -8,7 +8,7 @@ A part of a vertex that is owned elsewhere has arcs only from vertices that are 
 partial needs no row from a peer, and can travel in the same rounds as the layer's rows.
 """
 
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from typing import Any
 
 import numpy as np
@@ -19,6 +19,7 @@ from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.operators import aggregators
 from graphtide.dataflow.operators.aggregators import Totals, TotalsTable
 from graphtide.dataflow.ports import Garbled, Round
+from graphtide.graph.columns import places_in
 from graphtide.graph.partition import Partition
 from graphtide.model.compiling import kernel
 from graphtide.model.weights import Aggregation
@@ -37,11 +38,14 @@ class Partials:
 
     def send(self, totals: Totals, slots: Int64s) -> Iterator[Round]:
         """Exchange the partials in these slots. Each must be sent once it exists."""
-        grid, partials = self._grid, self._messages(totals, slots)
-        owners = self._graph.partitioner.owners(partials["id"].copy(), grid.workers)
-        table = Table.sort(partials[:, np.newaxis], owners, grid.workers)
-        (arrived,) = yield from scatter(grid, table)
-        self._keep(arrived[:, 0])
+        self._keep((yield from self._exchange(totals, slots)))
+
+    def count_wrong(self, totals: Totals, slots: Int64s) -> Generator[Round, None, int]:
+        """For an audit: as `send`, but only count the partials that differ from those kept."""
+        partials = yield from self._exchange(totals, slots)
+        rows, kept = self._rows_of(partials), self._latest.totals._asdict()
+        differs = [(column[rows] != partials[name]).any(axis=1) for name, column in kept.items()]
+        return int(np.count_nonzero(np.any(differs, axis=0)))
 
     def add_up(self, totals: Totals) -> Totals:
         """The whole totals of `spread_owned`, in its order, given this worker's own by slot."""
@@ -59,15 +63,27 @@ class Partials:
             partials[name] = column[slots]
         return partials
 
+    def _exchange(self, totals: Totals, slots: Int64s) -> Generator[Round, None, NDArray[Any]]:
+        grid, partials = self._grid, self._messages(totals, slots)
+        owners = self._graph.partitioner.owners(partials["id"].copy(), grid.workers)
+        table = Table.sort(partials[:, np.newaxis], owners, grid.workers)
+        (arrived,) = yield from scatter(grid, table)
+        return arrived[:, 0]
+
     def _keep(self, partials: NDArray[Any]) -> None:
+        rows = self._rows_of(partials)
+        for name, column in self._latest.totals._asdict().items():
+            column[rows] = partials[name]
+
+    def _rows_of(self, partials: NDArray[Any]) -> Int64s:
         graph, workers, senders = self._graph, self._grid.workers, partials["sender"]
         owned = graph.seniority.ranks(graph.ids[graph.spread_owned])
-        ranks = graph.seniority.ranks(partials["id"].copy())
-        if not np.isin(ranks, owned).all() or ((senders < 0) | (senders >= workers)).any():
+        places, are_owned = places_in(owned, graph.seniority.ranks(partials["id"].copy()))
+        if not are_owned.all() or ((senders < 0) | (senders >= workers)).any():
             raise Garbled("a partial is for a vertex that is not spread from here")
         self._latest.extend_to(len(owned) * workers)
-        for name, column in self._latest.totals._asdict().items():
-            column[np.searchsorted(owned, ranks) * workers + senders] = partials[name]
+        rows: Int64s = places * workers + senders
+        return rows
 
 
 @kernel

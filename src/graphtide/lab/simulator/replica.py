@@ -75,7 +75,7 @@ class _Runner:
         yield from worker.join(feed)
         while True:
             yield from worker.window(feed)
-            yield from worker.audit()
+            worker.audit()
 
     def next_round(self) -> None:
         self.round = next(self._rounds)

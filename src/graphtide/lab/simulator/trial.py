@@ -10,9 +10,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from graphtide.client.columns import edge_updates, vertex_updates
-from graphtide.dataflow.ports import Audit
+from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
+from graphtide.graph.snapshots import ImageCopy
 from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.models import random_model
 from graphtide.lab.simulator.replica import Replica
@@ -156,6 +157,8 @@ class Trial:
         tuning = setup.tuning._replace(memo_bytes=256, hash_key=seed)
         self.replica = Replica(model, setup.workers, seed, tuning, setup.partitioner, setup.cores)
         self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
+        self._copies: dict[Worker, ImageCopy] = {}
+        self._chores = random.Random(seed + 0.5)  # apart, so that they leave the schedule alone
         self._spread_list: list[int] = []
         self._seen: dict[Worker, int] = {}
         self.steps = 0
@@ -189,7 +192,9 @@ class Trial:
             log.batches.append(self._unsent.pop())
             if self._chance.random() < 0.2:
                 stripes = self._chance.choice((1, 3))
-                log.marks.append(Audit(len(log.batches), self._chance.randrange(stripes), stripes))
+                mark = Audit(len(log.batches), self._chance.randrange(stripes), stripes)
+                is_routine = stripes > 1 and self._chores.random() < 0.5
+                log.marks.append(mark._replace(stripes=ROUTINE_STRIPES) if is_routine else mark)
 
     def _recover(self) -> None:
         """Each stopped worker was either only paused, or comes back from any older snapshot."""
@@ -205,9 +210,26 @@ class Trial:
         if is_news or self._chance.random() < 0.3 / self._setup.workers:
             self._check(worker)
         if is_news and self._chance.random() < 0.3:
-            self._images[worker.index].append(worker.image())
+            self._take_image(worker)
+        elif is_news and worker in self._copies:
+            self._advance_copy(worker)
         if self._setup.tuning.giant_length and self._chance.random() < 0.1 / self._setup.workers**2:
             self._extend_spread_list(worker)
+
+    def _take_image(self, worker: Worker) -> None:
+        """All at once, or in slices between the next windows."""
+        if worker.published is None or worker in self._copies or self._chores.random() < 0.7:
+            self._images[worker.index].append(worker.image())
+        else:
+            self._copies[worker] = worker.begin_image()
+
+    def _advance_copy(self, worker: Worker) -> None:
+        for _ in range(self._chores.choice((1, 100))):
+            if image := self._copies[worker].advance():
+                self._images[worker.index].append(image)
+                self.events["images in slices"] += 1
+                del self._copies[worker]
+                return
 
     def _extend_spread_list(self, worker: Worker) -> None:
         """With what a worker wants, or as another replica might. That worker alone is told."""
@@ -228,7 +250,7 @@ class Trial:
             raise Violation(f"ids {self._ids[wrong]} are wrong at position {position}")
         if position < self._seen.get(worker, 0):
             raise Violation(f"worker {worker.index} went back to position {position}")
-        if any(report.wrong_aggregators or report.wrong_mirrors for report in worker.audits):
+        if any(report.has_findings for report in worker.audits):
             raise Violation(f"an audit found wrong state: {worker.audits}")
         self._seen[worker] = position
         self.events["reads"] += 1

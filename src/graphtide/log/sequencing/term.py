@@ -16,6 +16,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from graphtide.dataflow.ports import ROUTINE_STRIPES
 from graphtide.log.cadence import Crowd
 from graphtide.log.messages import (
     HEARTBEAT_S,
@@ -41,7 +42,6 @@ from graphtide.log.sequencing.admission import Admission
 from graphtide.log.sequencing.ledger import Ledger, is_session
 from graphtide.log.sequencing.tombstones import MAX_TOMBSTONES
 
-AUDIT_STRIPES = 256
 STORED_LIFE_S = 15.0  # after which an uncommitted parcel may be trimmed
 ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large parcel
 MAX_QUEUED = 20_000  # requests
@@ -278,7 +278,7 @@ class Term:
             return self._marks.popleft()
         if self._has_commits and now_s - self._audited_s >= self._audit_interval_s:
             self._audited_s = now_s
-            return None, Mark(self._ledger.marks % AUDIT_STRIPES, AUDIT_STRIPES)
+            return None, Mark(self._ledger.marks % ROUTINE_STRIPES, ROUTINE_STRIPES)
         return None, None
 
     def _decide_queued(self, draft: _Draft, now_s: float) -> list[_Decision]:

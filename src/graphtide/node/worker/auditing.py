@@ -68,7 +68,7 @@ class AuditWatch:
                         self._announce(report)
 
     def _announce(self, report: AuditReport) -> None:
-        if report.wrong_aggregators or report.wrong_mirrors:
+        if report.has_findings:
             self.findings += 1
             logger.critical("AUDIT FAILED, so the derived state is being rebuilt: %s", report)
         announcement = _Announcement(self._seat.replica, report.position, report.digest)

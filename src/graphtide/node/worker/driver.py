@@ -17,6 +17,7 @@ from typing import NoReturn
 from graphtide.dataflow.ports import EmptyFeed, Round
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.image import Image
+from graphtide.graph.snapshots import ImageCopy
 from graphtide.log.feed import LogFeed
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh, Traffic
@@ -25,10 +26,12 @@ from graphtide.node.worker.dumps import Copy, Dumps
 from graphtide.node.worker.phases import JOIN, REST, PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.status import Timings
+from graphtide.protocol.arrays import Float32s, Int64s
 
 RECENT_WINDOWS = 32
 HUBS_LISTED = 8
 HUBS_INTERVAL_S = 2.0
+COPYING_S = 0.03  # for a snapshot, after each window
 
 logger = logging.getLogger(__name__)
 
@@ -58,13 +61,15 @@ class Driver:
         self._on_published = on_published
         self._dumps = dumps
         self._image_requests: SimpleQueue[Future[Image]] = SimpleQueue()
+        self._copying: tuple[ImageCopy, Future[Image]] | None = None
+        self._dumping: tuple[int, Callable[[], tuple[int, Int64s, Float32s]]] | None = None
 
     async def run(self, mesh: Mesh) -> None:
         """Work until the generation ends in `LinkBroken` or `Trimmed`, which is raised."""
         await asyncio.wrap_future(self._thread.submit(partial(self._run, mesh)))
 
     async def image(self) -> Image:
-        """A copy of the graph, made after the next window."""
+        """A copy of the graph, as it is after the next window."""
         request: Future[Image] = Future()
         self._image_requests.put(request)
         return await asyncio.wrap_future(request)
@@ -92,7 +97,7 @@ class Driver:
             self.feed.wait(self.worker.position, pacing.IDLE_WINDOW_INTERVAL_S)
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
-        self._audit(mesh)
+        self._audit()
         self._copy_if_asked()
         self._dump_if_agreed()
         if ended_s >= self._hubs_due_s:
@@ -117,7 +122,7 @@ class Driver:
             time.monotonic() - began_s - cost_s,
             cost_s,
         )
-        self._audit(mesh)
+        self._audit()
         self.timer.end_window(self.worker.position)
 
     def _run_window(self, mesh: Mesh) -> float | None:
@@ -134,27 +139,37 @@ class Driver:
         self.timings.recent_windows_s = [*self.timings.recent_windows_s, cost_s][-RECENT_WINDOWS:]
         return cost_s
 
-    def _audit(self, mesh: Mesh) -> None:
+    def _audit(self) -> None:
         """Not part of a window's cost, which would earn it a rest of twice its length."""
         self.timer.begin("audit")
-        _run_rounds(self.worker.audit(), mesh)
+        self.worker.audit()
 
     def _copy_if_asked(self) -> None:
-        if self._image_requests.empty():
+        if self._copying is None and self._image_requests.empty():
             return
-        request = self._image_requests.get()
-        if request.set_running_or_notify_cancel():
-            self.timer.begin("snapshot")
-            request.set_result(self.worker.image())
+        self.timer.begin("snapshot")
+        deadline_s = time.monotonic() + COPYING_S
+        if self._copying is None:
+            request = self._image_requests.get()
+            if request.set_running_or_notify_cancel():
+                self._copying = self.worker.begin_image(), request
+        while self._copying and time.monotonic() < deadline_s:
+            copy, request = self._copying
+            if image := copy.advance():
+                self._copying = None
+                request.set_result(image)
 
     def _dump_if_agreed(self) -> None:
+        """A dump is folded beside the rest and the window that follow."""
         worker = self.worker
+        if self._dumping:
+            self.timer.begin("dump")
+            (ticket, embeddings), self._dumping = self._dumping, None
+            self._dumps.hold(Copy(ticket, *embeddings()))
         ticket, worker.dump_ticket = worker.dump_ticket, self._dumps.take_ticket(worker.position)
         if ticket and not worker.recovering:
             self.timer.begin("dump")
-            began_s = time.monotonic()
-            self._dumps.hold(Copy(ticket, *worker.embeddings()))
-            logger.info("copied the embeddings for a dump in %.2f s", time.monotonic() - began_s)
+            self._dumping = ticket, worker.begin_dump()
 
 
 def _run_rounds(rounds: Iterator[Round], mesh: Mesh) -> float:

@@ -31,7 +31,7 @@ class Begin(msgspec.Struct, frozen=True, tag=True):
 
     ticket: Ticket
     at_least: int  # a position
-    max_lag_s: float  # copying holds up the replica, so it needs some freshness to spare
+    max_lag_s: float  # copying slows a window down, so it needs some freshness to spare
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):

@@ -14,6 +14,7 @@ import os
 import secrets
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -181,8 +182,14 @@ class WorkerProcess:
         await asyncio.wrap_future(compiling)
         cores = self._config.cores
         read_pool = Pool(cores, threads.Started(cores - 1, "reads", tuning.wake_promptly).submit)
+        below_the_dataflow = partial(tuning.lower_thread_priority, 2 * tuning.BACKGROUND_NICENESS)
+        dump_pool = Pool(cores + 1, ThreadPoolExecutor(cores, "dump", below_the_dataflow).submit)
         build = partial(
-            Worker, partitioner=partitioner, pool=self._thread.pool, read_pool=read_pool
+            Worker,
+            partitioner=partitioner,
+            pool=self._thread.pool,
+            read_pool=read_pool,
+            dump_pool=dump_pool,
         )
         worker = await self._on_thread(partial(build, model, partition, replica.workers, start))
         tuning.exempt_from_collection()

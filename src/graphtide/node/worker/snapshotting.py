@@ -67,8 +67,9 @@ class Pace(NamedTuple):
 class Schedule:
     """Pure: the time of day and the worker's running total of records are passed in.
 
-    Workers take turns, so as to share the stores. But there are only `TURNS`, since each holds up
-    the whole replica, however many copy their graphs in it. Clocks that differ cost only that.
+    Workers take turns, so as to share the stores. But there are only `TURNS`, since each slows the
+    whole replica a little, however many copy their graphs in it. Clocks that differ cost only that.
+
     """
 
     def __init__(self, pace: Pace, seat: Seat, workers: int, now_s: float) -> None:

@@ -1,0 +1,79 @@
+"""Snapshots, dumps and audits, which go on while windows run."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from graphtide import Op
+from graphtide.dataflow.worker import Worker
+from graphtide.graph import snapshots
+from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.records import TAG_MASK
+from tests.dataflow.test_spreading import IDS, spread
+from tests.dataflow.test_state import ALWAYS_DELTAS, audit, marketplace, write
+
+
+def contents(image):
+    arcs, entries = Counter(), image.entries
+    vertices = image.vertex_ids.repeat(image.lengths)
+    neighbours, tags = image.neighbour_ids[entries >> NUMBER_SHIFT], entries >> COPY_BITS & TAG_MASK
+    for *arc, copies in np.column_stack(
+        [vertices, neighbours, tags, entries & MAX_COPIES]
+    ).tolist():
+        arcs[tuple(arc)] += copies
+    features = dict(zip(image.vertex_ids.tolist(), image.features.tolist(), strict=True))
+    return image.position, features, arcs, image.spread_ids.tolist()
+
+
+def upheavals(replica):
+    """Each step changes the graph in another way. Removing many vertices brings on a sweep."""
+    random = np.random.default_rng(0)
+    yield spread(replica, [5, *IDS[-20:]])
+    yield write(replica, Op.SET_FEATURES, IDS[::3], 0, random.standard_normal((667, 16)))
+    yield write(replica, Op.ADD_EDGE, IDS[-900:], IDS[-900:] // 100)
+    yield write(replica, Op.REMOVE_VERTEX, IDS[1000:])
+    yield write(replica, Op.ADD_EDGE, 10**6 + IDS, 2)
+
+
+def test_an_image_in_slices_is_of_the_position_at_which_it_was_begun(monkeypatch):
+    monkeypatch.setattr(snapshots, "_CELLS_IN_A_SLICE", 500)
+    replica = marketplace()
+    spread(replica, [5])
+    whole = [contents(worker.image()) for worker in replica.workers]
+    copies = [worker.begin_image() for worker in replica.workers]
+    for _ in upheavals(replica):
+        assert not any(copy.advance() for copy in copies)
+    images = [next(filter(None, iter(copy.advance, 0))) for copy in copies]
+    assert list(map(contents, images)) == whole
+    assert not any(worker.graph.watchers for worker in replica.workers)
+
+
+def test_a_dump_is_of_the_position_at_which_it_was_begun():
+    replica = marketplace()
+    worker, steps = replica.workers[0], upheavals(replica)
+    for _ in range(5):
+        whole, dump = worker.embeddings(), worker.begin_dump()
+        next(steps)
+        assert all(map(np.array_equal, dump(), whole))
+
+
+@pytest.mark.parametrize("most_direct", [4, 1], ids=["direct", "grid"])
+def test_an_audit_takes_no_round_of_its_own(monkeypatch, most_direct):
+    replica = marketplace(ALWAYS_DELTAS._replace(most_direct=most_direct), workers=4)
+    spread(replica, [0, 1])
+    agree, lengths = Worker._agree, set()
+
+    def counting_agree(worker, feed):
+        rounds, agreeing = 0, agree(worker, feed)
+        while True:
+            try:
+                yield next(agreeing)
+            except StopIteration as stop:
+                lengths.add(rounds)
+                return stop.value
+            rounds += 1
+
+    monkeypatch.setattr(Worker, "_agree", counting_agree)
+    assert all(report[1:5] == (0, 1, 0, 0) for report in audit(replica))
+    assert lengths == {1 if most_direct == 4 else 2}
