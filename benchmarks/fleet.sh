@@ -21,6 +21,7 @@
 #   GRAPHTIDE_TOKEN         from `graphtide token`
 #   RAY_PORT                if set, `up --ray` launches the cluster, from the first load machine.
 #                           Then `start` prints GRAPHTIDE_LOG and GRAPHTIDE_TOKEN for later steps.
+#   RAY_AUTH_TOKEN          with RAY_PORT: from `ray get-auth-token --generate`
 set -euo pipefail
 
 SHARES_PER_RELAY=8
@@ -36,7 +37,11 @@ market=(--shares "$SHARES" --seed "$SEED" --scale "${SCALE:-1}")
 mkdir -p "$WORK" "$RESULTS/meter"
 ulimit -n "$(ulimit -Hn)"
 export OPENBLAS_NUM_THREADS=1
-[[ ${RAY_PORT:-} ]] || export GRAPHTIDE_LOG=$LOG_HOSTS
+if [[ ${RAY_PORT:-} ]]; then
+  export RAY_AUTH_MODE=token RAY_AUTH_TOKEN=${RAY_AUTH_TOKEN:?}
+else
+  export GRAPHTIDE_LOG=$LOG_HOSTS
+fi
 
 # in_background NAME COMMAND...: its output goes to $RESULTS/NAME.log.
 in_background() { nohup "${@:2}" >> "$RESULTS/$1.log" 2>&1 < /dev/null & }

@@ -106,7 +106,7 @@ def load(
         typer.Option("--step", min=0, help="A fraction of both rates. Give several to step up."),
     ] = None,
     trial_seconds: Annotated[int, typer.Option(min=3, help="Of each step on the way up.")] = 20,
-    writers_per_client: Annotated[int, typer.Option(min=1, help="They share a process.")] = 4,
+    writers_per_client: Annotated[int, typer.Option(min=1, help="They share a process.")] = 8,
     check: Annotated[bool, typer.Option(help="Once left out, no later run can be checked.")] = True,
     folder: shared.AnyFolder = None,
     log: shared.LogUrls = None,

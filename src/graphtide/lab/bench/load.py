@@ -41,6 +41,7 @@ class Duty(NamedTuple):
     readers_in_all: int
     probed: range  # partitions
     probe_every_s: float
+    reader_nap_s: float = 0.0
 
 
 class _Part(NamedTuple):
@@ -139,7 +140,7 @@ async def _read(client: AsyncClient, part: _Part) -> Reads:
     reader = Reader(client, part.scenario, lambda ids, _: board.note_reads(part.nth, ids))
     requests = shopper_requests(part.scenario, part.nth, readers, board.recent_parties)
     part.await_start()
-    return await reader.run(requests, board.clock())
+    return await reader.run(requests, board.clock(), part.duty.reader_nap_s)
 
 
 async def _probe(client: AsyncClient, part: _Part) -> Reads:

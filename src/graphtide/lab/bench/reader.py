@@ -91,8 +91,12 @@ class Reader:
         self._seen = _Seen(scenario.numbers)
         self._samples: dict[int, list[Rows]] = {}
 
-    async def run(self, blocks: Iterator[list[Request]], clock: Clock) -> Reads:
-        """Send them all. The next block is made in a thread while this one goes out."""
+    async def run(self, blocks: Iterator[list[Request]], clock: Clock, nap_s: float = 0.0) -> Reads:
+        """Send them all. The next block is made in a thread while this one goes out.
+
+        Waking costs more than a request does, so it sleeps at least `nap_s` at a time. The delay
+        counts in the latencies.
+        """
         tables = []
         async with asyncio.TaskGroup() as tasks:
             block = next(blocks, None)
@@ -100,8 +104,8 @@ class Reader:
                 coming = tasks.create_task(asyncio.to_thread(next, blocks, None))
                 tables.append(np.zeros(len(block), READ))
                 for row, request in enumerate(block):
-                    if request.due > clock.now():
-                        await clock.reach(request.due)
+                    if request.due > (now := clock.now()):
+                        await clock.reach(max(request.due, now + nap_s))
                     tasks.create_task(self._read(request, clock, tables[-1], row))
                 block = await coming
         return Reads(np.concatenate(tables), self._samples)

@@ -47,8 +47,9 @@ class Writer:
         self._stream = open_stream(scenario, index)
         self._maker = ThreadPoolExecutor(1)
         self._ticks: list[int] = []
-        self._made = deque(self._maker.submit(self._make, tick) for tick in range(TICKS_AHEAD))
-        self._made[-1].result()
+        self._made = deque(self._make_from(0, index % TICKS_AHEAD))  # so that writers take turns
+        self._coming = self._maker.submit(self._make_from, len(self._made))
+        self._coming.result()
         self._refused: deque[_Batch] = deque()
         self._in_flight = 0
         self._table = np.zeros(scenario.ticks, WRITE)
@@ -68,6 +69,10 @@ class Writer:
         self._maker.shutdown()
         return Writes(self._table, self._ticks)
 
+    def _make_from(self, tick: int, count: int = TICKS_AHEAD) -> list[_Batch]:
+        """Several at a time, since code that runs briefly after a sleep finds cold caches."""
+        return [self._make(each) for each in range(tick, min(tick + count, self._scenario.ticks))]
+
     def _make(self, tick: int) -> _Batch:
         changes = self._stream.batch(tick)
         self._ticks.append(tick)
@@ -81,8 +86,10 @@ class Writer:
             batch = self._refused.popleft()
             if self._scenario.is_recovery(batch.tick) == self._scenario.is_recovery(tick):
                 return batch
-        self._made.append(self._maker.submit(self._make, tick + TICKS_AHEAD))
-        return await asyncio.wrap_future(self._made.popleft())
+        if not self._made:
+            self._made.extend(await asyncio.wrap_future(self._coming))
+            self._coming = self._maker.submit(self._make_from, tick + TICKS_AHEAD)
+        return self._made.popleft()
 
     async def _write(self, batch: _Batch, tick: int, due: float) -> None:
         clock, size = self._board.clock(), len(batch.changes.op)

@@ -39,6 +39,7 @@ from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.tokens import Role, narrow
 
 PROBE_EVERY_S = 0.05
+READER_NAP_S = 0.01
 
 _HISTORY_FILE, _SLICE_FILE = "history.json", "slice.npz"
 _STALE_PAUSE_S = 1.0
@@ -167,6 +168,7 @@ def _send_load(
         readers_in_all=scenario.market.shares,
         probed=probed or range(probed.start, probed.start + 1),  # if machines outnumber workers
         probe_every_s=PROBE_EVERY_S,
+        reader_nap_s=READER_NAP_S,
     )
 
     def ask_workers() -> list[WorkerStatus]:
