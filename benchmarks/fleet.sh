@@ -3,7 +3,7 @@
 # A machine that has nothing to do in a step returns at once. Nothing is started from afar.
 #
 #   fleet.sh start                     meters, the graph's files, and the nodes or Ray
-#   fleet.sh load                      returns once the cluster serves
+#   fleet.sh load                      returns once the graph is saved; a run waits for the rest
 #   fleet.sh run NAME WORKLOAD [...]   with options of `bench-fleet load`; as often as you like
 #
 # Then copy every machine's $RESULTS to one place, and for each run:
@@ -14,9 +14,9 @@
 #
 #   HOST                    this machine, which is in one of the next three
 #   LOG_HOSTS               three
-#   WORKER_HOSTS            those beyond WORKERS are spares
+#   WORKER_HOSTS            the first WORKERS load the graph; those left with no seat are spares
 #   LOAD_HOSTS              they run the clients, the relays and the oracle
-#   WORKERS, SHARES, SEED
+#   WORKERS, SHARES, SEED   and REPLICAS, if there is more than one
 #   WORK, RESULTS           folders
 #   GRAPHTIDE_TOKEN         from `graphtide token`
 #   RAY_PORT                if set, `up --ray` launches the cluster, from the first load machine.
@@ -26,6 +26,7 @@ set -euo pipefail
 
 SHARES_PER_RELAY=8
 PATIENCE_S=900
+REPLICAS=${REPLICAS:-1}
 
 IFS=, read -ra workers <<< "$WORKER_HOSTS"
 IFS=, read -ra loads <<< "$LOAD_HOSTS"
@@ -69,18 +70,18 @@ ray.init('$address', logging_level='ERROR')
 while len(ray.nodes()) < $machines: time.sleep(0.5)"
   for host in ${LOG_HOSTS//,/ }; do placed+=(--host "log-$((n++))=$host"); done
   in_background up graphtide up --ray "$address" --dir "$WORK/cluster" "${placed[@]}" \
-    --workers "$WORKERS" --loaders "$WORKERS" --timeout $PATIENCE_S
+    --workers "$WORKERS" --replicas "$REPLICAS" --loaders "$WORKERS" --timeout $PATIENCE_S
   until [[ -e $WORK/cluster/loaders.toml ]]; do kill -0 $! && sleep 0.5 || exit 1; done
   sed 's/^log = /GRAPHTIDE_LOG=/; s/^token = /GRAPHTIDE_TOKEN=/' "$WORK/cluster/loaders.toml"
 }
 
 start() {
-  in_background meter graphtide bench-fleet meter $kind --out "$RESULTS/meter/machine"
+  in_background meter graphtide bench-fleet meter ${kind/spare/worker} --out "$RESULTS/meter/machine"
   if [[ -z ${RAY_PORT:-} ]]; then
     [[ $kind == load ]] ||
       in_background node graphtide node --role "${kind/spare/worker}" --host "$HOST" --dir "$WORK/node"
   elif [[ $kind == worker || $kind == spare ]]; then  # or a spare would compile them when needed
-    in_background kernels python -c "from graphtide.dataflow.warmup import *; compile_kernels()"
+    in_background kernels python -c "from graphtide.node.worker.warmup import *; compile_all()"
   fi
   if [[ $kind == worker ]]; then
     graphtide bench-fleet graph "$WORK/graph" "${market[@]}" --part $part --parts "$WORKERS" &
@@ -100,18 +101,18 @@ load() {
   elif [[ $kind == load ]]; then
     local relays=$(((SHARES - 1) / SHARES_PER_RELAY / ${#loads[@]} + 1))
     in_background relays graphtide node --role relay --relays $relays --host "$HOST" --dir "$WORK/relays"
-    graphtide bench-fleet deal "${market[@]}" --machines "$LOAD_HOSTS" --part $part --state "$WORK/state" &
-    local dealing=$!
     if [[ -z ${RAY_PORT:-} && $part == 0 ]]; then
-      graphtide init --workers "$WORKERS" --loaders "$WORKERS" --timeout $PATIENCE_S
+      in_background init graphtide init --workers "$WORKERS" --replicas "$REPLICAS" \
+        --loaders "$WORKERS" --timeout $PATIENCE_S
     fi
-    wait $dealing
+    graphtide bench-fleet deal "${market[@]}" --machines "$LOAD_HOSTS" --part $part --state "$WORK/state"
   fi
 }
 
 run() {
   [[ $kind == load ]] || return 0
-  graphtide bench-fleet load "${@:2}" "${market[@]}" --workers "$WORKERS" --machines "$LOAD_HOSTS" \
+  # Niced, or the relays beside them wait for a core twice as long as they run.
+  nice graphtide bench-fleet load "${@:2}" "${market[@]}" --workers "$WORKERS" --machines "$LOAD_HOSTS" \
     --part $part --state "$WORK/state" --out "$RESULTS/$1/machine"
 }
 

@@ -22,6 +22,16 @@ def test_clients_and_workers_each_talk_to_about_the_root_of_the_number_of_relays
     assert len(stretches_taken) >= 0.85 * relays
 
 
+def test_a_relay_for_large_workers_has_fewer_clients_than_one_for_small():
+    addresses = [("host", port) for port in range(125)]
+
+    def most_clients(workers):
+        clients = (stretches(addresses, workers, random.Random(seed)) for seed in range(1000))
+        return max(Counter(choices[0] for client in clients for choices in client).values())
+
+    assert most_clients(workers=125) < 0.7 * most_clients(workers=1000)
+
+
 def test_the_clients_of_a_relay_fail_over_to_all_its_counterparts():
     addresses = [("host", port) for port in range(16)]
     choices = [stretches(addresses, 64, random.Random(seed))[0] for seed in range(200)]

@@ -3,7 +3,9 @@
 Relays are told nothing: each fetches whatever it is asked for. But all clients arrange the same
 list of relays in the same way, into *teams* whose members each take one *stretch* of the
 partitions. A client uses one team, so it talks to few relays, and a worker hears from one relay of
-each team. Both numbers are about the square root of the number of relays.
+each team. Both numbers are about the square root of the number of relays. But where relays are many
+for the workers, the workers are large, and can hear from more. Then teams are smaller, so that each
+relay has fewer clients, and need not ask them to pause for so long.
 """
 
 import math
@@ -13,11 +15,13 @@ from collections.abc import Sequence
 from graphtide.protocol.access import Address
 
 LAST_RESORTS = 2
+_WORKERS_FOR_A_RELAY = 4  # with fewer than this, they are large
+_FEW_RELAYS = 4
 
 
 def team_size(relays: int, workers: int) -> int:
-    """Near the square root of `relays`, and leaving as few as may be out of every team."""
-    root = math.sqrt(relays)
+    """Of the sizes near the best, one that leaves as few as may be out of every team."""
+    root = math.sqrt(min(relays, max(_FEW_RELAYS, workers / _WORKERS_FOR_A_RELAY)))
     sizes = range(math.ceil(root / 1.5), math.floor(root * 1.5) + 1)
     return min(min(sizes, key=lambda size: (relays % size, abs(size - root))), workers)
 

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 LEAST_PAUSE_S = 0.003  # clients gather for this long anyway, so less is not asked for
-THRIFTY_PAUSE_S = 0.025
 MOST_PAUSE_S = 0.2
 BUSY_READS_PER_S = 20  # a thrifty pause would spare none of the messages of a slower client
 
@@ -20,12 +19,13 @@ class Costs(NamedTuple):
 
     local_s: float
     remote_s: float
-    thrifty_s: float  # for each busy remote one of several, until the pause is `THRIFTY_PAUSE_S`
+    thrifty_s: float  # for each busy remote one of several, until the pause is `thrifty_pause_s`
+    thrifty_pause_s: float
 
 
 # A read from another machine takes a one-core worker about 0.25 ms, so this is a sixth of the core.
-WORKER_COSTS = Costs(local_s=0.00025, remote_s=0.0016, thrifty_s=0.010)
-RELAY_COSTS = Costs(local_s=0.00025, remote_s=0.0003, thrifty_s=0.0)
+WORKER_COSTS = Costs(local_s=0.00025, remote_s=0.0016, thrifty_s=0.010, thrifty_pause_s=0.025)
+RELAY_COSTS = Costs(local_s=0.00025, remote_s=0.0003, thrifty_s=0.0, thrifty_pause_s=0.0)
 _MOST_SIXTHS = 3  # one thread takes every message, however many cores there are
 
 
@@ -41,7 +41,7 @@ def next_pause_s(pause_s: float, rates: Sequence[tuple[bool, float]], costs: Cos
     remote = [min(1.0, per_s * period_s) for is_remote, per_s in rates if is_remote]
     needed_s = sum(local) * costs.local_s + sum(remote) * costs.remote_s
     busy = sum(is_remote and per_s >= BUSY_READS_PER_S for is_remote, per_s in rates)
-    thrifty_s = min(busy * costs.thrifty_s, THRIFTY_PAUSE_S) if busy > 1 else 0.0
+    thrifty_s = min(busy * costs.thrifty_s, costs.thrifty_pause_s) if busy > 1 else 0.0
     return min(max(needed_s, thrifty_s), MOST_PAUSE_S)
 
 
