@@ -45,12 +45,18 @@ _AUDITS_KEPT = 16
 class Tuning(NamedTuple):
     """Thresholds that change the cost of an answer, never its bits."""
 
-    hub_order: int = HUB_ORDER
+    hub_order: int | None = None  # by default, according to the width of the rows
     dense_fraction: float = 0.04
     memo_bytes: int = MEMO_BYTES  # for each core
     most_direct: int = MOST_DIRECT  # workers; the same for all of a replica
     giant_length: int | None = None  # by default, according to the number of workers
     hash_key: int | None = None  # of hubs' lists; by default, a secret one
+
+
+def hub_order_for(model: Model) -> int:
+    """A read folds a whole list unless it is a hub's. With wide rows, only short ones are cheap."""
+    lines = model.layers[-1].aggregation.cache_lines
+    return HUB_ORDER - (lines >= 4) - (lines >= 8)
 
 
 class Worker:
@@ -77,6 +83,7 @@ class Worker:
         tuning, pool, read_pool = tuning or Tuning(), pool or Pool(), read_pool or Pool()
         self._patchwork = start if isinstance(start, Patchwork) else None
         image = start.image if isinstance(start, Patchwork) else start
+        hub_order = tuning.hub_order or hub_order_for(model)
         self.index = index
         self.grid = Grid(index, workers, tuning.most_direct)
         self.graph = Partition(
@@ -85,7 +92,7 @@ class Worker:
             index,
             partitioner,
             pool=pool,
-            hub_order=tuning.hub_order,
+            hub_order=hub_order,
             hash_key=tuning.hash_key,
         )
         self.spreading = Spreading(
@@ -102,12 +109,10 @@ class Worker:
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.dump_ticket = 0  # set it on any worker, and after the next window all have it
-        self.reader = Reader(
-            model, tuning.hub_order, read_pool, tuning.memo_bytes * read_pool.cores
-        )
+        self.reader = Reader(model, hub_order, read_pool, tuning.memo_bytes * read_pool.cores)
         # Audits and dumps take no lock that a client's read waits for.
-        self._audit_reader = Reader(model, tuning.hub_order, pool, 0)
-        self._dump_reader = Reader(model, tuning.hub_order, dump_pool or Pool(), 0)
+        self._audit_reader = Reader(model, hub_order, pool, 0)
+        self._dump_reader = Reader(model, hub_order, dump_pool or Pool(), 0)
         self.layers = build_layers(
             model, self.grid, self.graph, self.counters, tuning.dense_fraction
         )

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from graphtide.model.lanes import CACHE_LINE_BYTES
 from graphtide.protocol.arrays import Float64s, Int32s, Int64s
 from graphtide.protocol.updates import Schema
 
@@ -35,6 +36,11 @@ class Aggregation(NamedTuple):
     def row_type(self) -> np.dtype[np.floating[Any]]:
         """Float32 where that is provably enough, or else float64. Kernels take it from `floor`."""
         return self.floor.dtype
+
+    @property
+    def cache_lines(self) -> int:
+        """How many a row takes, which is what fetching it costs."""
+        return self.width * self.row_type.itemsize // CACHE_LINE_BYTES
 
 
 class Operation(IntEnum):

@@ -15,7 +15,6 @@ from graphtide.graph.columns import Column
 from graphtide.graph.lists import Arcs, Filter
 from graphtide.graph.partition import Partition
 from graphtide.model.compiling import uncompiled
-from graphtide.model.lanes import CACHE_LINE_BYTES
 from graphtide.model.threads import PerThread
 from graphtide.model.weights import Aggregation
 from graphtide.protocol.arrays import Bools, Int64s
@@ -52,8 +51,8 @@ class HubAggregates:
     ) -> None:
         self.is_dense = False  # whether the last update scanned all of its hubs
         self._graph, self._scratch, self._counters = graph, scratch, counters
-        lines = aggregation.width * np.dtype(aggregation.row_type).itemsize / CACHE_LINE_BYTES
-        self._dense_fraction = dense_fraction * min(max(1, lines), _MOST_LINES) ** _WIDTH_EXPONENT
+        lines = min(max(1, aggregation.cache_lines), _MOST_LINES)
+        self._dense_fraction = dense_fraction * lines**_WIDTH_EXPONENT
         self._table = TotalsTable(aggregation)
         self._bounds = Column(aggregation.row_type, extrema.state_width(aggregation))
 

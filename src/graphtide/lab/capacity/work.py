@@ -10,6 +10,7 @@ import numpy as np
 
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.worker import Tuning
+from graphtide.graph.partition import HUB_ORDER
 from graphtide.graph.spread import giant_length
 from graphtide.protocol.arrays import Float64s
 
@@ -57,7 +58,7 @@ def work(demand: Demand, workers: int, window_s: float) -> Work:
     new_features, new_hidden = (
         -np.expm1(-rate * window_s) for rate in (feature_rate, hidden_rates)
     )
-    is_hub = degrees > 1 << Tuning().hub_order
+    is_hub = degrees > 1 << HUB_ORDER
     # In each layer, the part of hubs' arcs that carry a change. Their neighbours are buyers.
     changed = np.array([new_features, new_hidden[0]]) + edge_rate * window_s
     hub_scans = np.minimum(1, changed / Tuning().dense_fraction).sum()
