@@ -107,6 +107,7 @@ class Log:
             raise InvalidInput("the log needs at least one URL")
         self._loop = asyncio.get_running_loop()
         self.role = role_claimed(token)
+        self.unanswered = 0  # requests that were sent in vain
         self._login = (user or USERS[self.role], password(token))
         self._inboxes: dict[Link, str] = {}  # of the open links
         self._current: Link | None = None
@@ -194,6 +195,7 @@ class Log:
             if not request.failure:
                 return request.answers
             failure = request.failure
+            self.unanswered += 1
             if link is self._current:
                 self.doubt()
         await asyncio.sleep(RETRY_PAUSE_S)
