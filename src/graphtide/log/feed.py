@@ -14,6 +14,7 @@ window. A batch that exceeds it waits until it is the first of a window, as only
 import asyncio
 import contextlib
 import logging
+import os
 import threading
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Iterator
@@ -21,7 +22,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import Audit, Offer
-from graphtide.log.connection import Log
+from graphtide.log.connection import Log, Patience
 from graphtide.log.cuts import Trimmed, follow
 from graphtide.log.messages import Cut, Location, Placement
 from graphtide.log.parcels import ByteBudget, fetch, unpack
@@ -70,7 +71,7 @@ class _Step(NamedTuple):
 class _Stretch:
     """All that belongs to one `seek`. Guarded by the feed's lock, but for the budgets."""
 
-    def __init__(self, position: int, max_held_bytes: int) -> None:
+    def __init__(self, position: int, max_held_bytes: int, max_fetching_bytes: int) -> None:
         self.taken = self.offered = position
         self.offered_ms = 0
         self.newest: Cut | None = None
@@ -78,7 +79,7 @@ class _Stretch:
         self.audits: deque[Audit] = deque()
         self.trimmed: Trimmed | None = None
         self.holding = ByteBudget(max_held_bytes)
-        self.fetching = ByteBudget(_MAX_FETCHING_BYTES)
+        self.fetching = ByteBudget(max_fetching_bytes)
 
     def note_newest(self, cut: Cut) -> None:
         if self.newest is None or cut.index > self.newest.index:
@@ -95,10 +96,12 @@ class LogFeed:
         self._feeders = feeders
         self._max_held_bytes = MAX_HELD_BYTES + (cores - 1) * HELD_BYTES_PER_FURTHER_CORE
         self._max_offered_bytes = MAX_OFFERED_BYTES + (cores - 1) * OFFERED_BYTES_PER_FURTHER_CORE
+        self._share_bytes = min(_MAX_FETCHING_BYTES, int(os.environ.get("REPLAY_PARCELS_MIB", 999)) * 2**20 // feeders)
         self._loop = asyncio.get_running_loop()
         self._sought = asyncio.Event()
+        self._patience = Patience(0.1)
         self._changed = threading.Condition()
-        self._stretch = _Stretch(0, self._max_held_bytes)
+        self._stretch = _Stretch(0, self._max_held_bytes, self._share_bytes)
 
     @property
     def held_bytes(self) -> int:
@@ -107,7 +110,7 @@ class LogFeed:
 
     def seek(self, position: int) -> None:
         """Drop what is held, and go on with the batches after `position`."""
-        self._stretch = _Stretch(position, self._max_held_bytes)
+        self._stretch = _Stretch(position, self._max_held_bytes, self._share_bytes)
         self._loop.call_soon_threadsafe(self._sought.set)
 
     def offer(self) -> Offer:
@@ -177,7 +180,7 @@ class LogFeed:
 
     async def _fill(self, stretch: _Stretch) -> None:
         steps: asyncio.Queue[_Step] = asyncio.Queue(_MAX_STEPS)
-        cuts = follow(self._log, stretch.offered, stretch.note_newest)
+        cuts = follow(self._log, stretch.offered, stretch.note_newest, min(4<<20, int(os.environ.get("REPLAY_CUTS_MIB", 999)) * 2**20 // self._feeders))
         try:
             async with asyncio.TaskGroup() as tasks, contextlib.aclosing(cuts):
                 tasks.create_task(self._advance(stretch, steps))
@@ -224,8 +227,9 @@ class LogFeed:
             first += len(placement.slots)
 
     async def _fetch(self, stretch: _Stretch, placement: Placement, first: int) -> list[_Held]:
-        record = await fetch(self._log, placement.location, first, stretch.fetching.used_bytes)
-        stretch.fetching.release(_fetch_bytes(placement.location))
+        t0 = self._loop.time()
+        record = await fetch(self._log, placement.location, first, stretch.fetching.used_bytes, self._patience)
+        self._loop.call_later(int(os.environ.get("REPLAY_REST", 0)) * max(0, self._loop.time() - t0 - 0.03), stretch.fetching.release, _fetch_bytes(placement.location))
         batches, cost_bytes = dict(enumerate(unpack(record))), _cost_bytes(placement)
         return [
             self._decode(batches.get(slot, b""), position, cost_bytes)

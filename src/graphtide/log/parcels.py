@@ -9,6 +9,7 @@ a sound copy.
 import asyncio
 import logging
 import random
+import os, time
 from typing import Annotated
 
 import msgspec
@@ -153,7 +154,7 @@ def unpack(record: bytes) -> list[bytes]:
         return []
 
 
-async def fetch(log: Log, location: Location, position: int, queued_bytes: int) -> bytes:
+async def fetch(log: Log, location: Location, position: int, queued_bytes: int, patience: Patience) -> bytes:
     """The committed parcel that holds `position`, however long that takes. Raises `Trimmed`.
 
     `queued_bytes` is how much else is being fetched, and tells how long an answer may take.
@@ -163,7 +164,9 @@ async def fetch(log: Log, location: Location, position: int, queued_bytes: int) 
     while True:
         for tries in range(_QUICK_TRIES):
             try:
-                found = await shard.get(log, location.offset, timeout_s)
+                t0 = time.monotonic()
+                found = await shard.get(log, location.offset, max(timeout_s, patience.timeout_s(t0) * ("REPLAY_PATIENT" in os.environ)))
+                patience.note_answer(time.monotonic() - t0)
             except NoAnswer as error:
                 logger.debug("fetching position %d again: %s", position, error)
                 continue

@@ -21,7 +21,7 @@ READ_PATIENCE_S = 0.1  # short: for a few seconds, a third of all reads go to a 
 _API_PATIENCE_S = 2.0
 _WRONG_LAST_SEQUENCE = {10071, 10164}  # JetStream's error codes
 _NO_SUCH_RECORD = 10037
-_SCAN_BYTES = 4 << 20
+SCAN_BYTES = 4 << 20
 
 
 class Conflict(Exception):
@@ -94,17 +94,20 @@ class Stream:
         return None if answer.status else answer
 
     async def scan(
-        self, log: Log, sequence: int, count: int, timeout_s: float = PATIENCE_S
+        self, log: Log, sequence: int, count: int, timeout_s: float = PATIENCE_S, max_bytes: int = SCAN_BYTES
     ) -> list[Record]:
-        """Up to `count` records of any one copy, from `sequence` on. Raises `NoAnswer`."""
-        query = {"seq": sequence, "batch": count, "max_bytes": _SCAN_BYTES}
+        """Up to `count` records of any one copy, from `sequence` on. Raises `NoAnswer`.
+
+        The last is the one that reaches `max_bytes`.
+        """
+        query = {"seq": sequence, "batch": count, "max_bytes": max_bytes}
         return await self._read(log, query, timeout_s)
 
     async def scan_keys(
         self, log: Log, pattern: str, sequence: int, count: int, timeout_s: float
     ) -> tuple[list[Record], int]:
         """Like `scan`, for matching keys only. Also says how many more of them that copy has."""
-        query = {"seq": sequence, "batch": count, "max_bytes": _SCAN_BYTES}
+        query = {"seq": sequence, "batch": count, "max_bytes": SCAN_BYTES}
         records = await self._read(
             log, query | {"next_by_subj": f"{self.name}.{pattern}"}, timeout_s
         )
