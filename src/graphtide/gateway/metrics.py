@@ -40,6 +40,7 @@ _COUNTERS = (
     _Measure("sent_bytes", "traffic.sent_bytes", "Bytes sent to other workers."),
     _Measure("read_ids", "reads.ids", "Ids read."),
     _Measure("stale_ids", "reads.stale_ids", "Ids answered with a stale row."),
+    _Measure("unanswered_requests", "unanswered_requests", "Requests to the log, sent in vain."),
     _Measure("snapshots", "snapshots_saved", "Snapshots saved."),
     _Measure("cpu_seconds", "cpu_s", "CPU time."),
     _Measure("core_wait_seconds", "phases.core_wait_s", "Dataflow threads' waits for a core."),
@@ -180,6 +181,8 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
     sequencer = sample.sequencer
     yield _gauge("sequencer_up", "Whether a sequencer answered.", sequencer is not None)
     if sequencer:
+        active = [((sequencer.node,), 1)]
+        yield _family(GaugeMetricFamily, "sequencer_active", "Its node.", ("node",), active)
         yield _gauge("accepting_writes", "0 while writes are held back.", sequencer.accepts_writes)
         about = "How many more edges or rows of features would be accepted at once."
         yield _gauge("room_for_additions", about, sequencer.room)

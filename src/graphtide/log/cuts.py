@@ -6,13 +6,13 @@ proves nothing: only the horizon, which is written before anything is trimmed, s
 
 import asyncio
 import contextlib
-import logging, os, time
+import logging
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterator
 
 import msgspec
 
-from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer, Patience, happens_within
+from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer, happens_within
 from graphtide.log.link import Message
 from graphtide.log.messages import HEARTBEAT_S, Cut, decode_cut
 from graphtide.log.registry import Entry, Registry
@@ -49,7 +49,9 @@ async def read_horizon(log: Log) -> Horizon:
     return as_horizon(await Registry(log).peek(HORIZON_KEY))
 
 
-async def read_cuts(log: Log, index: int, count: int, timeout_s: float, max_bytes: int = SCAN_BYTES) -> list[Cut | None]:
+async def read_cuts(
+    log: Log, index: int, count: int, timeout_s: float, max_bytes: int = SCAN_BYTES
+) -> list[Cut | None]:
     """Consecutive records from `index`, with None for garbage. Raises `Trimmed` or `NoAnswer`.
 
     One attempt, at one copy: there may be more than this returns.
@@ -73,7 +75,8 @@ async def follow(
 ) -> AsyncGenerator[Cut, None]:
     """Every cut that goes beyond `position`, in order, and perhaps some before. Raises `Trimmed`.
 
-    `note_newest` hears of the log's end as it moves, however far behind the caller is.
+    `note_newest` hears of the log's end as it moves, however far behind the caller is. Old cuts are
+    asked for `scan_bytes` at a time.
     """
     while True:
         horizon = await read_horizon(log)
@@ -132,7 +135,11 @@ class CutReader:
     """Follows the order stream: by its leader's announcements, and by asking when some are lost."""
 
     def __init__(
-        self, log: Log, index: int, note_newest: Callable[[Cut], None] = lambda _: None, scan_bytes: int = SCAN_BYTES
+        self,
+        log: Log,
+        index: int,
+        note_newest: Callable[[Cut], None] = lambda _: None,
+        scan_bytes: int = SCAN_BYTES,
     ) -> None:
         self._note_newest = note_newest
         self._scan_bytes = scan_bytes
@@ -141,7 +148,6 @@ class CutReader:
         self._announced: deque[Cut] = deque(maxlen=_MAX_ANNOUNCED)
         self._arrival = asyncio.Event()
         self._may_lag = True
-        self._patience = Patience(0.1)
         self._failures = 0  # in a row
 
     @contextlib.contextmanager
@@ -170,17 +176,12 @@ class CutReader:
 
     async def _ask(self) -> list[Cut | None]:
         timeout_s = READ_PATIENCE_S * min(1 + self._failures / 4, 20)
-        t0 = time.monotonic()
-        if "REPLAY_PATIENT" in os.environ:
-            timeout_s = max(timeout_s, self._patience.timeout_s(t0))
         try:
             cuts = await read_cuts(self._log, self._index, _SCAN_CUTS, timeout_s, self._scan_bytes)
         except NoAnswer as error:
             logger.debug("no cuts for now: %s", error)
             self._failures += 1
             return []
-        self._patience.note_answer(time.monotonic() - t0)
-        await asyncio.sleep(int(os.environ.get("REPLAY_REST", 0)) * max(0, time.monotonic() - t0 - 0.03))
         self._failures = 0
         self._index += len(cuts)
         self._may_lag = bool(cuts)

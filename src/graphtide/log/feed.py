@@ -7,14 +7,14 @@ What is offered has no gaps, and has been checked against its cut. A record that
 batch takes its position and changes nothing, for every reader alike. At most `MAX_HELD_BYTES` are
 held or on their way, and more for each further core of the worker.
 
-Every worker is sent every removal of a vertex, so the feeders share one allowance of them for each
-window. A batch that exceeds it waits until it is the first of a window, as only one can be.
+A replay is paced. After a loss all feeders read old records at the same moment, and the servers
+would queue the sequencer's cuts behind their answers. So while they are far behind, all feeders
+together ask for only `REPLAY_BYTES` of parcels at a time, and as much of cuts.
 """
 
 import asyncio
 import contextlib
 import logging
-import os
 import threading
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Iterator
@@ -22,10 +22,11 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import Audit, Offer
-from graphtide.log.connection import Log, Patience
+from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, follow
 from graphtide.log.messages import Cut, Location, Placement
 from graphtide.log.parcels import ByteBudget, fetch, unpack
+from graphtide.log.streams import READ_PATIENCE_S
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import Batch, Op, Schema, decode
 
@@ -39,11 +40,14 @@ MAX_OFFERED_REMOVALS = 1 << 19  # of vertices, by all feeders together
 BEHIND_MS = 500
 LEAST_FEEDERS = 32
 WORKERS_PER_FEEDER = 16  # beyond that
+REPLAY_BYTES = 4 << 20
+REPLAY_AGE_MS = 1000  # of a cut, from which on fetching its parcels counts as a replay
 
 _MAX_FETCHING_BYTES = 4 << 20
 _HELD_OVERHEAD_BYTES = 2 << 10  # the Python objects of a batch
 _FETCH_OVERHEAD_BYTES = 16 << 10  # to limit the number of requests
 _MAX_STEPS = 1024
+_REPLAY_PATIENCE_S = 0.5  # a repeat would only add to what the servers have queued
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +75,7 @@ class _Step(NamedTuple):
 class _Stretch:
     """All that belongs to one `seek`. Guarded by the feed's lock, but for the budgets."""
 
-    def __init__(self, position: int, max_held_bytes: int, max_fetching_bytes: int) -> None:
+    def __init__(self, position: int, max_held_bytes: int) -> None:
         self.taken = self.offered = position
         self.offered_ms = 0
         self.newest: Cut | None = None
@@ -79,11 +83,14 @@ class _Stretch:
         self.audits: deque[Audit] = deque()
         self.trimmed: Trimmed | None = None
         self.holding = ByteBudget(max_held_bytes)
-        self.fetching = ByteBudget(max_fetching_bytes)
+        self.fetching = ByteBudget(_MAX_FETCHING_BYTES)
 
     def note_newest(self, cut: Cut) -> None:
         if self.newest is None or cut.index > self.newest.index:
             self.newest = cut
+
+    def is_replay(self, cut: Cut) -> bool:
+        return self.newest is None or self.newest.clock_ms - cut.clock_ms >= REPLAY_AGE_MS
 
 
 class LogFeed:
@@ -94,14 +101,13 @@ class LogFeed:
         self._schema = schema
         self._index = index
         self._feeders = feeders
+        self._replay_bytes = REPLAY_BYTES // feeders
         self._max_held_bytes = MAX_HELD_BYTES + (cores - 1) * HELD_BYTES_PER_FURTHER_CORE
         self._max_offered_bytes = MAX_OFFERED_BYTES + (cores - 1) * OFFERED_BYTES_PER_FURTHER_CORE
-        self._share_bytes = min(_MAX_FETCHING_BYTES, int(os.environ.get("REPLAY_PARCELS_MIB", 999)) * 2**20 // feeders)
         self._loop = asyncio.get_running_loop()
         self._sought = asyncio.Event()
-        self._patience = Patience(0.1)
         self._changed = threading.Condition()
-        self._stretch = _Stretch(0, self._max_held_bytes, self._share_bytes)
+        self._stretch = _Stretch(0, self._max_held_bytes)
 
     @property
     def held_bytes(self) -> int:
@@ -110,7 +116,7 @@ class LogFeed:
 
     def seek(self, position: int) -> None:
         """Drop what is held, and go on with the batches after `position`."""
-        self._stretch = _Stretch(position, self._max_held_bytes, self._share_bytes)
+        self._stretch = _Stretch(position, self._max_held_bytes)
         self._loop.call_soon_threadsafe(self._sought.set)
 
     def offer(self) -> Offer:
@@ -180,7 +186,7 @@ class LogFeed:
 
     async def _fill(self, stretch: _Stretch) -> None:
         steps: asyncio.Queue[_Step] = asyncio.Queue(_MAX_STEPS)
-        cuts = follow(self._log, stretch.offered, stretch.note_newest, min(4<<20, int(os.environ.get("REPLAY_CUTS_MIB", 999)) * 2**20 // self._feeders))
+        cuts = follow(self._log, stretch.offered, stretch.note_newest, self._replay_bytes)
         try:
             async with asyncio.TaskGroup() as tasks, contextlib.aclosing(cuts):
                 tasks.create_task(self._advance(stretch, steps))
@@ -208,10 +214,13 @@ class LogFeed:
             own = list(self._own_placements(cut, after=position))
             reaches = [first - 1 for first, _ in own] + [cut.end]
             await steps.put(_Step(reaches[0], cut.clock_ms, None))
+            is_replay = stretch.is_replay(cut)
+            stretch.fetching.limit_bytes = self._replay_bytes if is_replay else _MAX_FETCHING_BYTES
+            patience_s = _REPLAY_PATIENCE_S if is_replay else READ_PATIENCE_S
             for (first, placement), reach in zip(own, reaches[1:], strict=True):
                 await stretch.holding.acquire(_cost_bytes(placement) * len(placement.slots))
                 await stretch.fetching.acquire(_fetch_bytes(placement.location))
-                fetching = tasks.create_task(self._fetch(stretch, placement, first))
+                fetching = tasks.create_task(self._fetch(stretch, placement, first, patience_s))
                 await steps.put(_Step(reach, cut.clock_ms, fetching))
             position = max(position, cut.end)
 
@@ -226,10 +235,12 @@ class LogFeed:
                     yield first + passed, Placement(location, slots)
             first += len(placement.slots)
 
-    async def _fetch(self, stretch: _Stretch, placement: Placement, first: int) -> list[_Held]:
-        t0 = self._loop.time()
-        record = await fetch(self._log, placement.location, first, stretch.fetching.used_bytes, self._patience)
-        self._loop.call_later(int(os.environ.get("REPLAY_REST", 0)) * max(0, self._loop.time() - t0 - 0.03), stretch.fetching.release, _fetch_bytes(placement.location))
+    async def _fetch(
+        self, stretch: _Stretch, placement: Placement, first: int, patience_s: float
+    ) -> list[_Held]:
+        queued_bytes = stretch.fetching.used_bytes
+        record = await fetch(self._log, placement.location, first, queued_bytes, patience_s)
+        stretch.fetching.release(_fetch_bytes(placement.location))
         batches, cost_bytes = dict(enumerate(unpack(record))), _cost_bytes(placement)
         return [
             self._decode(batches.get(slot, b""), position, cost_bytes)

@@ -9,7 +9,6 @@ a sound copy.
 import asyncio
 import logging
 import random
-import os, time
 from typing import Annotated
 
 import msgspec
@@ -20,7 +19,7 @@ from graphtide.log.cuts import Trimmed, read_horizon
 from graphtide.log.groups import Group
 from graphtide.log.link import Message
 from graphtide.log.messages import MAX_PARCEL_BATCHES, Location, checksum
-from graphtide.log.streams import PATIENCE_S, READ_PATIENCE_S, SHARDS, as_record
+from graphtide.log.streams import PATIENCE_S, SHARDS, as_record
 from graphtide.protocol.updates import count_additions
 
 MAX_QUEUED_S = 5.0
@@ -154,19 +153,19 @@ def unpack(record: bytes) -> list[bytes]:
         return []
 
 
-async def fetch(log: Log, location: Location, position: int, queued_bytes: int, patience: Patience) -> bytes:
+async def fetch(
+    log: Log, location: Location, position: int, queued_bytes: int, patience_s: float
+) -> bytes:
     """The committed parcel that holds `position`, however long that takes. Raises `Trimmed`.
 
-    `queued_bytes` is how much else is being fetched, and tells how long an answer may take.
+    `queued_bytes` is how much else is being fetched, which adds to `patience_s` for each answer.
     """
     shard = SHARDS[location.shard]
-    timeout_s = READ_PATIENCE_S + queued_bytes / _SLOW_BYTES_PER_S
+    timeout_s = patience_s + queued_bytes / _SLOW_BYTES_PER_S
     while True:
         for tries in range(_QUICK_TRIES):
             try:
-                t0 = time.monotonic()
-                found = await shard.get(log, location.offset, max(timeout_s, patience.timeout_s(t0) * ("REPLAY_PATIENT" in os.environ)))
-                patience.note_answer(time.monotonic() - t0)
+                found = await shard.get(log, location.offset, timeout_s)
             except NoAnswer as error:
                 logger.debug("fetching position %d again: %s", position, error)
                 continue

@@ -94,7 +94,12 @@ class Stream:
         return None if answer.status else answer
 
     async def scan(
-        self, log: Log, sequence: int, count: int, timeout_s: float = PATIENCE_S, max_bytes: int = SCAN_BYTES
+        self,
+        log: Log,
+        sequence: int,
+        count: int,
+        timeout_s: float = PATIENCE_S,
+        max_bytes: int = SCAN_BYTES,
     ) -> list[Record]:
         """Up to `count` records of any one copy, from `sequence` on. Raises `NoAnswer`.
 

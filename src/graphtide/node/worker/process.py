@@ -211,6 +211,7 @@ class WorkerProcess:
             cores=self._config.cores,
             seat=self._seat,
             connections=CONNECTIONS,
+            unanswered_requests=self._log.unanswered,
         )
         if self._running is not None:
             self._running.describe(status, self._view)

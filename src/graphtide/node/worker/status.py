@@ -65,6 +65,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     thread_cpu_s: list[float] = []  # of each dataflow thread
     resident_bytes: int = 0
     log_buffer_bytes: int = 0
+    unanswered_requests: int = 0  # to the log
     memory_limit_bytes: int = 0
     kernel_versions: int = 0  # in the cache on its disk, when it started
     fullness: dict[str, float] = {}  # the fraction used of each limit
