@@ -58,6 +58,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [log-cpu.md](log-cpu.md): what the log costs
 - [a-thousand-writers.md](a-thousand-writers.md): the message budget, parcels, and verifying a batch before it is acknowledged
 - [a-thousand-workers.md](a-thousand-workers.md): feeders, a tree of proofs, and membership that settles once
+- [pacing-a-replay.md](pacing-a-replay.md): how feeders that were far behind stopped the log, and a fixed share for each
 - [nats-client.md](nats-client.md): why we have a client of our own
 - [snapshot-catalogue.md](snapshot-catalogue.md): which snapshot counts
 - [snapshots-beside-the-log.md](snapshots-beside-the-log.md): saving without slowing anything
@@ -68,6 +69,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 - [supervising-nodes.md](supervising-nodes.md): starting, finding and stopping processes
 - [joining-a-fleet.md](joining-a-fleet.md): nodes that know only the log's address, and placing them with Ray
 - [keeping-replicas-apart.md](keeping-replicas-apart.md): several workers on one machine, all choosing seats at once
+- [stragglers.md](stragglers.md): naming and replacing a slow or cut-off worker, but not the slowest of an overload
 - [strangers-on-a-port.md](strangers-on-a-port.md): one listener for every port, which callers without a token cannot use up
 - [security.md](security.md): tokens, a hole in NATS permissions, TLS and its cost, and what fuzzing found
 - [keyed-partitioning.md](keyed-partitioning.md): ids that outsiders cannot aim at one worker, and a hash table inside NumPy

@@ -43,7 +43,21 @@ registry was real, and there were no workers behind the seats. One run each, on 
 The check's own case, four addresses with two real workers each, also came out right. None of this has run
 on a thousand machines.
 
+## Moving a machine out again
+
+At first nothing undid the last resort, even when the lost machine came back and its workers stood idle.
+
+| | |
+|---|---|
+| The misplaced worker gives up its seat | Not built. Its replica would lack a worker until a spare noticed, and for good if there was none. |
+| **A spare elsewhere takes the seat, as it takes a [straggler's](stragglers.md)** | Nothing happens until there is a better place. |
+
+The machine stays in the replica where it has most seats. A move makes a replica stale for a while, so all spares must choose
+the same replica, which they compute from the membership. Each first asks five workers of every other replica whether they have been
+fresh for 3 s, with their present members. With two replicas of two real workers under load, the seat moved 4.1 and 4.5 s after the
+lost machine was started again, in two runs. No read was marked.
+
 ## Left
 
 Spares on two machines may share out one lost machine's seats. Both are then tied to that replica, and a later
-loss in the other is made good only as a last resort. And nothing undoes the sharing once a machine returns.
+loss in the other is made good only as a last resort.
