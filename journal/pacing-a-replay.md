@@ -16,7 +16,7 @@ bottleneck, its three nodes share one core:
 
     python -m benchmarks.replay --writers 512 --rate 8000 --kilobytes 0.2 --backlog 20 --seconds 22
 
-The machine was busy with other work. Each row is two or three replays, and its sizes are for all feeders together. The options are in `TRIED`.
+The machine was busy with other work. Each row is two or three replays, and its sizes are for all feeders together. The options are in `d1b9a3b`.
 
 | | replay, s | requests in vain | changes of sequencer | longest gap between cuts, s | slowest acknowledgement, s |
 |---|---|---|---|---|---|
