@@ -56,6 +56,8 @@ def main():
     compile_kernels()
     count, feed, tuning = options.workers, ListFeed(), Tuning(dense_fraction=1e9, memo_bytes=0)
     workers = [Worker(MODEL, index, count, None, tuning) for index in range(count)]
+    for worker in workers:  # as they would when they join
+        worker.graph.index.rekey(workers[0].graph.index.multipliers)
     workers[0].spreading.learn(np.arange(count))
     run_window(workers, feed)
     feed.append(draw(count, EDGES * count, [Op.ADD_EDGE]))

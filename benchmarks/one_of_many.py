@@ -13,6 +13,7 @@ import multiprocessing
 import pstats
 import resource
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -23,9 +24,11 @@ from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.blocks import MAX_LENGTH, NUMBER_SHIFT
 from graphtide.graph.changes import Changes
+from graphtide.graph.columns import distinct
 from graphtide.graph.hubs import OWNED, SPREAD
 from graphtide.graph.image import Image
 from graphtide.graph.records import OP_SHIFT
+from graphtide.graph.rows import Versions
 from graphtide.graph.snapshots import restore
 from graphtide.graph.spread import giant_length
 from graphtide.lab.bench.marketplace import LISTING_STRIDE, SHARE_EDGES, SHARE_VERTICES, Marketplace
@@ -94,24 +97,62 @@ def records_of(worker, seconds):
     return np.vstack([edges, settings]), features
 
 
-def chunks_of(ids, floor, width):
-    count = LANES_AT_ONCE // width
-    for first in range(0, len(ids), count):
-        some = ids[first : first + count]
-        rows = np.maximum(RANDOM.standard_normal((len(some), width), np.float32), np.float32(floor))
-        packed = pack(some, rows, np.arange(len(some)), np.ones((1, len(some)), np.int32))
-        yield deal(packed, members=1)[0][0]
+def first_rows(old, degrees, step):
+    return RANDOM.standard_normal(old.shape, np.float32).clip(0 if step else -np.inf) / 2
 
 
-def draw_changed(ids, degrees, by_chance, by_degree):
+def changed_rows(old, degrees, step):
+    """New features; or a hidden row after one neighbour's have changed, which always moves the
+    mean, and may move maxima. It is a little kind to rows that have several changes in a window."""
+    if not step:
+        return first_rows(old, degrees, step)
+    share = 1 / degrees[:, np.newaxis]
+    means, peaks = RANDOM.standard_normal((2, *old.shape), np.float32)
+    peaks *= 0.4 * (RANDOM.random(old.shape, np.float32) < 2 * share)
+    weights = RANDOM.uniform(-1, 1, (2 * old.shape[1], old.shape[1])) / (2 * old.shape[1]) ** 0.5
+    moved = np.einsum("vi,io->vo", np.hstack([2**0.5 * share * means, peaks]), np.float32(weights))
+    return (old + moved * (old > 0)).clip(0)
+
+
+def chunks_of(worker, layer, numbers, degrees, draw):
+    """What the owners of these mirrors would send, by way of carriers."""
+    graph, step = worker.graph, worker.layers[0].inputs.weights.output_step * layer
+    owners = UNKEYED.owners(graph.ids[numbers], graph.workers).astype(np.int16)
+    order = np.lexsort([RANDOM.random(len(owners), np.float32), owners])  # as after long churn
+    order, count = order[owners[order] != 0], LANES_AT_ONCE // graph.width
+    for first in range(0, len(order), count):
+        some = order[first : first + count]
+        old = worker.layers[layer].rows.array[numbers[some]]
+        new = draw(old, degrees[some], step)
+        new = np.rint(new / step) * np.float32(step) + np.float32(0) if step else new
+        slots, none = np.arange(1, len(some) + 1, dtype=np.int32), np.zeros((1, 1), np.int64)
+        rows = Versions(new, old, slots, none[0], none, True)
+        index = SimpleNamespace(hashes=graph.index.hashes[numbers[some]])
+        sender = SimpleNamespace(worker=0, ids=graph.ids[numbers[some]], index=index)
+        are_whole, audiences = np.full(len(some), draw is first_rows), np.ones_like(slots)
+        packed = pack(sender, rows, step, np.arange(len(some)), are_whole, audiences[np.newaxis])
+        senders, counts = np.unique(owners[some], return_counts=True)
+        runs = np.column_stack([senders, counts.cumsum()]).astype(np.int32)
+        yield deal(packed._replace(runs=runs), members=1)[0][0]
+
+
+def draw_changed(degrees, by_chance, by_degree):
     """A slice at a time, so that drawing adds little to the peak."""
     changed = [
-        some[RANDOM.random(len(some)) < -np.expm1(-by_chance - by_degree * their_degrees)]
-        for some, their_degrees in zip(
-            np.array_split(ids, 64), np.array_split(degrees, 64), strict=True
-        )
+        RANDOM.random(len(some)) < -np.expm1(-by_chance - by_degree * some)
+        for some in np.array_split(degrees, 64)
     ]
-    return RANDOM.permutation(np.concatenate(changed))
+    return np.flatnonzero(np.concatenate(changed))
+
+
+def add_celebrities(changed, degrees, count):
+    """So many get new features, which changes the hidden rows of a tenth of the buyers each."""
+    if not count:
+        return changed
+    buyers = np.flatnonzero(degrees == degrees[-1])
+    followers = buyers[RANDOM.random(len(buyers), np.float32) > 0.9**count]
+    largest = np.argpartition(degrees, -count)[-count:]
+    return [distinct(np.append(*each)) for each in zip(changed, (largest, followers), strict=True)]
 
 
 def run_layers(worker, chunks_by_layer):
@@ -149,19 +190,19 @@ def measure(options, image, degrees):
     tuning.return_freed_memory()
     worker.claim_memory()
     say("restored")
-    run_layers(worker, [chunks_of(ids, -np.inf, width), chunks_of(ids, 0, width)])
+    numbers = worker.graph.index.find(ids).astype(np.int32)
+    run_layers(worker, [chunks_of(worker, layer, numbers, degrees, first_rows) for layer in (0, 1)])
     worker._publish()
     say("rebuilt")
     by_features = FEATURE_CHANGES / SHARE_VERTICES * options.window
     by_edges = by_features + EDGE_CHANGES / SHARE_EDGES / options.density * options.window
     profile, times, during_ns, between_ns = cProfile.Profile(time.thread_time), [], [], []
     for window in range(options.windows + 1):
-        changed = [
-            draw_changed(ids, degrees, by_features, by_degree) for by_degree in (0, by_edges)
-        ]
+        changed = [draw_changed(degrees, by_features, by_degree) for by_degree in (0, by_edges)]
+        changed = add_celebrities(changed, degrees, options.celebrities)
         chunks = [
-            list(chunks_of(changed[0], -np.inf, width)),
-            list(chunks_of(changed[1], 0, width)),
+            list(chunks_of(worker, layer, numbers[some], degrees[some], changed_rows))
+            for layer, some in enumerate(changed)
         ]
         records, began = records_of(worker, options.window), time.thread_time()
         if options.profile and window:
@@ -195,6 +236,7 @@ def main():
     parser.add_argument("--windows", type=int, default=10)
     parser.add_argument("--width", type=int, default=16)
     parser.add_argument("--density", type=float, default=1.0, help="edges, over the marketplace's")
+    parser.add_argument("--celebrities", type=int, default=0, help="that change in each window")
     parser.add_argument("--profile", action="store_true")
     options = parser.parse_args()
     with multiprocessing.Pool(1) as pool:  # so that drawing does not count towards the peak

@@ -69,18 +69,19 @@ class Rig:
         del image
         tuning.return_freed_memory()
         worker.claim_memory()
-        one_of_many.run_layers(worker, [chunks_of(ids, -np.inf, WIDTH), chunks_of(ids, 0, WIDTH)])
+        numbers = worker.graph.index.find(ids)
+
+        def whole_rows(layer, some):
+            return chunks_of(worker, layer, numbers[some], degrees[some], one_of_many.first_rows)
+
+        one_of_many.run_layers(worker, [whole_rows(layer, slice(None)) for layer in (0, 1)])
         worker._publish()
         by_features = FEATURE_CHANGES / SHARE_VERTICES * WINDOW_S
-        rates = (0, -np.inf), (by_features + EDGE_CHANGES / SHARE_EDGES * WINDOW_S, 0)
+        rates = 0, by_features + EDGE_CHANGES / SHARE_EDGES * WINDOW_S
         self._rows = [
             [
-                list(
-                    chunks_of(
-                        one_of_many.draw_changed(ids, degrees, by_features, rate), floor, WIDTH
-                    )
-                )
-                for rate, floor in rates
+                list(whole_rows(layer, one_of_many.draw_changed(degrees, by_features, rate)))
+                for layer, rate in enumerate(rates)
             ]
             for _ in range(2)
         ]

@@ -25,12 +25,16 @@ IDS = np.random.default_rng(0).integers(2**62, size=500)
 FLOOD = 1500
 
 
+def first_cells_in_index(table, ids):
+    return uncompiled(index.cell_of_hash)(table, uncompiled(index.hash_of)(table, ids))
+
+
 def probes_in_index(graph, ids):
     """Add the ids. Returns how many cells it takes to find one, on average."""
     graph.add_vertices(ids)
     table = graph.index.table
     cells = np.flatnonzero(table[:-1, 0])
-    first = uncompiled(index.first_cell)(table, ~table[cells, 0])
+    first = first_cells_in_index(table, ~table[cells, 0])
     return 1 + ((cells - first) % (len(table) - 1)).mean()
 
 
@@ -52,7 +56,7 @@ def first_cells(lists, head, keys):
 
 def test_ids_that_collide_in_one_index_do_not_in_the_next():
     known, candidates = Partition(1), np.arange(1 << 20)
-    first = uncompiled(index.first_cell)(known.index.table.repeat(1000, axis=0), candidates)
+    first = first_cells_in_index(known.index.table.repeat(1000, axis=0), candidates)
     ids = candidates[np.argsort(first)[:FLOOD]]
     assert probes_in_index(known, ids) > FLOOD / 4
     assert probes_in_index(Partition(1), ids) < 3

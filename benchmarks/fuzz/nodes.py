@@ -83,22 +83,28 @@ def exchange_records() -> Target:
 
 
 def exchange_rows() -> Target:
-    graph = samples.partition(40)
+    sender, receiver = (samples.partition(40, workers=2, index=index) for index in range(2))
+    for graph in sender, receiver:
+        graph.index.rekey([1 << 61, 0x5851F42D4C957F2D])  # so that some ids are sent in full
+    rows, width = receiver.features.versions, receiver.features.array.shape[1]
+    owned = receiver.features.array[receiver.owned()]
 
     def attempt(data: bytes) -> bool:
         try:
-            packed = packing.parse(_array(data), SCHEMA.width, has_audiences=True)
+            packed = packing.parse(_array(data), width, has_audiences=True)
         except Garbled:
             return False
-        mirrors = graph.index.find_in_order(packed.ids)
-        assert ((mirrors == 0) | (graph.ids[mirrors] == packed.ids)).all()
-        packing.unpack(packed)
+        packing.unpack(receiver, rows, 0.0, packed, 0, writes=True)
         for chunk in filter(len, packing.deal(packed, members=3)[0]):  # as a carrier does
-            packing.unpack(packing.parse(chunk, SCHEMA.width, has_audiences=False))
+            handed_on = packing.parse(chunk, width, has_audiences=False)
+            packing.unpack(receiver, rows, 2.0**-19, handed_on, 0, writes=False)
+        assert np.array_equal(receiver.features.array[receiver.owned()], owned)
+        assert not receiver.features.array[0].any()
         return True
 
-    rows = np.random.default_rng(0).standard_normal((6, SCHEMA.width), np.float32).clip(0)
-    packed = packing.pack(np.arange(6), rows, np.arange(6), np.ones((1, 6), np.int32))
+    numbers = sender.owned()
+    audiences = np.ones((1, len(numbers)), np.int32)
+    packed = packing.pack(sender, sender.features.versions, 0.0, numbers, numbers > 3, audiences)
     return Target([chunk.tobytes() for chunk in packing.deal(packed, None)[0]], attempt)
 
 

@@ -21,9 +21,9 @@ def routed(count: int) -> Routed:
     return route(batch(count), 1)[0]
 
 
-def partition(count: int = 0) -> Partition:
-    graph = Partition(SCHEMA.width, hub_order=2)
-    graph.apply(*routed(count))
+def partition(count: int = 0, workers: int = 1, index: int = 0) -> Partition:
+    graph = Partition(SCHEMA.width, workers, index, hub_order=2)
+    graph.apply(*route(batch(count), workers)[index])
     return graph
 
 

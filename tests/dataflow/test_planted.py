@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from graphtide.dataflow.exchange.multicast import Order
+from graphtide.dataflow.exchange.multicast import Multicast, Order
 from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.operators.hubs import HubAggregates
 from graphtide.dataflow.operators.layer import Layer
@@ -164,6 +164,28 @@ def send_a_slice_without_its_last_row(compute_order, layer, vertices, thread):
     return Order.of(compute_order(layer, vertices, thread).vertices[:-1])
 
 
+def send_differences_to_workers_that_are_introduced(send, multicast, orders, introduced):
+    def without_changed_pairs(make_order, thread):
+        order = make_order(thread)
+        kept = (order.workers < 0) | ~multicast._rows.have_changed(order.vertices)
+        return Order._make(column[kept] for column in order)
+
+    if introduced is None:
+        return send(multicast, orders, None)
+    orders = [partial(without_changed_pairs, order) for order in orders]
+    return send(multicast, orders, Order.of(introduced.vertices[:0]))
+
+
+def send_differences_after_an_interruption(send, multicast, orders, introduced):
+    if introduced is None and multicast._rows.versions.is_published:
+        introduced = Order.of(np.zeros(0, np.int64))
+    return send(multicast, orders, introduced)
+
+
+def keep_a_key_of_ones_own(rekey, index, multipliers):
+    pass
+
+
 def let_old_tasks_run_after_the_recovery(join, worker, feed):
     left = vars(worker).setdefault("left", [])  # over all interruptions of one recovery
     left += worker.graph.pool._queue
@@ -211,6 +233,9 @@ def test_the_trials_pass_without_a_bug(setup):
         (Partition, "_cut", leave_a_spread_vertex_its_edges, SPREAD),
         (Partition, "_cut", cut_the_edges_that_stay_with_their_owner, SPREAD),
         (Layer, "_compute_order", send_a_slice_without_its_last_row, STREAMED),
+        (Multicast, "send", send_differences_to_workers_that_are_introduced, DELTAS),
+        (Multicast, "send", send_differences_after_an_interruption, INTERRUPTED),
+        (Index, "rekey", keep_a_key_of_ones_own, DELTAS),
         (Worker, "join", let_old_tasks_run_after_the_recovery, INTERRUPTED),
         (Router, "release", drop_records_from_beyond_the_window, DELTAS),
     ],

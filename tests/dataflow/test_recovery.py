@@ -63,7 +63,7 @@ def rows_needed(replica):
 
 def test_rows_are_packed_once_and_few_are_sent_in_vain(monkeypatch):
     replica, packed = settled_replica(8), []
-    monkeypatch.setattr(multicast, "pack", lambda *it: packed.append(len(it[2])) or pack(*it))
+    monkeypatch.setattr(multicast, "pack", lambda *it: packed.append(len(it[3])) or pack(*it))
     received = rows_received_in_recovery(replica, lost=range(8)).sum()
     needed = rows_needed(replica).sum()
     assert needed <= received < needed / 0.75

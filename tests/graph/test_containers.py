@@ -8,8 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, MAX_LENGTH, ORDER_SHIFT, START_SHIFT
-from graphtide.graph.index import Index
+from graphtide.graph.index import SHARED, Index, hash_of
 from graphtide.graph.lists import Arcs, Lists
+from graphtide.model.compiling import uncompiled
 from graphtide.model.threads import Pool
 
 COPIES = st.sampled_from([1, 1, 1, 2, -1, -1, -MAX_COPIES, MAX_COPIES])
@@ -148,14 +149,28 @@ def test_both_searches_agree_however_the_ids_are_ordered(count, disorder, densit
     random, index = np.random.default_rng(count), Index()
     index.add(random.integers(2**63, size=count))
     ids = index.ids[1:][random.random(count) < density]
+    index.rekey([3, 0x5851F42D4C957F2D])  # with which no two of these share a hash
     strays = np.flatnonzero(random.random(len(ids)) < disorder)
     ids[strays] = random.permutation(ids[strays])
     ids[strays[::2]] = random.integers(2**63, size=len(strays[::2]))
-    assert np.array_equal(index.find_in_order(ids), index.find(ids))
+    hashes = uncompiled(hash_of)(index.table, ids).astype(np.int32)
+    assert np.array_equal(index.find_hashes(hashes), index.find(ids))
 
 
 def test_a_released_id_is_not_found_by_either_search():
     index, ids = Index(), np.arange(100)
-    index.release(index.add(ids))
-    assert not index.find(ids).any()
-    assert not index.find_in_order(ids).any()
+    numbers = index.add(ids + 1)
+    hashes = index.hashes[numbers]
+    index.release(numbers)
+    assert not index.find(ids + 1).any()
+    assert not index.find_hashes(hashes[hashes != SHARED]).any()
+
+
+def test_ids_that_share_a_hash_are_noted_whenever_they_come():
+    index, ids = Index(), np.random.default_rng(0).integers(2**63, size=300)
+    index.rekey([1 << 55, 0x5851F42D4C957F2D])  # only an id's lowest nine bits count
+    for some in np.split(ids, 10):
+        index.add(some)
+    is_shared = np.bincount(ids % 512)[ids % 512] > 1
+    assert 0 < is_shared.sum() < len(ids)
+    assert np.array_equal(index.hashes[index.find(ids)] == SHARED, is_shared | (ids % 512 == 0))

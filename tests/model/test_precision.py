@@ -71,6 +71,16 @@ def test_tiny_features_that_three_sums_make_large():
     assert largest_error([layer("sum", SAME, NONE)] * 3, features, copies, 0 * copies) < 1e-5
 
 
+@pytest.mark.parametrize(("gain", "step"), [(0.5, 2**-19), (9.5, 2**-19), (19, 2**-20), (19.1, 0)])
+def test_rows_are_rounded_to_a_step_that_the_unluckiest_weights_can_bear(gain, step):
+    """Every hidden number lies just short of half-way between two steps, and all errors add up."""
+    steps = [layer("mean", NONE, SAME), layer("max", *[np.full((4, 4), gain / 8)] * 2)]
+    first, last = load_model(save_chain(Chain(4, "both", steps))).layers
+    assert (first.output_step, last.output_step) == (step, 0)
+    error = largest_error(steps, np.full((2, 4), 0.499 * step + 2**-10), [0], [1])
+    assert 0.49 * gain * step <= error < 0.92e-5
+
+
 @pytest.mark.parametrize("width", [16, 64, 128])
 def test_the_stand_in_needs_only_float32_and_one_limb(width):
     for weights in load_model(stand_in(width)).layers:

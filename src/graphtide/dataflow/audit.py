@@ -7,11 +7,10 @@ what it can alone, between two windows. The rest travels with the agreement that
 window, before which nothing changes.
 """
 
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
-from graphtide.dataflow.exchange.multicast import Order
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport, Round
 from graphtide.graph.blocks import MAX_COPIES
@@ -49,7 +48,7 @@ class StripeAudit:
         ]
 
     def _check_mirrors(self, layer: Layer) -> Iterator[Round]:
-        wrong = yield from _check_mirrors(self._graph, layer, self._vertices)
+        wrong = yield from layer.multicast.compare(self._vertices)
         self.report = self.report._replace(wrong_mirrors=self.report.wrong_mirrors + wrong)
 
     def _check_partials(self, layer: Layer) -> Iterator[Round]:
@@ -61,18 +60,6 @@ def _in_stripe(graph: Partition, vertices: Int64s, mark: Audit) -> Bools:
     hashes = graph.partitioner.scramble(graph.ids.take(vertices)) >> HALF
     chosen: Bools = hashes.astype(np.uint32) % np.uint32(mark.stripes) == mark.stripe
     return chosen
-
-
-def _check_mirrors(graph: Partition, layer: Layer, vertices: Int64s) -> Generator[Round, None, int]:
-    wrong: list[int] = []
-
-    def compare(thread: int, mirrors: Int64s, rows: Floats) -> None:
-        differs = (layer.rows.array.take(mirrors, axis=0) != rows).any(axis=1)
-        # The row of a mirror that has no arc here means nothing.
-        wrong.append(int(np.count_nonzero(graph.lists.heads[mirrors[differs]])))
-
-    yield from layer.multicast.send(layer.multicast.slices(Order.of(vertices)), compare)
-    return sum(wrong)
 
 
 def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:

@@ -3,7 +3,7 @@
 A mirror equals its owner's row unless the owner has that row on a list: it was written since the
 last window, it was sent in the last exchange, or the peer has only lately begun to mirror it. An
 owner shortens these lists only after it has heard that every peer finished the window. Rows are
-values, so sending all that is listed makes every mirror right, however much of it had arrived.
+then sent whole, so sending all that is listed makes every mirror right, however much had arrived.
 Aggregators are not trusted: a scan of the rows needs no network, and sets them again.
 """
 
@@ -21,7 +21,7 @@ _MOST_NEWCOMERS = 0.25  # of the workers. Beyond that it is cheaper to send ever
 class Trust(IntEnum):
     """How much of a worker's derived state is known to be right."""
 
-    REFUTED = 0  # an audit found some of it wrong, and the cause may lie with any worker
+    REFUTED = 0  # an audit or a row's check found some wrong, and the cause may lie anywhere
     NOTHING = 1  # a newcomer: it must be sent every row, and send all of its own
     MIRRORS = 2  # it was interrupted
     EVERYTHING = 3

@@ -64,6 +64,7 @@ def compile_kernels(model: Model | None = None) -> None:
     tuning = Tuning(hub_order=2, dense_fraction=100, most_direct=1)
     workers = [Worker(model, index, 2, None, tuning, pool=_EagerPool()) for index in range(2)]
     feeds: list[Feed] = [_Steps(batches), EmptyFeed()]
+    _run_together([worker.join(feed) for worker, feed in zip(workers, feeds, strict=True)])
     for _ in range(len(batches) + 1):  # the last ends the audit
         _run_together([worker.window(feed) for worker, feed in zip(workers, feeds, strict=True)])
         for worker in workers:

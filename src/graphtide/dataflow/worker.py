@@ -106,6 +106,7 @@ class Worker:
         self._audit: StripeAudit | None = None  # waits for the next agreement
         self._is_refuted = False  # by an audit, which the peers have yet to hear of
         self._trust = Trust.NOTHING
+        self._failed_checks = 0  # that `_trust` takes account of
         self._changes = Changes()  # since the last window that every worker is known to have ended
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.dump_ticket = 0  # set it on any worker, and after the next window all have it
@@ -158,8 +159,15 @@ class Worker:
         """Begin a generation: go back in the log to the graph that is furthest behind."""
         self.graph.pool.abandon()  # what was left of the interrupted round
         self._trust, self._due_audit, self._audit = min(self._trust, Trust.MIRRORS), None, None
+        if self.counters.failed_checks > self._failed_checks:
+            self._trust, self._failed_checks = Trust.REFUTED, self.counters.failed_checks
         whole_at = self._patchwork.whole_at if self._patchwork else self.position
-        positions, wholes = yield from tell_all(self.grid, self.position, whole_at)
+        index = self.graph.index
+        told = yield from tell_all(
+            self.grid, self.position, whole_at, len(index), *index.multipliers
+        )
+        positions, wholes, *indexes = told
+        index.rekey(max(zip(*indexes, strict=True))[1:])  # a survivor's, whose index is not empty
         self._agreed_to, self._whole_at = min(positions), max(wholes)
         self._router = Router(self.graph, positions)
         feed.seek(self._agreed_to)

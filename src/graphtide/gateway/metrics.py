@@ -36,6 +36,7 @@ _COUNTERS = (
     _Measure("windows", "counters.windows", "Windows published."),
     _Measure("window_seconds", "timings.window_s", "Time spent in windows."),
     _Measure("dense_passes", "counters.dense_passes", "Layers recomputed whole."),
+    _Measure("failed_checks", "counters.failed_checks", "Times that a mirror was found wrong."),
     _Measure("rebuilds", "counters.rebuilds", "Times that derived state was rebuilt."),
     _Measure("sent_bytes", "traffic.sent_bytes", "Bytes sent to other workers."),
     _Measure("read_ids", "reads.ids", "Ids read."),

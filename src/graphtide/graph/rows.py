@@ -80,12 +80,18 @@ def _take_slot(versions: Versions, thread: int) -> int:
 
 
 @inline
+def differs(versions: Versions, vertex: int, source: Floats, row: int) -> bool:
+    """Whether the vertex's row is other than `source[row]`."""
+    found = False
+    for column in range(0, source.shape[1], LANES):
+        found |= any_lane(load(source, row, column) != load(versions.rows, vertex, column))
+    return found
+
+
+@inline
 def write_row(versions: Versions, thread: int, vertex: int, source: Floats, row: int) -> None:
     """Set the vertex's row to `source[row]`. Writing the value that it has changes nothing."""
-    differs = False
-    for column in range(0, source.shape[1], LANES):
-        differs |= any_lane(load(source, row, column) != load(versions.rows, vertex, column))
-    if not differs:
+    if not differs(versions, vertex, source, row):
         return
     if versions.is_published and versions.slots[vertex] == 0:
         slot = _take_slot(versions, thread)
@@ -142,10 +148,6 @@ class Rows:
         self._pool.shard(
             len(vertices), _ROWS_AT_ONCE // 4, _write_shard, self.versions, vertices, rows
         )
-
-    def write_on(self, thread: int, vertices: Int64s, rows: Floats) -> None:
-        """As `write`, from inside a task of the pool."""
-        _write(self.versions, thread, vertices, rows, np.arange(len(vertices)))
 
     def reset(self, vertices: Int64s) -> None:
         """Make blank the rows of numbers that nobody can reach any more."""

@@ -184,19 +184,21 @@ def splat_like(_: Any, example: Any, number: Any) -> Any:
     return _LanesType(dtype)(example, types.float64), emit
 
 
-def _in_every_lane(builder: Any, number: Any) -> Any:
-    blank = ir.VectorType(number.type, LANES)(ir.Undefined)
+def _in_every_lane(builder: Any, number: Any, lanes: int = LANES) -> Any:
+    blank = ir.VectorType(number.type, lanes)(ir.Undefined)
     first = builder.insert_element(blank, number, _INT32(0))
-    return builder.shuffle_vector(first, blank, ir.VectorType(_INT32, LANES)(None))
+    return builder.shuffle_vector(first, blank, ir.VectorType(_INT32, lanes)(None))
 
 
 @_intrinsic
 def convert(_: Any, lanes: Any, to: Any) -> Any:
-    """The lanes as another NumPy type. Between float64 and int64, the bits stay as they are."""
+    """The lanes as another NumPy type. Between floats and integers, the bits stay as they are."""
     instruction = {
         (types.float64, types.int64): "bitcast",
         (types.float64, types.float64): "bitcast",
         (types.int64, types.float64): "bitcast",
+        (types.float32, types.int32): "bitcast",
+        (types.int32, types.float32): "bitcast",
         (types.float32, types.float64): "fpext",
         (types.float64, types.float32): "fptrunc",
     }[lanes.dtype, to.dtype]
@@ -255,46 +257,111 @@ def first_lane(_: Any, mask: Any) -> Any:
     return types.int64(mask), emit
 
 
-def _octet_at(context: Any, builder: Any, kind: Any, array: Any, offset: Any) -> Any:
-    """The address of eight elements of a flattened array, from `offset` on."""
-    data = context.make_array(kind)(context, builder, array).data
-    octet = ir.VectorType(context.get_value_type(kind.dtype), 8)
-    return builder.bitcast(builder.gep(data, [offset]), octet.as_pointer())
-
-
 @_intrinsic
-def nonzero_octet(_: Any, array: Any, offset: Any) -> Any:
-    """A bit for each of the eight floats from `offset` of a flattened array with any bit set."""
+def lane_bits(_: Any, mask: Any) -> Any:
+    """A number with a bit set for each lane in which `mask` is true."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        octet = builder.load(_octet_at(context, builder, array, *args), align=4)
-        words = builder.bitcast(octet, ir.VectorType(_INT32, 8))
-        bits = builder.bitcast(builder.icmp_unsigned("!=", words, words.type(None)), ir.IntType(8))
-        return builder.zext(bits, ir.IntType(64))
+        return builder.zext(builder.bitcast(args[0], ir.IntType(LANES)), ir.IntType(64))
 
-    return types.int64(array, types.int64), emit
+    return types.int64(mask), emit
+
+
+def _reduction(name: str) -> Callable[..., Any]:
+    def typed(_: Any, lanes: Any) -> Any:
+        def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+            result = _call(builder, f"llvm.vector.reduce.{name}.v{LANES}i32", _INT32, args)
+            return builder.zext(result, ir.IntType(64))
+
+        return types.int64(lanes), emit
+
+    typed.__name__ = f"reduce_{name}"
+    return _intrinsic(typed)
+
+
+# Of int32 lanes, as a number below 2^32.
+sum_of_lanes, union_of_lanes = _reduction("add"), _reduction("or")
+
+
+def _bytes_at(context: Any, builder: Any, kind: Any, place: Any, unit: Any) -> Any:
+    """The address of `place[0][place[1]]`, as that of a `unit`."""
+    data = context.make_array(kind)(context, builder, place[0]).data
+    return builder.bitcast(builder.gep(data, [place[1]]), unit.as_pointer())
 
 
 @_intrinsic
-def pick_octet(_: Any, target: Any, to: Any, source: Any, at: Any, picks: Any, row: Any) -> Any:
-    """`target.flat[to + i] = source.flat[at + picks[row, i]]` for i below 8; 0 for a pick of -1.
+def load_word(_: Any, data: Any, at: Any) -> Any:
+    """The int64 in `data[at : at + 8]`."""
 
-    With AVX2 this is one permutation, where LLVM's own compress and expand go lane by lane.
-    """
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        return builder.load(_bytes_at(context, builder, data, args, ir.IntType(64)), align=1)
+
+    return types.int64(data, types.int64), emit
+
+
+@_intrinsic
+def store_word(_: Any, data: Any, at: Any, word: Any) -> Any:
+    """Write an int64 to `data[at : at + 8]`."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        octet = builder.load(_octet_at(context, builder, source, *args[2:4]), align=4)
-        first = builder.mul(args[5], args[5].type(8))
-        order = builder.load(_octet_at(context, builder, picks, args[4], first), align=4)
-        lanes, picked = builder.and_(order, order.type([7] * 8)), octet.type(None)
-        for lane in map(_INT32, range(8)):
-            number = builder.extract_element(octet, builder.extract_element(lanes, lane))
-            picked = builder.insert_element(picked, number, lane)
-        is_blank = builder.icmp_signed("<", order, order.type(None))
-        picked = builder.select(is_blank, octet.type(None), picked)
-        builder.store(picked, _octet_at(context, builder, target, *args[:2]), align=4)
+        builder.store(args[2], _bytes_at(context, builder, data, args[:2], args[2].type), align=1)
 
-    return types.void(target, types.int64, source, types.int64, picks, types.int64), emit
+    return types.void(data, types.int64, types.int64), emit
+
+
+@_intrinsic
+def copy_line(_: Any, target: Any, to: Any, source: Any, at: Any) -> Any:
+    """Copy `CACHE_LINE_BYTES` bytes from `source[at:]` to `target[to:]`."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        unit = ir.VectorType(_INT32, LANES)
+        line = builder.load(_bytes_at(context, builder, source, args[2:], unit), align=1)
+        builder.store(line, _bytes_at(context, builder, target, args[:2], unit), align=1)
+
+    return types.void(target, types.int64, source, types.int64), emit
+
+
+@_intrinsic
+def load_fields(_: Any, data: Any, low: Any, high: Any, bits: Any, ranks: Any, mask: Any) -> Any:
+    """Signed numbers of so many `bits`, one after another, into the int32 lanes of `mask`.
+
+    Those of the lower eight lanes start at bit `low` of `data`, and the others at bit `high`.
+    `ranks[byte]` counts the set bits below each bit that is set, and is -1 at the others. Eight
+    lanes take two permutations with AVX2, where LLVM's own expand goes lane by lane.
+    """
+    octet = ir.VectorType(_INT32, 8)
+
+    def permuted(builder: Any, words: Any, order: Any) -> Any:
+        order, picked = builder.and_(order, octet([7] * 8)), octet(None)
+        for lane in map(_INT32, range(8)):
+            word = builder.extract_element(words, builder.extract_element(order, lane))
+            picked = builder.insert_element(picked, word, lane)
+        return picked
+
+    def half(context: Any, builder: Any, args: Any, which: int) -> Any:
+        first, number = args[1 + which], args[1].type
+        at, byte = builder.lshr(first, number(3)), builder.lshr(args[5], number(8 * which))
+        words = builder.load(_bytes_at(context, builder, data, (args[0], at), octet), align=1)
+        row = builder.shl(builder.and_(byte, number(255)), number(3))
+        order = builder.load(_bytes_at(context, builder, ranks, (args[4], row), octet), align=4)
+        skipped, size = (
+            _in_every_lane(builder, builder.trunc(each, _INT32), 8)
+            for each in (builder.and_(first, number(7)), args[3])
+        )
+        # Each field is shifted so that it ends at the top of its lane, and then back down.
+        ends = builder.add(builder.add(builder.mul(order, size), size), skipped)
+        last = builder.ashr(builder.sub(ends, octet([1] * 8)), octet([5] * 8))
+        upper = permuted(builder, words, last)
+        lower = permuted(builder, words, builder.sub(last, octet([1] * 8)))
+        fields = _call(builder, "llvm.fshl.v8i32", octet, [upper, lower, builder.neg(ends)])
+        fields = builder.ashr(fields, builder.and_(builder.neg(size), octet([31] * 8)))
+        return builder.select(builder.icmp_signed("<", order, octet(None)), octet(None), fields)
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        halves = [half(context, builder, args, which) for which in range(2)]
+        return builder.shuffle_vector(*halves, ir.VectorType(_INT32, LANES)(list(range(LANES))))
+
+    return _LanesType(types.int32)(data, *[types.int64] * 3, ranks, types.int64), emit
 
 
 @inline
@@ -367,6 +434,7 @@ _define(operator.add, _arithmetic("add"))
 _define(operator.sub, _arithmetic("sub"))
 _define(operator.mul, _arithmetic("mul"))
 _define(operator.and_, _arithmetic("and_"))
+_define(operator.xor, _arithmetic("xor"))
 _define(operator.rshift, _arithmetic("ashr"))
 _define(operator.gt, _comparison(">"), _LanesType(types.boolean))
 _define(operator.eq, _comparison("=="), _LanesType(types.boolean))

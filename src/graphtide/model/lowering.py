@@ -68,7 +68,9 @@ def lower(chain: Chain, feature_limit: float) -> Model:
     drafts = _draft_layers(chain)
     gains = [gains_of(draft.update, "sum" in draft.aggr) for draft in drafts]
     floors = [-math.inf, *(draft.output_floor for draft in drafts[:-1])]
-    layers = tuple(map(_finish, drafts, choose_precision(gains, feature_limit), floors))
+    precisions = choose_precision(gains, feature_limit)
+    output_steps = [*(precision.step for precision in precisions[1:]), 0.0]
+    layers = tuple(map(_finish, drafts, precisions, floors, output_steps))
     return Model(layers, Schema(chain.width, feature_limit), drafts[-1].output_width)
 
 
@@ -123,7 +125,7 @@ def _add_smoothing(drafts: list[_Draft], step: Smooth, direction: Direction) -> 
     drafts.append(draft)
 
 
-def _finish(draft: _Draft, precision: Precision, floor: float) -> Weights:
+def _finish(draft: _Draft, precision: Precision, floor: float, output_step: float) -> Weights:
     inputs, aggr = padded(draft.input_width), draft.aggr
     extremes = ("max" in aggr) + ("min" in aggr)
     sent = inputs if aggr else 0
@@ -153,6 +155,7 @@ def _finish(draft: _Draft, precision: Precision, floor: float) -> Weights:
         np.concatenate(parameters, out=aligned),
         inputs,
         width,
+        output_step,
     )
 
 

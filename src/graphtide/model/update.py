@@ -13,6 +13,8 @@ from llvmlite import binding
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.lanes import (
     LANES,
+    ROUNDER,
+    Lanes,
     aligned_zeros,
     convert,
     load,
@@ -89,6 +91,13 @@ def _factor(operation: int, degree: int, rows: Float64s, row: int, width: int) -
     return 1.0
 
 
+@inline
+def _to_steps(lanes: Lanes, step: float) -> Lanes:
+    """The nearest multiples of a step, if there is one. Large lanes become such as float32."""
+    rounder, limit = splat(ROUNDER * step), splat(2.0**23 * step)
+    return where(limit > maximum(lanes, splat(0.0) - lanes), lanes + rounder - rounder, lanes)
+
+
 @kernel
 def update(weights: Weights, counts: Int64s, rows: Float64s, outputs: Floats) -> None:
     """Compute `outputs[i]` from the row staged in `rows[i]`, for each of up to `GROUP` counts.
@@ -109,6 +118,7 @@ def update(weights: Weights, counts: Int64s, rows: Float64s, outputs: Floats) ->
                 store(rows, half + i, column, maximum(load(rows, half + i, column) * factor, floor))
     for i in range(len(counts)):
         for column in range(0, weights.output_width, LANES):
-            value = maximum(load(rows, half + i, column), splat(-_LARGEST))
+            value = _to_steps(load(rows, half + i, column), weights.output_step)
+            value = maximum(value, splat(-_LARGEST))
             result = convert(where(value > splat(_LARGEST), splat(_LARGEST), value), outputs.dtype)
             store(outputs, i, column, result + splat_like(result, 0.0))

@@ -67,6 +67,7 @@ class Weights(NamedTuple):
     parameters: Float64s  # [n, LANES]: for each lane of linear outputs, the bias, then the weights
     input_width: int
     output_width: int
+    output_step: float  # every output is a multiple of it, unless it is 0
 
 
 class Model(NamedTuple):

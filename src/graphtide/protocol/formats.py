@@ -10,7 +10,7 @@ from graphtide.protocol.errors import Error
 
 LOG_FORMAT = 2  # all that the log keeps or carries: cuts, parcels, checkpoints, registry, requests
 OLDEST_LOG_FORMAT = 1  # that still opens. It differs only in having no partitioning key
-PEER_FORMAT = 4  # what nodes send straight to each other: rounds, datagrams, snapshots' transfers
+PEER_FORMAT = 5  # what nodes send straight to each other: rounds, datagrams, snapshots' transfers
 FOLDER_FORMAT = 1  # the files in the folder of a cluster that `up` started
 
 

@@ -1,7 +1,9 @@
 """Sending changed rows to the workers that mirror them, through the grid.
 
-Rows are sent as values, never as differences: the receiver derives the delta from its own mirror.
-A row that is sent again after a fault therefore changes nothing.
+Between windows, a mirror that has an arc equals its owner's published row. So a change is sent as
+the difference from that (`coding`). A row goes whole to a worker that it is introduced to, and to
+everyone after an interruption, so sending it again changes nothing. A receiver checks every row,
+and one that fails ends the generation before anything is computed from it.
 
 A row's *audience* is the owners of its vertex's neighbours, and is read off the vertex's list. The
 row goes once to each group that needs it, with a bit for each member to hand it to. A carrier holds
@@ -12,7 +14,7 @@ arrives, while the caller's thread sends and receives.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import NamedTuple
@@ -22,15 +24,16 @@ import numpy as np
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.packing import Packed, deal, largest_bytes, pack, parse, unpack
-from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Round
+from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled, Round
 from graphtide.graph.blocks import NUMBER_SHIFT, Blocks, length_of, prefetch_list, start_of, stop_of
+from graphtide.graph.changes import WORKER_BITS
 from graphtide.graph.hubs import OWNED, SPREAD
-from graphtide.graph.partition import Partition, Vertices
+from graphtide.graph.partition import MAX_VERTICES, Partition, Vertices
 from graphtide.graph.rows import Rows
 from graphtide.model.compiling import kernel
 from graphtide.model.lanes import prefetch
 from graphtide.model.threads import Pool, Task
-from graphtide.protocol.arrays import Bytes, Floats, Int32s, Int64s
+from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 
 CARRIED_BYTES = 48 << 20  # the most that a carrier holds in one trip, for each core
 SLICE_BYTES = MAX_CHUNK_BYTES
@@ -41,8 +44,6 @@ _AHEAD = 8
 _TASKS_AHEAD = 2  # for each thread
 _BYTES_FOR_A_THREAD = 1 << 16  # a smaller chunk is not worth waking one
 _ANOTHER_TRIP = np.zeros(1, np.uint8)  # a chunk that says so; one with rows is longer
-
-Receiver = Callable[[int, Int64s, Floats], None]  # is given the thread, mirrors and their rows
 
 
 class Order(NamedTuple):
@@ -69,7 +70,11 @@ class _Places(NamedTuple):
 class Multicast:
     """Sends one layer's input rows."""
 
-    def __init__(self, grid: Grid, graph: Partition, rows: Rows, counters: Counters) -> None:
+    def __init__(
+        self, grid: Grid, graph: Partition, rows: Rows, step: float, counters: Counters
+    ) -> None:
+        """The rows are multiples of `step`, unless that is 0."""
+        self._step = step
         self._grid, self._graph, self._rows, self._counters = grid, graph, rows, counters
         self._width = rows.array.view(np.float32).shape[1]  # a float64 travels as its two halves
         empty, one = largest_bytes(0, self._width), largest_bytes(1, self._width)
@@ -89,20 +94,40 @@ class Multicast:
 
         return [partial(part, at) for at in range(0, len(order.vertices), self.rows_in_a_slice)]
 
-    def send(self, orders: Sequence[Task[Order]], receive: Receiver) -> Iterator[Round]:
-        """Send the owned rows of the orders that these tasks make, each of at most one slice.
+    def send(self, orders: Sequence[Task[Order]], introduced: Order | None) -> Iterator[Round]:
+        """Set the mirrors of the owned rows in the orders that these tasks make, a slice each.
 
-        What arrives is handed to `receive`, with number 0 for a vertex that is no longer needed.
+        All go whole, unless `introduced` has every pair of a vertex and a worker that may lack its
+        published row, sorted. Those pairs are left out of audiences, and must be among the orders.
         """
+        lacking = introduced and introduced.vertices << WORKER_BITS | introduced.workers
+        return self._exchange(orders, lacking, self._deliver)
+
+    def compare(self, vertices: Int64s) -> Generator[Round, None, int]:
+        """Send these rows whole. Returns how many of those that arrive differ from their mirror."""
+        wrong: list[int] = []
+
+        def take(chunk: Bytes, thread: int) -> None:
+            wrong.append(self._unpack(chunk, thread, writes=False))
+
+        yield from self._exchange(self.slices(Order.of(vertices)), None, take)
+        return sum(wrong)
+
+    def _exchange(
+        self,
+        orders: Sequence[Task[Order]],
+        lacking: Int64s | None,
+        take: Callable[[Bytes, int], None],
+    ) -> Iterator[Round]:
         grid, pool = self._grid, self._graph.pool
-        inbox = _Inbox(pool, partial(self._deliver, receive))
+        inbox = _Inbox(pool, take)
         if not grid.has_carriers:
-            slices = [partial(self._pack, order, len(grid.members)) for order in orders]
+            slices = [partial(self._pack, order, lacking, len(grid.members)) for order in orders]
             yield _Hop(pool, grid.members, grid.members, slices, inbox.put)
             inbox.drain()
             return
         per_trip = max(1, CARRIED_BYTES * pool.cores // (len(grid.groups) * SLICE_BYTES))
-        slices, goes_on = [partial(self._pack, order, None) for order in orders], True
+        slices, goes_on = [partial(self._pack, order, lacking, None) for order in orders], True
         while goes_on:
             trip, slices, carried = slices[:per_trip], slices[per_trip:], _Carried()
             first = _Hop(pool, grid.carrier_peers, list(grid.carriers), trip, carried.put)
@@ -115,12 +140,17 @@ class Multicast:
             goes_on = second.goes_on
         inbox.drain()
 
-    def _pack(self, make_order: Task[Order], members: int | None, thread: int) -> list[Bytes]:
+    def _pack(
+        self, make_order: Task[Order], lacking: Int64s | None, members: int | None, thread: int
+    ) -> list[Bytes]:
         graph, order = self._graph, make_order(thread)
         audiences = np.zeros((len(self._places.everyone), len(order.vertices)), np.int32)
         _find_audiences(graph.lists.blocks, graph.vertices, self._places, order, audiences)
-        rows = self._rows.array.view(np.float32)
-        return self._deal(pack(graph.ids, rows, order.vertices, audiences), members)
+        if lacking is not None:
+            _leave_out(lacking, self._places, order, audiences)
+        are_whole = (order.workers != _AUDIENCE) | (lacking is None)
+        packed = pack(graph, self._rows.versions, self._step, order.vertices, are_whole, audiences)
+        return self._deal(packed, members)
 
     def _hand_on(self, chunks: list[Bytes], thread: int) -> list[Bytes]:
         packed = Packed.join([parse(chunk, self._width, has_audiences=True) for chunk in chunks])
@@ -131,12 +161,15 @@ class Multicast:
         self._counters.rows_sent += rows
         return chunks
 
-    def _deliver(self, receive: Receiver, chunk: Bytes, thread: int) -> None:
-        graph, packed = self._graph, parse(chunk, self._width, has_audiences=False)
-        mirrors = graph.index.find_in_order(packed.ids)
-        mirrors *= graph.flags.take(mirrors) & OWNED == 0  # no peer may overwrite what is owned
-        receive(thread, mirrors, unpack(packed).view(self._rows.array.dtype))
-        self._counters.rows_received += len(mirrors)
+    def _deliver(self, chunk: Bytes, thread: int) -> None:
+        if self._unpack(chunk, thread, writes=True):
+            self._counters.failed_checks += 1
+            raise Garbled("a row failed its check, so a mirror differs from its owner's row")
+
+    def _unpack(self, chunk: Bytes, thread: int, *, writes: bool) -> int:
+        packed = parse(chunk, self._width, has_audiences=False)
+        self._counters.rows_received += len(packed.short_ids)
+        return unpack(self._graph, self._rows.versions, self._step, packed, thread, writes=writes)
 
 
 class _Inbox:
@@ -238,3 +271,23 @@ def _find_audiences(
                 keeper = vertices.keepers[np.uint64(entry >> NUMBER_SHIFT)]
                 bit = places.bits[keeper] * (entry != 0)  # a branch would be mispredicted
                 audiences[np.uint64(places.groups[keeper]), np.uint64(i)] |= bit
+
+
+@kernel
+def _leave_out(lacking: Int64s, places: _Places, order: Order, audiences: Int32s) -> None:
+    """Take these pairs out of the audiences. It is fastest if the vertices are sorted too."""
+    at, previous = 0, MAX_VERTICES
+    for i in range(len(order.vertices)):
+        vertex = order.vertices[i]
+        if order.workers[i] != _AUDIENCE:
+            continue
+        if vertex <= previous:
+            at = np.searchsorted(lacking, vertex << WORKER_BITS)
+        previous = vertex
+        for pair in lacking[at:]:
+            if pair >> WORKER_BITS > vertex:
+                break
+            if pair >> WORKER_BITS == vertex:
+                worker = pair & (1 << WORKER_BITS) - 1
+                audiences[places.groups[worker], i] &= ~places.bits[worker]
+            at += 1

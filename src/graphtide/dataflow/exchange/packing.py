@@ -1,10 +1,11 @@
-"""Rows on the wire. After a ReLU about half of a row is zeros, and they are left out.
+"""Rows on the wire, each with a short id (`short_ids`) and a head and a body (`coding`).
 
-    chunk | count: int64 | ids: int64 [count] | audiences: uint32 [count], on the way to a carrier
-          | masks: uint8 [count, width / 8], padded to 4 bytes | the float32 that are not 0 | slack
+    chunk | runs: int64 | for each run of rows, their sender and where they end: int32 [runs, 2]
+          | short ids: int32 [rows] | audiences: uint32 [rows], on the way to a carrier
+          | heads | bodies | slack
 
 A row is packed once, and then copied to the chunk of each worker that needs it. Carriers pass it on
-without unpacking it. Numbers are moved many at a time, wanted or not: that is what slack is for.
+without unpacking it. Bytes are moved many at a time, wanted or not: that is what slack is for.
 """
 
 from collections.abc import Sequence
@@ -12,56 +13,88 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.exchange.coding import (
+    LARGEST_BODY,
+    bits_in,
+    body_bytes,
+    decode,
+    encode,
+    head_bytes,
+    passes_check,
+)
+from graphtide.dataflow.exchange.short_ids import Directory, confirm, search
 from graphtide.dataflow.ports import Garbled
+from graphtide.graph.index import SHARED
+from graphtide.graph.partition import Partition
+from graphtide.graph.rows import Versions, differs, published_address, write_row
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.lanes import (
+    CACHE_LINE_BYTES,
     LANES,
+    address_of,
     aligned_empty,
-    load,
-    nonzero_octet,
-    pick_octet,
+    copy_line,
+    load_word,
     prefetch,
+    prefetch_at,
     prefetch_row,
-    store,
+    store_word,
 )
-from graphtide.protocol.arrays import Bytes, Float32s, Int32s, Int64s
+from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int32s, Int64s
 
-_AHEAD = 16
-_SLACK = LANES
-_BITS = np.arange(256)[:, np.newaxis] >> np.arange(8) & 1
-_COUNTS = _BITS.sum(axis=1)
-_SQUEEZED = np.argsort(1 - _BITS, axis=1, kind="stable").astype(np.int32)
-_EXPANDED = np.where(_BITS, _BITS.cumsum(axis=1) - 1, -1).astype(np.int32)
+_AHEAD = 24
+_DECODED_AT_ONCE = 16
+_SLACK = CACHE_LINE_BYTES
+_ID_BYTES = 8
+_SENDER, _END = range(2)
 
 
 class Packed(NamedTuple):
-    """Rows without their zeros, and who is to have them."""
+    """Coded rows, and who is to have them."""
 
-    ids: Int64s  # [n]
+    runs: Int32s  # [runs, 2]
+    short_ids: Int32s  # [n]
     audiences: Int32s  # [groups, n]: a bit for each member of each group
-    masks: Bytes  # [n, width / 8]
-    values: Float32s  # with slack
+    heads: Bytes  # [n, head bytes]
+    bodies: Bytes  # with slack
 
     @staticmethod
     def join(some: Sequence["Packed"]) -> "Packed":
         """One after another."""
-        ids, audiences, masks, values = zip(*some, strict=True)
-        values = (*(each[:-_SLACK] for each in values), values[-1][-_SLACK:])
-        joined = np.concatenate(audiences, axis=1), np.concatenate(masks), np.concatenate(values)
-        return Packed(np.concatenate(ids), *joined)
+        runs, short_ids, audiences, heads, bodies = zip(*some, strict=True)
+        firsts = np.cumsum([0, *map(len, short_ids[:-1])]).repeat(list(map(len, runs)))
+        bodies = (*(each[:-_SLACK] for each in bodies), bodies[-1][-_SLACK:])
+        ends = np.concatenate(runs)
+        ends[:, _END] += firsts
+        columns = np.concatenate(short_ids), np.concatenate(audiences, axis=1)
+        return Packed(ends, *columns, np.concatenate(heads), np.concatenate(bodies))
 
 
 def largest_bytes(count: int, width: int) -> int:
-    """The most that a chunk of `count` rows can take."""
-    return 8 + count * (12 + width // 8 + 4 * width) + 4 + 4 * _SLACK
+    """The most that a chunk of one sender's rows can take. A float64 is two floats wide."""
+    row = 8 + head_bytes(width) + _ID_BYTES + width // LANES * LARGEST_BODY
+    return 16 + count * row + _SLACK
 
 
-def pack(ids: Int64s, rows: Float32s, numbers: Int64s, audiences: Int32s) -> Packed:
-    """The ids and the rows that have these numbers."""
-    masks = np.empty((len(numbers), rows.shape[1] // 8), np.uint8)
-    values = np.empty(len(numbers) * rows.shape[1] + _SLACK, np.float32)
-    packed = Packed(np.empty_like(numbers), audiences, masks, values)
-    return packed._replace(values=values[: _squeeze(ids, rows, numbers, packed) + _SLACK])
+def pack(
+    graph: Partition,
+    rows: Versions,
+    step: float,
+    numbers: Int64s,
+    are_whole: Bools,
+    audiences: Int32s,
+) -> Packed:
+    """These owned vertices' rows, whole or against their published values."""
+    count, width = len(numbers), rows.rows.strides[0] // 4
+    heads = np.empty((count, head_bytes(width)), np.uint8)
+    bodies, scratch = (
+        np.empty(largest_bytes(count, width), np.uint8),
+        np.empty((1, LANES), np.int32),
+    )
+    runs, short_ids = np.array([[graph.worker, count]], np.int32), graph.index.hashes.take(numbers)
+    packed = Packed(runs, short_ids, audiences, heads, bodies)
+    used = _pack(graph.ids, rows, step, numbers, are_whole, packed, scratch)
+    return packed._replace(bodies=bodies[: used + _SLACK])
 
 
 def deal(packed: Packed, members: int | None) -> tuple[list[Bytes], int]:
@@ -69,133 +102,208 @@ def deal(packed: Packed, members: int | None) -> tuple[list[Bytes], int]:
 
     Those that would have no row are empty. Also returns how many rows there are in all of them.
     """
-    count, destinations = len(packed.ids), members or len(packed.audiences)
+    count, destinations = len(packed.short_ids), members or len(packed.audiences)
     starts, picked = np.empty(count + 1, np.int64), np.empty(count + 1, np.int64)
-    copies, values = _measure(packed, members is None, starts)
-    size = destinations * (largest_bytes(0, 0) + 8) + copies * (12 + packed.masks.shape[1])
-    space = np.empty((size + 4 * values) // 8 + 1, np.int64)
-    bounds = np.empty((destinations, 2), np.int64)
-    data = space.view(np.uint8)
-    views = (space, space.view(np.int32), space.view(np.float32)[np.newaxis], data)
-    _deal(packed, packed.values[np.newaxis], members is None, starts, picked, views, bounds)
+    copies, in_bodies = _measure(packed, members is None, starts)
+    size = destinations * (16 + packed.runs.nbytes + _SLACK) + copies * (8 + packed.heads.shape[1])
+    space = np.empty((size + in_bodies) // 8 + 1, np.int64)
+    bounds, data = np.empty((destinations, 2), np.int64), space.view(np.uint8)
+    _deal(packed, members is None, starts, picked, space.view(np.int32), data, bounds)
     return [data[start:stop] for start, stop in bounds.tolist()], copies
 
 
 def parse(data: Bytes, width: int, *, has_audiences: bool) -> Packed:
     """Views of a chunk. Raises `Garbled` if its sizes do not add up."""
-    count = int.from_bytes(data[:8].data, "little")
-    audiences_at = 8 + 8 * count
-    masks_at = audiences_at + 4 * count * has_audiences
-    masks_end = masks_at + count * width // 8
-    values_at = masks_end + -masks_end % 4
-    if values_at > len(data) or len(data) % 4:
+    ids_at = 8 + 8 * int.from_bytes(data[:8].data, "little")
+    count = int.from_bytes(data[ids_at - 4 : ids_at].data, "little")
+    audiences_at = ids_at + 4 * count
+    heads_at = audiences_at + 4 * count * has_audiences
+    bodies_at = heads_at + count * head_bytes(width)
+    if bodies_at > len(data):
         raise Garbled("a chunk's size does not match its count")
-    masks, values = data[masks_at:masks_end], data[values_at:].view(np.float32)
-    if _count_bits(masks) + _SLACK != len(values):
-        raise Garbled("a chunk's size does not match its masks")
-    audiences = data[audiences_at:masks_at].view(np.int32)[np.newaxis]
-    ids = data[8:audiences_at].view(np.int64)
-    return Packed(ids, audiences, masks.reshape(count, width // 8), values)
+    packed = Packed(
+        data[8:ids_at].view(np.int32).reshape(-1, 2),
+        data[ids_at:audiences_at].view(np.int32),
+        data[audiences_at:heads_at].view(np.int32)[np.newaxis],
+        data[heads_at:bodies_at].reshape(count, head_bytes(width)),
+        data[bodies_at:],
+    )
+    if not _adds_up(packed):
+        raise Garbled("a chunk's size does not match its runs and heads")
+    return packed
 
 
-def unpack(packed: Packed) -> Float32s:
-    """The rows, [n, width]."""
-    rows = aligned_empty((len(packed.ids), 8 * packed.masks.shape[1]), np.float32)
-    _expand(packed.masks.reshape(-1), packed.values, rows)
-    return rows
+def unpack(
+    graph: Partition, rows: Versions, step: float, packed: Packed, thread: int, *, writes: bool
+) -> int:
+    """Write the rows to the mirrors that are needed, or else only compare them with those.
 
-
-@kernel
-def _squeeze(ids: Int64s, rows: Float32s, numbers: Int64s, packed: Packed) -> int:
-    used = 0
-    for i in range(len(numbers)):
-        ahead = numbers[min(i + _AHEAD, len(numbers) - 1)]
-        prefetch(ids, ahead)
-        prefetch_row(rows, ahead)
-        packed.ids[i] = ids[numbers[i]]
-        first = numbers[i] * rows.shape[1]
-        for octet in range(packed.masks.shape[1]):
-            mask = packed.masks[i, octet] = nonzero_octet(rows, first + 8 * octet)
-            pick_octet(packed.values, used, rows, first + 8 * octet, _SQUEEZED, mask)
-            used += _COUNTS[np.uint64(mask)]
-    return used
+    Returns how many fail their check, and so are not written, or are compared and differ.
+    """
+    mirrors = graph.index.find_hashes(packed.short_ids)
+    _confirm_mirrors(Directory.of(graph), graph.worker, packed, mirrors)
+    decoded = aligned_empty((_DECODED_AT_ONCE, rows.rows.shape[1]), rows.rows.dtype)
+    return _unpack(rows, step, packed, mirrors, thread, writes, decoded, decoded.view(np.float32))
 
 
 @inline
-def _bits_in(byte: int) -> int:
-    return _COUNTS[np.uint64(byte & 255)]  # type: ignore[no-any-return]
+def _size(packed: Packed, row: int) -> int:
+    is_in_full: int = packed.short_ids[np.uint64(row)] == SHARED
+    return body_bytes(packed.heads, row) + _ID_BYTES * is_in_full
 
 
 @kernel
-def _count_bits(masks: Bytes) -> int:
-    count = 0
-    for mask in masks:
-        count += _bits_in(mask)
-    return count
+def _pack(
+    ids: Int64s,
+    rows: Versions,
+    step: float,
+    numbers: Int64s,
+    are_whole: Bools,
+    packed: Packed,
+    scratch: Int32s,
+) -> int:
+    used, last = 0, len(numbers) - 1
+    for i in range(len(numbers)):
+        prefetch(rows.slots, numbers[np.uint64(min(i + 2 * _AHEAD, last))])
+        ahead, number = numbers[np.uint64(min(i + _AHEAD, last))], numbers[np.uint64(i)]
+        prefetch_row(rows.rows, ahead)
+        for line in range(0, rows.rows.strides[0], CACHE_LINE_BYTES):
+            prefetch_at(published_address(rows, ahead) + line)
+        if packed.short_ids[np.uint64(i)] == SHARED:
+            store_word(packed.bodies, used, ids[number])
+            used += _ID_BYTES
+        row, base = address_of(rows.rows, number), published_address(rows, number)
+        base, head = base * (not are_whole[np.uint64(i)]), packed.heads[np.uint64(i)]
+        used = encode(row, base, step, head, packed.bodies, used, scratch)
+    return used
+
+
+@kernel
+def _confirm_mirrors(directory: Directory, worker: int, packed: Packed, numbers: Int64s) -> None:
+    """Turn the numbers of some vertices with these short ids into those of needed mirrors, or 0."""
+    first = measured = at = 0
+    for run in packed.runs:
+        sender = run[_SENDER] if run[_SENDER] != worker else -1  # what is owned stays as it is
+        for i in range(first, run[_END]):
+            ahead = numbers[np.uint64(min(i + 2 * _AHEAD, len(numbers) - 1))]
+            prefetch(directory.heads, ahead)
+            prefetch(directory.vertices.keepers, ahead)
+            row, short_id = np.uint64(i), packed.short_ids[np.uint64(i)]
+            if short_id != SHARED:
+                numbers[row] = confirm(directory, sender, short_id, numbers[row])
+                continue
+            for earlier in range(measured, i):
+                at += _size(packed, earlier)
+            measured, full_id = i, load_word(packed.bodies, at)
+            numbers[row] = search(directory, sender, short_id, full_id)
+        first = run[_END]
+
+
+@kernel
+def _unpack(
+    rows: Versions,
+    step: float,
+    packed: Packed,
+    mirrors: Int64s,
+    thread: int,
+    writes: bool,
+    decoded: Floats,
+    halves: Float32s,
+) -> int:
+    """`halves` is a view of `decoded`. In one long loop, the work on rows would not overlap."""
+    used = wrong = 0
+    for first in range(0, len(mirrors), len(decoded)):
+        some = range(first, min(first + len(decoded), len(mirrors)))
+        for i in some:
+            ahead = mirrors[np.uint64(min(i + _AHEAD, len(mirrors) - 1))]
+            prefetch_row(rows.rows, ahead)
+            prefetch(rows.slots, ahead)
+            base, head = address_of(rows.rows, mirrors[np.uint64(i)]), packed.heads[np.uint64(i)]
+            used += _ID_BYTES * (packed.short_ids[np.uint64(i)] == SHARED)
+            used = decode(base, step, head, packed.bodies, used, halves, i - first)
+        for i in some:
+            mirror, row = mirrors[np.uint64(i)], i - first
+            passes = passes_check(address_of(decoded, row), packed.heads[np.uint64(i)])
+            if mirror and passes and writes:
+                write_row(rows, thread, mirror, decoded, row)
+            elif mirror:
+                wrong += not passes or differs(rows, mirror, decoded, row)
+    return wrong
+
+
+@kernel
+def _adds_up(packed: Packed) -> bool:
+    size = end = 0
+    for run in packed.runs:
+        if run[_END] < end:
+            return False
+        end = run[_END]
+    for row in range(len(packed.heads)):
+        size += _size(packed, row)
+    return size + _SLACK == len(packed.bodies)
 
 
 @kernel
 def _measure(packed: Packed, by_group: bool, starts: Int64s) -> tuple[int, int]:
-    """Set where each row's values start. Returns the rows and the values of all chunks together."""
-    copies = values = starts[0] = 0
-    for i in range(len(packed.ids)):
-        size = times = 0
-        for octet in range(packed.masks.shape[1]):
-            size += _bits_in(packed.masks[i, octet])
+    """Set where each row's body starts. Returns the rows, and the bodies' bytes, of all chunks."""
+    copies = total = starts[0] = 0
+    for i in range(len(packed.short_ids)):
+        size, times = _size(packed, i), 0
         for group in range(len(packed.audiences)):
             bits = packed.audiences[group, i]
-            members = _bits_in(bits) + _bits_in(bits >> 8) + _bits_in(bits >> 16)
-            times += bits != 0 if by_group else members + _bits_in(bits >> 24)
-        starts[i + 1], copies, values = starts[i] + size, copies + times, values + times * size
-    return copies, values
+            members = bits_in(bits) + bits_in(bits >> 8) + bits_in(bits >> 16)
+            times += bits != 0 if by_group else members + bits_in(bits >> 24)
+        starts[i + 1], copies, total = starts[i] + size, copies + times, total + times * size
+    return copies, total
+
+
+@inline
+def _pick(runs: Int32s, audiences: Int32s, wanted: int, picked: Int64s, header: Int32s) -> int:
+    """List the rows that are wanted, and write their runs. Returns how many the rows are."""
+    count = first = 0
+    header[0], header[1] = len(runs), 0
+    for run in range(len(runs)):
+        for i in range(first, runs[run, _END]):
+            picked[np.uint64(count)] = i
+            count += audiences[np.uint64(i)] & wanted != 0
+        first = runs[run, _END]
+        header[2 + 2 * run + _SENDER], header[2 + 2 * run + _END] = runs[run, _SENDER], count
+    return count
 
 
 @kernel
 def _deal(
     packed: Packed,
-    values: Float32s,
     by_group: bool,
     starts: Int64s,
     picked: Int64s,
-    views: tuple[Int64s, Int32s, Float32s, Bytes],
+    words: Int32s,
+    data: Bytes,
     bounds: Int64s,
 ) -> None:
-    """`views` are all of the same space. Sets each destination's bounds there, in bytes."""
-    (words, halves, floats, data), octets, at = views, packed.masks.shape[1], 0
+    """`words` and `data` are views of one space. Sets each destination's bounds there, in bytes."""
+    cells, at = packed.heads.shape[1], 0
     for destination in range(len(bounds)):
         audiences = packed.audiences[destination if by_group else 0]
-        count, wanted = 0, -1 if by_group else 1 << destination
-        for i in range(len(audiences)):
-            picked[np.uint64(count)] = i
-            count += audiences[np.uint64(i)] & wanted != 0
+        wanted = -1 if by_group else 1 << destination
+        count = _pick(packed.runs, audiences, wanted, picked, words[at // 4 :])
         bounds[destination, 0] = bounds[destination, 1] = at
         if count == 0:
             continue
-        words[at // 8], audiences_at = count, at + 8 + 8 * count
-        masks_at = audiences_at + 4 * count * by_group
-        used = (masks_at + count * octets + 3) // 4
-        halves[used - 1] = 0  # the padding
+        first_id = at // 4 + 2 + packed.runs.size
+        heads_at = 4 * (first_id + count + count * by_group)
+        used = heads_at + count * cells
         for place in range(count):
             i = picked[np.uint64(place)]
-            words[np.uint64(at // 8 + 1 + place)] = packed.ids[np.uint64(i)]
+            words[np.uint64(first_id + place)] = packed.short_ids[np.uint64(i)]
             if by_group:
-                halves[np.uint64(audiences_at // 4 + place)] = audiences[np.uint64(i)]
-            for octet in range(octets):
-                data[np.uint64(masks_at + place * octets + octet)] = packed.masks[
-                    np.uint64(i), octet
-                ]
+                words[np.uint64(first_id + count + place)] = audiences[np.uint64(i)]
+            for cell in range(cells):
+                data[np.uint64(heads_at + place * cells + cell)] = packed.heads[np.uint64(i), cell]
             first, size = starts[np.uint64(i)], starts[np.uint64(i + 1)] - starts[np.uint64(i)]
-            for column in range(0, size, LANES):
-                store(floats, 0, used + column, load(values, 0, first + column))
+            for line in range(0, size, CACHE_LINE_BYTES):
+                copy_line(data, used + line, packed.bodies, first + line)
             used += size
-        halves[used : used + _SLACK] = 0
-        bounds[destination, 1] = 4 * (used + _SLACK)
+        data[used : used + _SLACK] = 0
+        bounds[destination, 1] = used + _SLACK
         at = (bounds[destination, 1] + 7) // 8 * 8
-
-
-@kernel
-def _expand(masks: Bytes, values: Float32s, rows: Float32s) -> None:
-    used = 0
-    for octet in range(len(masks)):
-        pick_octet(rows, 8 * octet, values, used, _EXPANDED, masks[octet])
-        used += _COUNTS[masks[octet]]

@@ -74,7 +74,8 @@ class Layer:
         aggregation = weights.aggregation
         self.hubs = HubAggregates(aggregation, graph, self._scratch, counters, dense_fraction)
         self.partials = Partials(grid, graph, aggregation)
-        self.multicast = Multicast(grid, graph, self.rows, counters)
+        step = upstream._weights.output_step if upstream else 0.0
+        self.multicast = Multicast(grid, graph, self.rows, step, counters)
         self._dirty = Flags()
         self._deferred = _NONE  # the vertices whose outputs are still to be computed
         self._unconfirmed = [_NONE]  # those whose input rows were due in the last exchange
@@ -162,20 +163,18 @@ class Layer:
 
     def _send_rows(self, trust: Trust, changes: Changes, streamed: Int64s) -> Iterator[Round]:
         """No worker may be sent a row twice, since two of its threads could then write it."""
-        due, introduced = np.sort(self.rows.changed), changes.introductions()
-        if trust is Trust.EVERYTHING:
-            is_new = ~self.rows.have_changed(introduced[0])
-        else:
+        due, introduced = np.sort(self.rows.changed), Order(*changes.introductions())
+        if trust is not Trust.EVERYTHING:
             due = distinct(np.concatenate([due, *self._unconfirmed]))
             due = due if trust is Trust.MIRRORS else self._graph.owned()
-            is_new = ~np.isin(introduced[0], due, kind="table")
+            is_new = ~np.isin(introduced.vertices, due, kind="table")
+            introduced = Order._make(column[is_new] for column in introduced)
         self._unconfirmed = [due, streamed]
-        order = Order.of(due, introduced[0][is_new], introduced[1][is_new])
         size = self.multicast.rows_in_a_slice
-        orders = self.multicast.slices(order)
+        orders = self.multicast.slices(Order.of(due, *introduced))
         for first in range(0, len(streamed), size):
             orders.append(partial(self._compute_order, streamed[first : first + size]))
-        return self.multicast.send(orders, self.rows.write_on)
+        return self.multicast.send(orders, introduced if trust is Trust.EVERYTHING else None)
 
     def _compute_order(self, vertices: Int64s, thread: int) -> Order:
         assert self._upstream is not None

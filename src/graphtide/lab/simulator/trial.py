@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from graphtide.client.columns import edge_updates, vertex_updates
-from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit
+from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
 from graphtide.graph.snapshots import ImageCopy
@@ -179,12 +179,18 @@ class Trial:
                 self._append()
             if self.replica.stopped and self._chance.random() < 3 / window_steps:
                 self._recover()
-            self._observe(self.replica.step())
+            self._observe(self._step())
             self.steps += 1
             if self.steps > _MOST_STEPS:
                 raise Violation("the replica stopped making progress")
         for worker in self.replica.workers:
             self._check(worker)
+
+    def _step(self) -> Worker:
+        try:
+            return self.replica.step()
+        except Garbled as error:  # a real replica would recover, but nothing here is damaged
+            raise Violation(f"a worker refused what a peer sent: {error}") from error
 
     def _append(self) -> None:
         log = self.replica.log
