@@ -11,14 +11,18 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
+from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport, Round
 from graphtide.graph.blocks import MAX_COPIES
-from graphtide.graph.columns import distinct
-from graphtide.graph.hubs import HUB
+from graphtide.graph.columns import Flags, distinct
+from graphtide.graph.hubs import HUB, OWNED, SPREAD
 from graphtide.graph.partition import Partition
-from graphtide.protocol.arrays import Bools, Float32s, Floats, Int64s
-from graphtide.protocol.partition import HALF
+from graphtide.model.compiling import kernel
+from graphtide.model.threads import Work, claims
+from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
+
+_VERTICES_AT_ONCE = 1 << 18
 
 
 class StripeAudit:
@@ -32,8 +36,10 @@ class StripeAudit:
         read: Callable[[Int64s], Float32s],
     ) -> None:
         self._graph, self._layers, hubs = graph, layers, graph.hubs
-        self._vertices = vertices = graph.owned(lambda some: _in_stripe(graph, some, mark))
-        self._parts = hubs.parts[_in_stripe(graph, hubs.vertices.array[hubs.parts], mark)]
+        stripe = _stripe(graph, mark)
+        is_owned = graph.flags[stripe] & OWNED != 0
+        self._vertices = vertices = stripe[is_owned]
+        self._parts = np.sort(hubs.slots.array[stripe[~is_owned]]).astype(np.int64)
         digest = _digest(graph, vertices[graph.are_live(vertices)], read)
         owned = np.append(vertices[graph.flags[vertices] & HUB != 0], graph.spread_owned)
         owned = distinct(hubs.slots.array[owned].astype(np.int64))
@@ -56,10 +62,29 @@ class StripeAudit:
         self.report = self.report._replace(wrong_aggregators=self.report.wrong_aggregators + wrong)
 
 
-def _in_stripe(graph: Partition, vertices: Int64s, mark: Audit) -> Bools:
-    hashes = graph.partitioner.scramble(graph.ids.take(vertices)) >> HALF
-    chosen: Bools = hashes.astype(np.uint32) % np.uint32(mark.stripes) == mark.stripe
-    return chosen
+def _stripe(graph: Partition, mark: Audit) -> Int64s:
+    """The vertices of the mark's stripe that are owned here, or spread."""
+    chosen = Flags()
+    chosen.extend_to(len(graph.ids))
+    arguments = (graph.ids, graph.flags, graph.partitioner.multipliers, mark, chosen.array)
+    graph.pool.share(len(graph.ids), _VERTICES_AT_ONCE, _flag_stripe, *arguments)
+    return chosen.numbers(graph.pool)
+
+
+@kernel
+def _flag_stripe(
+    work: Work,
+    ids: Int64s,
+    flags: Bytes,
+    multipliers: tuple[np.uint64, ...],
+    mark: Audit,
+    chosen: Bools,
+) -> None:
+    for some in claims(work):
+        for i in some:
+            if flags[i] & (OWNED | SPREAD):
+                hashed = np.uint32(owner_of(ids[i], multipliers, 1 << 32))
+                chosen[i] = hashed % np.uint32(mark.stripes) == mark.stripe
 
 
 def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:

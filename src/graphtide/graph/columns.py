@@ -7,6 +7,7 @@ whoever holds the array as it was may go on reading it.
 
 import contextlib
 import mmap
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -22,6 +23,7 @@ _RESERVED_BYTES = 1 << 36
 _MAP_NORESERVE = 0x4000
 _FLAGS_IN_A_BLOCK = 1 << 14
 _BLOCKS_AT_ONCE = 32
+_BLOCKS_FOR_A_THREAD = 256  # counting fewer takes no longer than waking one
 
 
 def distinct(values: Int64s) -> Int64s:
@@ -83,10 +85,12 @@ class Flags(Column):
         """Those that are in the set, in order."""
         words, blocks = self.array.view(np.int64), -(-len(self.array) // _FLAGS_IN_A_BLOCK)
         starts = np.zeros(blocks + 1, np.int64)
-        pool.share(blocks, _BLOCKS_AT_ONCE, _count_flags, words, starts[1:])
+        share = partial(pool.share, blocks, _BLOCKS_AT_ONCE)
+        share(_count_flags, words, starts[1:], per_thread=_BLOCKS_FOR_A_THREAD)
         numbers = np.empty(starts.cumsum(out=starts)[-1], np.int64)
         if len(numbers):
-            pool.share(blocks, _BLOCKS_AT_ONCE, _list_flags, self.array, starts, numbers, clear)
+            per_thread = _BLOCKS_AT_ONCE if len(numbers) > _FLAGS_IN_A_BLOCK else blocks
+            share(_list_flags, self.array, starts, numbers, clear, per_thread=per_thread)
         return numbers
 
 
