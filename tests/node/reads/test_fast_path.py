@@ -2,15 +2,19 @@
 
 import asyncio
 import socket
+import struct
 from contextlib import asynccontextmanager
 from functools import cache
 
+import numba
 import numpy as np
 import pytest
+from numba.core.codegen import CPUCodeLibrary
 
 from graphtide.lab.simulator.replica import Replica
 from graphtide.lab.simulator.trial import churn
 from graphtide.model.files import load_model, stand_in
+from graphtide.node.reads import fast_path
 from graphtide.node.reads.fast_path import FastPath, compile_fast_path
 from graphtide.node.reads.serving import ReadServer
 from graphtide.node.worker import freshness
@@ -200,3 +204,52 @@ async def test_a_client_that_hangs_up_is_forgotten():
         (await rig.lent_client()).writer.close()
         await until(lambda: not rig.server._clients and not rig.server._lent)
         await rig.lent_client()  # which gets the same descriptor
+
+
+@on_loop
+async def test_clients_that_reset_their_connections_in_the_middle_harm_no_other():
+    async with serving(cores=3) as rig:
+        other = await rig.lent_client()
+        for count in range(40):
+            rude = (await rig.lent_client(receive_bytes=4096)).writer
+            rude.write(reads.encode_read(OWNED) * count)
+            await asyncio.sleep(0)
+            at_once = struct.pack("ii", 1, 0)
+            rude.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, at_once)
+            rude.transport.abort()
+            await rig.read_until_lent(other)
+        await until(lambda: len(rig.server._clients) == len(rig.server._lent) == 1)
+
+
+@on_loop
+async def test_a_thread_that_fails_reaches_the_handler_that_crashes_the_process(monkeypatch):
+    """An orderly exit would wait for the dataflow's thread, and that for its peers."""
+    async with serving() as rig:
+        failures = []
+        asyncio.get_running_loop().set_exception_handler(lambda _, it: failures.append(it))
+        monkeypatch.setattr(fast_path, "_empty_space", lambda _: 1 / 0)
+        with socket.socket() as lent:
+            rig.fast_path.borrow(lent.fileno(), lambda _: None)
+            await until(lambda: failures)
+        assert isinstance(failures[0]["exception"], ZeroDivisionError)
+
+
+def test_numba_still_lets_a_kernel_skip_the_last_optimisation(monkeypatch):
+    """It takes a private method. If that changes, every first start compiles for many minutes."""
+    optimised, optimise = [], CPUCodeLibrary._optimize_final_module
+    monkeypatch.setattr(
+        CPUCodeLibrary,
+        "_optimize_final_module",
+        lambda library: optimised.append(library.name) or optimise(library),
+    )
+
+    def usual():
+        pass
+
+    def skipping():
+        fast_path._leave_unoptimised()
+
+    for function in (usual, skipping):
+        numba.njit(function)()
+    assert usual.__qualname__ in optimised
+    assert skipping.__qualname__ not in optimised

@@ -166,7 +166,8 @@ def compile_fast_path(model: Model) -> None:
 
 
 def _crash(error: Exception) -> None:
-    raise SystemExit(f"a thread that serves reads failed: {error!r}") from error
+    """On the loop, where a failed callback ends the process at once."""
+    raise error
 
 
 def _share(worker: Worker, epoll: int, fresh_until_s: Float64s) -> _Shared:
