@@ -2,6 +2,11 @@
 
 import asyncio
 import io
+import select
+import socket
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -15,7 +20,9 @@ from benchmarks.fuzz.samples import SCHEMA, TOKEN
 from graphtide.client.floors import Floors
 from graphtide.client.lookup import Cohort
 from graphtide.dataflow.exchange.routing import route
+from graphtide.dataflow.worker import Worker
 from graphtide.gateway import arrow_streams, requests
+from graphtide.lab.simulator.replica import Replica
 from graphtide.log import messages, parcels
 from graphtide.log.messages import Claim, Commit, Enquiry, Identity, Location, Withdraw
 from graphtide.log.sequencing.admission import Admission
@@ -23,7 +30,9 @@ from graphtide.log.sequencing.ledger import Ledger
 from graphtide.log.sequencing.term import Term
 from graphtide.log.storage import wire
 from graphtide.log.storage.blobs import Blob, StorageError
+from graphtide.model.files import load_model, stand_in
 from graphtide.node.datagrams import SignedDatagrams
+from graphtide.node.reads import fast_path
 from graphtide.node.reads.listening import Connection, Server
 from graphtide.node.reads.serving import ReadServer
 from graphtide.node.relay.relaying import RelayServer
@@ -154,6 +163,60 @@ def worker_port() -> Target:
     )
 
 
+@contextmanager
+def _tcp_pair() -> Iterator[tuple[socket.socket, socket.socket]]:
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listening,
+        socket.create_connection(listening.getsockname()) as client,
+        listening.accept()[0] as served,
+    ):
+        # A reset frees the ports at once.
+        served.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        yield client, served
+
+
+def _answer_leading_reads(worker: Worker, data: bytes) -> tuple[bytes, bytes]:
+    """The answers to the reads that come before anything else, and the bytes after those."""
+    answers = b""
+    while len(data) >= reads.REQUEST.size:
+        count = reads.REQUEST.unpack_from(data)[0]
+        size = reads.REQUEST.size + count * reads.ID_BYTES
+        if not 0 < count <= reads.MAX_IDS or size > len(data):
+            break
+        ids = np.frombuffer(data[reads.REQUEST.size : size], np.int64)
+        if ids.min() < 0 or UNKEYED.owners(ids, 2).any():
+            break
+        position, rows = worker.read(ids)
+        answers += reads.ANSWER.pack(reads.Answer.ROWS, True, 0, rows.nbytes, position)
+        answers, data = answers + rows.tobytes(), data[size:]
+    return answers, data
+
+
+def lent_connection() -> Target:
+    """The fast path's kernel answers what is valid, and leaves the rest unread for the loop."""
+    replica = Replica(load_model(stand_in(SCHEMA.width)), 2, 0)
+    replica.log.batches.append(samples.batch(40))
+    replica.run_until_quiet()
+    worker = replica.workers[0]
+    space = fast_path._empty_space(worker.reader)
+
+    def attempt(data: bytes) -> bool:
+        expected, rest = _answer_leading_reads(worker, data)
+        with _tcp_pair() as (client, served), select.epoll() as epoll:
+            client.sendall(data)
+            client.shutdown(socket.SHUT_WR)
+            epoll.register(served, fast_path._ARMED)
+            shared = fast_path._share(worker, epoll.fileno(), np.zeros(1))
+            given_back = fast_path._serve(shared, worker.reader.published(), space)
+            assert given_back == (served.fileno(), 0, 0)
+            assert served.recv(len(data) + 1, socket.MSG_WAITALL) == rest
+            served.sendall(b"end")
+            assert client.recv(len(expected) + 3, socket.MSG_WAITALL) == expected + b"end"
+        return not rest
+
+    return Target(_conversations(b""), attempt)
+
+
 def relay_port() -> Target:
     greeting = reads.encode_greeting(TOKEN, 0, reads.ANY_PARTITION)
 
@@ -266,6 +329,7 @@ TARGETS = [
     parcel,
     sequencer_request,
     worker_port,
+    lent_connection,
     relay_port,
     store_port,
     datagram,
