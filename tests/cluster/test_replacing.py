@@ -117,8 +117,9 @@ def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path)
         assert client.read(IDS, timeout=60).model == model_name(stand_in())
 
 
+@pytest.mark.parametrize("has_crashed", [False, True])
 def test_after_a_rollout_is_killed_at_the_handover_every_command_knows_the_new_model(
-    folder: Path, tmp_path: Path
+    folder: Path, tmp_path: Path, has_crashed: bool
 ):
     (old := tmp_path / "old").write_bytes(stand_in())
     (new := tmp_path / "new").write_bytes(stand_in(seed=1))
@@ -131,7 +132,8 @@ def test_after_a_rollout_is_killed_at_the_handover_every_command_knows_the_new_m
         eventually(lambda: client.read(IDS, timeout=60).model == model_name(new.read_bytes()), 300)
         killed.kill()
     local.down(folder)
-    (folder / "stopped").unlink()  # as after a crash, so that `up` leaves the old replica retiring
+    if has_crashed:  # then `up` leaves the old replica retiring
+        (folder / "stopped").unlink()
 
     expected.change_model(new.read_bytes())
     succeed(start("up", "--dir", folder, "--model", new))

@@ -113,6 +113,12 @@ def overwrite_without_an_undo_log(publish, rows):
     return published
 
 
+def overwrite_one_row_without_an_undo_log(write, rows, vertices, values):
+    write(rows, vertices, values)
+    if len(vertices) and (slot := rows.versions.slots[vertices[-1]]):
+        rows.versions.undo[slot - 1] = rows.array[vertices[-1]]
+
+
 def leave_the_last_row_in_the_undo_log(settle, rows):
     rows._to_settle = rows._to_settle[: max(0, np.count_nonzero(rows._to_settle) - 1)]
     settle(rows)
@@ -208,7 +214,7 @@ def drop_records_from_beyond_the_window(release, router, after, end):
 
 @pytest.mark.parametrize("setup", [DELTAS, SCANS, SPREAD, STREAMED, CROWDED, SWEPT, INTERRUPTED])
 def test_the_trials_pass_without_a_bug(setup):
-    for seed in SEEDS[:2]:
+    for seed in SEEDS:
         Trial(seed, setup).run()
 
 
@@ -225,6 +231,7 @@ def test_the_trials_pass_without_a_bug(setup):
         (Partition, "apply", forget_what_came_before_a_top_up, SCANS),
         (Lists, "change", remove_from_a_published_list_in_place, DELTAS),
         (Rows, "publish", overwrite_without_an_undo_log, SCANS),
+        (Rows, "write", overwrite_one_row_without_an_undo_log, SCANS),
         (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
         (HubAggregates, "_apply", never_raise_a_bound, DELTAS),
         (HubAggregates, "rescan", bound_a_segment_without_its_displaced_entries, CROWDED),

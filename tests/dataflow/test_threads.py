@@ -101,6 +101,13 @@ def test_any_cores_and_workers_give_the_same_bits_while_they_are_read(
     assert wrong_positions(replica, batches, IDS, expected) == set()
 
 
+def test_a_worker_of_one_core_is_exact_while_it_is_read():
+    model = load_model(stand_in())
+    batches, expected = on_one_core(model, churn(np.random.default_rng(4), IDS, 16, 60), IDS)
+    replica = Replica(model, 1, 1, Tuning(memo_bytes=0))
+    assert wrong_positions(replica, batches, IDS, expected) == set()
+
+
 def test_no_read_sees_a_row_that_is_half_written():
     """Two wide rows are read and overwritten all the time, so a read often meets the write."""
     random, width, pair = np.random.default_rng(0), 4096, np.arange(2)

@@ -46,9 +46,7 @@ def test_every_promise_is_kept_through_relays(tmp_path: Path) -> None:
         Step("kill", Role.WORKER, 3, overlaps=True),
         Step("kill", Role.RELAY, 0.5),
     ]
-    verdict = verdict_on(
-        tmp_path, Plan(0, Shape(workers=2, cores=2, relays=2), steps), sandboxed=False
-    )
+    verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, relays=2), steps), sandboxed=False)
     assert {name: verdict.violations[name][:3] for name in verdict.broken} == {}
     assert len(verdict.costs) == len(steps)
     assert verdict.evidence["rows relayed"] > 0

@@ -55,7 +55,7 @@ def test_a_slow_node_is_left_alone_while_the_others_need_it():
     assert watch(FaultDetector(), range(9), b={"is_whole": False}, c=slow) is None
     detector = FaultDetector()
     assert watch(detector, range(9), c=slow)
-    assert watch(detector, [9], a={"hears": "ac"}, b={"is_whole": False}, c=slow) is None
+    assert watch(detector, [9], a={"hears": "ac"}, c=slow) is None
 
 
 def test_a_link_that_is_cut_one_way_is_named_but_not_on_the_word_of_a_starved_node():

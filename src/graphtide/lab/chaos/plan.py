@@ -22,7 +22,7 @@ OVERLAP_CHANCE = 0.35
 RELAY_CHANCE = 0.3  # where there are relays, that one takes a fault that any node could
 # Short, so that faults meet snapshots and trimming; long, so that damage is not soon trimmed away.
 SNAPSHOT_INTERVALS_S = (30.0, 2.0, 2.0)
-CORES = (2, 3)  # of each worker, so that faults meet threads
+CORES = (2, 3, 2, 1)  # of each worker: faults must meet threads, and a worker that has no helpers
 
 
 class Role(Enum):
