@@ -103,7 +103,7 @@ def test_nobody_is_blamed_while_the_replica_keeps_up_or_for_peers_that_are_down(
     assert diagnose(lonely, [WAITING], [WAITING], []) is None  # they have come back
 
 
-def course(faults, takeovers=None, lag_s=5.0, workers=8):
+def course(faults, takeovers=None, lag_s=5.0, workers=8, is_recovering=False):
     """With a diagnosis each second: the seconds in which it is named, and in which it asks.
 
     The replica is fresh in a second whose diagnosis is `WELL`.
@@ -112,7 +112,8 @@ def course(faults, takeovers=None, lag_s=5.0, workers=8):
     for second, fault in enumerate(faults):
         if cause := (takeovers or {}).get(second):
             verdict.note_takeover(cause, second)
-        verdict.note(*((None, 0.1) if fault is WELL else (fault, lag_s)), second)
+        noted = (None, 0.1) if fault is WELL else (fault, lag_s)
+        verdict.note(*noted, second, is_recovering=is_recovering)
         named += [second] * bool(verdict.fault)
         asked += [second] * verdict.wants_replacing
     return named, asked
@@ -128,6 +129,13 @@ def test_a_fault_has_to_last_and_to_make_rows_stale():
     assert course([LOSSY] * 7, lag_s=1.5) == ([2, 3, 4, 5, 6], [])
     assert course([Fault("overworked", False)] * 7) == ([2, 3, 4, 5, 6], [])
     assert course([LOSSY] * 16, workers=1000)[1] == [15]
+
+
+def test_a_lack_of_cpu_in_a_recovery_has_to_last_longer_than_a_recovery_does():
+    starved = Fault("starved", True)
+    assert course([starved] * 20, is_recovering=True)[1] == []
+    assert course([starved] * 30, is_recovering=True)[1]
+    assert course([LOSSY] * 7, is_recovering=True)[1] == [5, 6]
 
 
 def test_a_missed_diagnosis_only_puts_the_verdict_off():

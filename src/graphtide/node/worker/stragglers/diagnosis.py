@@ -24,6 +24,7 @@ REPLACED_AFTER_S = 5.0
 WORKERS_PER_EXTRA_S = 100  # a takeover costs a large replica more, so it waits longer
 PROBATION_S = 300.0
 PROVEN_AFTER_S = 5.0
+PATIENCE_IN_RECOVERY = 5  # times the usual, for a lack of CPU
 
 _STARVED_SHARE = 0.6  # of the CPU time that it wanted
 _STARVED_CORES = 0.3  # less than this cannot be what holds a replica up
@@ -181,13 +182,20 @@ class Verdict:
             self._probation_s[cause] = now_s + PROBATION_S
             self._stale_s = now_s
 
-    def note(self, fault: Fault | None, lag_s: float, now_s: float) -> None:
-        """Take in a diagnosis, and the worst lag that it was made from."""
+    def note(
+        self, fault: Fault | None, lag_s: float, now_s: float, *, is_recovering: bool = False
+    ) -> None:
+        """Take in a diagnosis, and the worst lag that it was made from.
+
+        In a recovery rows are stale anyway, workers are at different steps, and a takeover would
+        begin it again. So a lack of CPU then counts for less.
+        """
         if lag_s > FRESH_FOR_S:
             self._stale_s = now_s
         elif now_s - self._stale_s >= PROVEN_AFTER_S:
             self._probation_s.clear()
-        self._weigh(fault, now_s)
+        is_doubtful = is_recovering and fault is not None and fault.cause == "starved"
+        self._weigh(fault, now_s, 1 / PATIENCE_IN_RECOVERY if is_doubtful else 1.0)
         if lag_s <= HELD_UP_LAG_S or self._evidence_s < 0:
             self.fault, self._evidence_s, self._is_due = None, 0.0, False
         if fault and self._evidence_s >= NAMED_AFTER_S:
@@ -198,10 +206,10 @@ class Verdict:
         is_worthwhile = fault is not None and fault.is_replaceable and lag_s > FRESH_FOR_S
         self.wants_replacing = self._is_due and is_worthwhile
 
-    def _weigh(self, fault: Fault | None, now_s: float) -> None:
+    def _weigh(self, fault: Fault | None, now_s: float, weight: float) -> None:
         passed_s, self._noted_s = now_s - self._noted_s, now_s
         if fault is None:
             self._evidence_s -= passed_s
         elif self._last:
-            self._evidence_s = min(self._evidence_s + passed_s, self._patience_s)
+            self._evidence_s = min(self._evidence_s + weight * passed_s, self._patience_s)
         self._last = fault

@@ -121,7 +121,7 @@ class StragglerWatch:
         vitals = replace(vitals, links=len(found), bad_links=len(bad), link_trouble=commonest)
         self._vitals, named = vitals, self.verdict.fault
         fault = await self._diagnose_sparingly(bad)
-        self.verdict.note(fault, vitals.lag_s, time.monotonic())
+        self.verdict.note(fault, vitals.lag_s, time.monotonic(), is_recovering=vitals.is_recovering)
         if self.verdict.fault and not named:
             cause = self.verdict.fault.describe(self._own.node)
             logger.warning("the replica is held up by %s: %s", cause, vitals)
