@@ -2,6 +2,8 @@
 
 One file for each decision: the problem, the options and their numbers, the choice, and what we got
 wrong. Figures are as measured at the time. Current ones are in [performance](../docs/performance.md).
+Entries from before [the threaded worker](one-graph-for-all-cores.md) describe the code at `86ecb11`, where
+the scripts that they name can still be found.
 
 **Before we began**
 

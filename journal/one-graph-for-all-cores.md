@@ -66,7 +66,16 @@ We also tried making more vertices hubs at width 64, so that reads need not fold
 | 64 | 138,000 | 4,592 | 0.6 | 8.6 |
 | 32 | 433,000 | 4,889 | 0.4 | 11.9 |
 
-The windows lose about what the reads gain, and it takes more memory, so 256 stayed.
+The windows lose about what the reads gain, and it takes more memory, so we kept 256. That was wrong, since
+it compared means. On the whole rig, folding wide rows kept each connection so busy that reads queued:
+
+| width 128, `steady` at 24,000 updates/s | read p50 | p99 | visible p99 | the worker's cores | its peak memory |
+|---|---|---|---|---|---|
+| hubs above 256 arcs | 8.1 ms | 36.2 ms | 0.84 s | 3.79 | 8.3 GiB |
+| above 64 | 4.3 | 8.8 | 0.99 | 3.73 | 12.4 |
+
+So the threshold is now 128 from width 64, and 64 from width 128 (`dda1297`). Much of the extra memory is the
+segments' bounds, which are laid out like the whole pool of lists, and get finer with the threshold.
 
 ## A worker of one core
 
