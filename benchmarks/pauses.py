@@ -30,6 +30,7 @@ from graphtide.graph.hubs import SPREAD
 from graphtide.graph.lists import Arcs, Lists
 from graphtide.graph.partition import HUB_ORDER
 from graphtide.graph.snapshots import restore
+from graphtide.graph.unspreading import edges_of, follow_list, keep_gathered
 from graphtide.lab.bench.marketplace import SHARE_EDGES, SHARE_VERTICES
 from graphtide.model.files import load_model, stand_in
 from graphtide.model.threads import Pool
@@ -170,6 +171,24 @@ def spreading(rig):
         )
 
 
+def unspreading(rig):
+    """The largest hubs that may leave. The worker keeps their edges before it spreads them."""
+    graph = rig.worker.graph
+    hubs = graph.hubs.vertices.array[graph.hubs.owned]
+    hubs = hubs[(graph.flags[hubs] & SPREAD == 0) & (graph.lists.lengths(hubs) <= 1 << 15)]
+    for ids in graph.ids[hubs[graph.lists.lengths(hubs).argsort()[-3:]]][:, np.newaxis]:
+        edges, listed = edges_of(graph, ids), graph.spread_list.with_vertices(ids).with_leaving(ids)
+        rig.window(
+            "a window that spreads it", partial(follow_list, graph, listed, is_symmetric=True)
+        )
+        with timed("keeping its gathered edges"):
+            keep_gathered(graph, edges)
+        left = listed.without_leaving()
+        rig.window(
+            "a window in which it leaves", partial(follow_list, graph, left, is_symmetric=True)
+        )
+
+
 def index_growth(rig):
     """Strangers fill the table to its limit, untimed. Then it grows as windows add more."""
     graph = rig.worker.graph
@@ -189,7 +208,8 @@ def index_growth(rig):
 
 
 CHORES = {
-    each.__name__: each for each in (audits, snapshots, dumps, spreading, list_growth, index_growth)
+    each.__name__: each
+    for each in (audits, snapshots, dumps, spreading, unspreading, list_growth, index_growth)
 }
 
 

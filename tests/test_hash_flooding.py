@@ -17,7 +17,9 @@ from graphtide.dataflow.worker import Tuning
 from graphtide.graph import blocks, index
 from graphtide.graph.lists import Arcs
 from graphtide.graph.partition import Partition
+from graphtide.graph.spread import SpreadList
 from graphtide.lab.simulator.trial import Setup, Trial
+from graphtide.log.registry import Entry
 from graphtide.model.compiling import uncompiled
 from graphtide.node.worker.spreading import keep_listing
 
@@ -95,8 +97,8 @@ def test_in_the_dataflow(monkeypatch):
 
 def test_in_the_spread_list(monkeypatch):
     refuse_to_hash_ids(monkeypatch)
-    registry = AsyncMock(get=AsyncMock(return_value=(IDS[:400].tobytes(), 1)))
-    spreading = SimpleNamespace(wanted=IDS[300:], known=IDS[:400])
+    registry = AsyncMock(get=AsyncMock(return_value=Entry(IDS[:400].tobytes(), 1)))
+    spreading = SimpleNamespace(wanted=IDS[300:], known=SpreadList(IDS[:400]))
 
     async def list_once():
         learned = asyncio.get_running_loop().create_future()

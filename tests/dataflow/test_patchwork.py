@@ -25,17 +25,21 @@ class Resized(Trial):
             partitions = overlapping(index, setup.workers, len(old._images))
             images = [self._chance.choice(old._images[each]) or empty for each in partitions]
             patches = [patch_of(image, index, setup.workers, setup.partitioner) for image in images]
+            if setup.unspreads:  # as a node does
+                patches = [patch.under(old._spread_list) for patch in patches]
             starts[:] = [Patchwork.sew(patches, partitions, len(old._images), setup.partitioner)]
             self.replica.replace(index, starts[0])
             while len(self.replica.log.batches) < starts[0].whole_at:
                 self._append()
 
 
-def resize(seed: int, partitioner: Partitioner = UNKEYED) -> None:
+def resize(seed: int, partitioner: Partitioner = UNKEYED, unspreads: bool = False) -> None:
     chance = random.Random(seed)
     before, after = chance.sample((1, 2, 3, 4, 5, 7), 2)
     setup = replace(Setup.draw(seed), workers=before, batches=20, windows_per_batch=3)
     setup = replace(setup, partitioner=partitioner)
+    if unspreads:
+        setup = replace(setup, unspreads=True, tuning=setup.tuning._replace(giant_length=16))
     old = Trial(seed, replace(setup, crashes=0))
     old.run()
     Resized(seed, replace(setup, workers=after), old).run()
@@ -49,6 +53,11 @@ def test_any_size_can_be_cut_from_any_other():
 def test_the_same_holds_with_a_partitioning_key():
     for seed in SEEDS[:8]:
         resize(seed, Partitioner.seeded(seed))
+
+
+def test_the_same_holds_while_vertices_leave_the_spread_list():
+    for seed in SEEDS[:6]:
+        resize(seed, unspreads=True)
 
 
 def test_the_trials_need_removals_to_search_lists_that_are_not_symmetric(monkeypatch):

@@ -21,6 +21,7 @@ from graphtide.dataflow.ports import UNLIMITED
 from graphtide.dataflow.serving import reader
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.graph import unspreading
 from graphtide.graph.blocks import MAX_LENGTH, NUMBER_SHIFT, START_SHIFT, order_of
 from graphtide.graph.changes import Changes
 from graphtide.graph.hubs import Hubs
@@ -42,6 +43,9 @@ STREAMED = replace(DELTAS, vertices=200, tuning=Tuning(4, 1e9), has_flood=False)
 # Only among many numbers do keys collide, and get pushed out of their segments.
 CROWDED = replace(DELTAS, workers=1, vertices=600, batches=40, has_flood=False)
 SWEPT = replace(DELTAS, vertices=600)  # some of which come after the ids that a sweep releases
+UNSPREAD = replace(
+    SPREAD, batches=60, crashes=4, windows_per_batch=3, unspreads=True, has_flood=False
+)
 INTERRUPTED = replace(
     STREAMED, batches=60, crashes=60, fatal_fraction=0, windows_per_batch=4, cores=2
 )
@@ -166,6 +170,18 @@ def cut_the_edges_that_stay_with_their_owner(cut, graph, spread, changes, is_sym
     del graph._search_for_arcs_from
 
 
+def let_gathered_edges_go_stale(apply, graph, *given, **named):
+    gathered, graph.gathered = graph.gathered, None
+    apply(graph, *given, **named)
+    graph.gathered = gathered
+
+
+def keep_the_edges_of_listed_neighbours(hand_over, graph, mirrors, changes):
+    graph.change_arcs = lambda *_: None
+    hand_over(graph, mirrors, changes)
+    del graph.change_arcs
+
+
 def send_a_slice_without_its_last_row(compute_order, layer, vertices, thread):
     return Order.of(compute_order(layer, vertices, thread).vertices[:-1])
 
@@ -212,7 +228,9 @@ def drop_records_from_beyond_the_window(release, router, after, end):
     return due
 
 
-@pytest.mark.parametrize("setup", [DELTAS, SCANS, SPREAD, STREAMED, CROWDED, SWEPT, INTERRUPTED])
+@pytest.mark.parametrize(
+    "setup", [DELTAS, SCANS, SPREAD, STREAMED, CROWDED, SWEPT, UNSPREAD, INTERRUPTED]
+)
 def test_the_trials_pass_without_a_bug(setup):
     for seed in SEEDS:
         Trial(seed, setup).run()
@@ -239,6 +257,8 @@ def test_the_trials_pass_without_a_bug(setup):
         (Reader, "publish", keep_the_memo_when_editions_wrap_around, DELTAS),
         (Partition, "_cut", leave_a_spread_vertex_its_edges, SPREAD),
         (Partition, "_cut", cut_the_edges_that_stay_with_their_owner, SPREAD),
+        (Partition, "apply", let_gathered_edges_go_stale, UNSPREAD),
+        (unspreading, "_hand_over", keep_the_edges_of_listed_neighbours, UNSPREAD),
         (Layer, "_compute_order", send_a_slice_without_its_last_row, STREAMED),
         (Multicast, "send", send_differences_to_workers_that_are_introduced, DELTAS),
         (Multicast, "send", send_differences_after_an_interruption, INTERRUPTED),

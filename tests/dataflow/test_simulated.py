@@ -31,6 +31,23 @@ def test_random_trials_are_exact_and_reach_every_mechanism(first_seed):
     assert events["images in slices"] > 0
 
 
+def unspreading(seed):
+    setup = Setup.draw(seed)
+    tuning, workers = setup.tuning._replace(giant_length=16), min(setup.workers, 5)
+    return replace(
+        setup, workers=workers, tuning=tuning, batches=40, windows_per_batch=3, unspreads=True
+    )
+
+
+def test_vertices_leave_the_spread_list_amid_crashes():
+    events = Counter()
+    for seed in range(300, 310):
+        trial = Trial(seed, unspreading(seed))
+        trial.run()
+        events += trial.events
+    assert min(events[name] for name in ("unspread", "crashes", "pauses")) > 0
+
+
 @pytest.mark.parametrize("workers", range(1, 17))
 def test_any_number_of_workers(workers):
     Trial(workers, replace(DELTAS_ONLY, workers=workers)).run()

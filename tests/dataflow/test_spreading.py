@@ -6,6 +6,7 @@ import pytest
 from graphtide import Op
 from graphtide.dataflow import spreading
 from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.graph.spread import Outdated, SpreadList
 from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, save_chain
 from graphtide.model.steps import Aggregate, Chain
@@ -74,6 +75,64 @@ def test_a_small_hub_is_asked_for_when_it_is_busy():
     assert not len(owner_of(replica, 0).spreading.wanted)
     write(replica, np.repeat([Op.REMOVE_EDGE, Op.ADD_EDGE] * 2, 400), np.tile(buyers, 4), 0)
     assert owner_of(replica, 0).spreading.wanted.tolist() == [0]
+
+
+def test_a_vertex_may_leave_only_once_it_is_small_and_has_long_been_quiet():
+    replica = Replica(MODEL, 2, 0, Tuning(giant_length=1600, quiet_windows=3))
+    judge, churning = replica.workers[0].spreading, np.repeat([Op.ADD_EDGE, Op.REMOVE_EDGE], 30)
+    write(replica, Op.ADD_EDGE, IDS[10:1010], 0)  # no giant, but not small either
+    write(replica, Op.ADD_EDGE, IDS[10:110].repeat(2), np.tile([1, 2], 100))
+    spread(replica, [0, 1, 2])
+    assert judge.unwanted.tolist() == []
+    for _ in range(3):
+        write(replica, churning, np.tile(IDS[-30:], 2), 1)  # not busy, but not quiet either
+    assert judge.unwanted.tolist() == [2]
+    for expected in ([2], [2], [1, 2]):
+        write(replica, Op.REMOVE_EDGE, 2**62, 2**62)
+        assert judge.unwanted.tolist() == expected
+
+
+def test_a_leaving_vertex_that_is_busy_again_is_asked_to_stay():
+    replica = Replica(MODEL, 2, 0, Tuning(giant_length=1600))
+    leaving = SpreadList(np.array([0, 1])).with_leaving(np.array([0, 1]))
+    spread(replica, leaving.pack())
+    write(replica, Op.ADD_EDGE, IDS[10:400], 1)
+    assert leaving.with_vertices(replica.workers[0].spreading.wanted).leaving.tolist() == [0]
+
+
+def test_snapshots_from_before_and_after_vertices_left_can_be_mixed():
+    replica, plain, images = marketplace(workers=3), marketplace(workers=3), []
+    listed = SpreadList(np.array([1, 0, 2, 3]))
+    leaving = listed.with_leaving(np.array([1, 2]))
+    left = leaving.without_leaving()
+    for each in (listed, leaving, left, left.with_vertices(np.array([1]))):
+        spread(replica, each.pack())
+        for one in (replica, plain):
+            write(one, Op.ADD_EDGE, [0, 1, 2, 0, 7, 3], [1, 2, 0, 0, 1, 2])
+        images.append([worker.image() for worker in replica.workers])
+    right = read(plain, IDS).tobytes()
+    assert [report.digest for report in audit(replica)] == [
+        report.digest for report in audit(plain)
+    ]
+    for ages in np.ndindex(3, 3, 3):
+        for index, age in enumerate(ages):
+            replica.replace(index, images[1 + age][index])
+        replica.run_until_quiet()
+        assert read(replica, IDS).tobytes() == right
+    owner = owner_of(replica, 2).index
+    assert images[0][owner].lacks_edges_for(left)
+    replica.replace(owner, images[0][owner])
+    with pytest.raises(Outdated):
+        replica.run_until_quiet()
+
+
+def test_no_snapshot_is_saved_that_is_whole_only_if_a_vertex_does_leave():
+    """Its worker missed that vertex 0 left, and was listed again behind vertex 1."""
+    replica = marketplace()
+    spread(replica, [0])
+    image, again = owner_of(replica, 0).image(), SpreadList(np.array([1, 0]), edits=2)
+    assert image.may_be_saved(again._replace(ids=np.array([0, 1])))
+    assert not image.may_be_saved(again.with_leaving(np.array([1])))
 
 
 def test_snapshots_from_before_between_and_after_listings_can_be_mixed():

@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from graphtide.graph.spread import LONGEST_LIST
 from graphtide.log import garbage, spread
 from graphtide.log.garbage import (
     RELAY_ABSENCE_S,
@@ -107,7 +108,7 @@ def test_relays_that_left_or_died_are_deleted_and_one_that_was_cut_off_returns(c
 
 def test_the_spread_list_stops_at_its_bound(cluster):
     async def scenario(registry):
-        ids = np.arange(spread.LONGEST_LIST + 1)
+        ids = np.arange(LONGEST_LIST + 1)
         await spread.extend_spread_list(registry, ids[:-2])
         for _ in range(2):
             assert (await spread.extend_spread_list(registry, ids[-3:])).tolist() == ids[

@@ -24,7 +24,7 @@ from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore, take_image
-from graphtide.graph.spread import Seniority
+from graphtide.graph.spread import Outdated, Seniority, SpreadList
 from graphtide.log.asking import newest_position
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed
@@ -36,7 +36,7 @@ from graphtide.log.registry import Description, Registry, read_description
 from graphtide.log.snapshots import encoding
 from graphtide.log.snapshots.catalogue import Catalogue
 from graphtide.log.snapshots.saving import Snapshots, open_storage
-from graphtide.log.spread import extend_spread_list
+from graphtide.log.spread import read_spread_list
 from graphtide.protocol.arrow import embedding_column
 
 MANIFEST, MODEL = "backup.json", "model.safetensors"
@@ -99,15 +99,14 @@ async def _attempt_patiently(
             )
             attempt = _Attempt(log, description, replica, spill, draft, patience_s)
             try:
-                position, seniority = await attempt.copy(token, progress)
-            except Trimmed as error:
+                position, listed = await attempt.copy(token, progress)
+                for partition in range(replica.workers):
+                    await asyncio.to_thread(attempt.convert, partition, listed)
+                    done = (partition + 1) / replica.workers
+                    progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * done)
+            except (Trimmed, Outdated) as error:
                 logger.warning("beginning again: %s", error)
                 continue
-            for partition in range(replica.workers):
-                await asyncio.to_thread(attempt.convert, partition, seniority)
-                progress(
-                    _COPYING_FRACTION + (1 - _COPYING_FRACTION) * (partition + 1) / replica.workers
-                )
         limit = description.schema.feature_limit
         return Manifest(position=position, model=replica.model, feature_limit=limit)
     raise ClusterError("the log is written and trimmed faster than one process can read it")
@@ -121,7 +120,7 @@ class _Attempt(NamedTuple):
     draft: Path
     patience_s: float
 
-    async def copy(self, token: str, progress: Callable[[float], None]) -> tuple[int, Seniority]:
+    async def copy(self, token: str, progress: Callable[[float], None]) -> tuple[int, SpreadList]:
         """Fetch all that is needed. Returns the position reached, and the spread list by then."""
         async with asyncio.timeout(self.patience_s):
             listed = await Catalogue(Registry(self.log), self.replica.layout).snapshots()
@@ -142,9 +141,9 @@ class _Attempt(NamedTuple):
             copying.cancel()
         return position, copying.result()[1]
 
-    def convert(self, partition: int, seniority: Seniority) -> None:
-        """Replace the copy of a snapshot by Parquet files."""
-        image = encoding.decode(np.fromfile(self._copy_of(partition), np.uint8).data)
+    def convert(self, partition: int, listed: SpreadList) -> None:
+        """Replace the copy of a snapshot by Parquet files. Raises `Outdated`."""
+        image = encoding.decode(np.fromfile(self._copy_of(partition), np.uint8).data).under(listed)
         self._copy_of(partition).unlink()
         later = self.spill.read_in_order(partition, after=image.position)
         if len(later.records):
@@ -153,13 +152,14 @@ class _Attempt(NamedTuple):
             restore(graph, image)
             graph.apply(*later)
             image = take_image(graph, image.position)
-        for name, table in (("vertices", _vertices(image)), ("edges", _edges(image, seniority))):
+        edges = _edges(image, Seniority(listed.ids))
+        for name, table in (("vertices", _vertices(image)), ("edges", edges)):
             path = self.draft / name / f"{partition:05}.parquet"
             pq.write_table(table, path, _ROW_GROUP_ROWS, write_page_checksum=True)
 
     async def _copy_snapshots(
         self, token: str, oldest: int, progress: Callable[[float], None]
-    ) -> tuple[int, Seniority]:
+    ) -> tuple[int, SpreadList]:
         """Returns a position and a spread list that none of the snapshots is ahead of."""
         registry = Registry(self.log)
         storage = open_storage(registry, self.description.storage, token)
@@ -171,8 +171,8 @@ class _Attempt(NamedTuple):
             await asyncio.to_thread(self._keep, partition, image)
             progress(_COPYING_FRACTION * (partition + 1) / self.replica.workers)
         async with asyncio.timeout(self.patience_s):
-            seniority = Seniority(await extend_spread_list(registry, np.zeros(0, np.int64)))
-            return await newest_position(self.log), seniority
+            listed = await read_spread_list(registry)
+            return await newest_position(self.log), listed
 
     def _keep(self, partition: int, image: Image) -> None:
         with self._copy_of(partition).open("wb") as file:

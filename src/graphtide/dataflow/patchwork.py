@@ -14,6 +14,7 @@ from graphtide.dataflow.exchange.routing import Routed, merge
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.records import OP_SHIFT, POSITION_SHIFT, TAG_MASK, VERTEX, ops_of, positions_of
+from graphtide.graph.spread import SpreadList
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Op
@@ -49,7 +50,13 @@ class Patchwork(NamedTuple):
     def sew(
         cls, patches: Sequence[Image], partitions: range, old_workers: int, partitioner: Partitioner
     ) -> Self:
-        """Join what `patch_of` gave for each of these old partitions."""
+        """Join what `patch_of` gave for each of these old partitions. Raises `Outdated`."""
+        newest = max(
+            (SpreadList.unpack(patch.spread_ids) for patch in patches), key=lambda it: it.version
+        )
+        is_gathered = all(
+            SpreadList.unpack(patch.under(newest).spread_ids).is_gathered for patch in patches
+        )
         positions = np.zeros(old_workers, np.int64)
         positions[partitions] = [patch.position for patch in patches]
         offsets = np.cumsum([0, *(len(patch.neighbour_ids) for patch in patches[:-1])])
@@ -62,7 +69,7 @@ class Patchwork(NamedTuple):
             lengths=np.concatenate([patch.lengths for patch in patches]),
             neighbour_ids=np.concatenate([patch.neighbour_ids for patch in patches]),
             entries=entries,
-            spread_ids=max((patch.spread_ids for patch in patches), key=len),
+            spread_ids=newest._replace(is_gathered=is_gathered).pack(),
         )
         return cls(image, positions, partitioner)
 

@@ -12,6 +12,7 @@ from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.exchange.tables import announcement, by_worker, scatter
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Feed, Round
 from graphtide.dataflow.recovery import Trust
+from graphtide.graph.spread import EDITS_SHIFT
 
 _NO_MARK = Audit(-1, 0, 0)
 
@@ -21,8 +22,10 @@ class Standing(NamedTuple):
 
     trust: Trust
     is_dense: bool  # whether its last window ended with a dense pass
-    spread_length: int  # how much of the spread list it knows
     dump_ticket: int
+    spread_version: int  # of the newest spread list that it knows
+    spread_edits: int  # of the one that it has routed by
+    must_gather: bool  # the edges of vertices that are leaving that list
 
 
 class Plan(NamedTuple):
@@ -34,7 +37,9 @@ class Plan(NamedTuple):
     tops_up: bool  # whether to take in more before the layers run
     dump_ticket: int
     trusts: list[int]  # by worker
-    spread_lengths: list[int]  # by worker
+    spread_versions: list[int]  # by worker
+    routes_again: bool  # as some worker has yet to follow an edit of the spread list
+    gathers: bool  # only while all graphs are at one position
 
 
 def agree(
@@ -45,7 +50,9 @@ def agree(
     own = announcement(grid, reach, is_behind, *standing, *mark)
     announced, *routed = yield from scatter(grid, own, *router.route(feed, reach))
     router.hold(*routed)
-    reaches, behind, trusts, dense, spread_lengths, tickets, *marks = by_worker(announced)
+    reaches, behind, trusts, dense, tickets, versions, edits, must_gather, *marks = by_worker(
+        announced
+    )
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log
     return Plan(
@@ -55,7 +62,9 @@ def agree(
         tops_up=(all(dense) or min(trusts) < Trust.EVERYTHING) and mark.position != end,
         dump_ticket=max(tickets),
         trusts=trusts,
-        spread_lengths=spread_lengths,
+        spread_versions=versions,
+        routes_again=min(edits) < max(versions) >> EDITS_SHIFT,
+        gathers=any(must_gather) and min(trusts) == Trust.EVERYTHING,
     )
 
 

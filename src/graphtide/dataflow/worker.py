@@ -28,7 +28,7 @@ from graphtide.dataflow.progress import Plan, Standing, agree
 from graphtide.dataflow.recovery import Trust, introduce_to_newcomers, newcomers
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import MEMO_BYTES, View
-from graphtide.dataflow.spreading import Spreading
+from graphtide.dataflow.spreading import QUIET_WINDOWS, Spreading
 from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
@@ -50,6 +50,7 @@ class Tuning(NamedTuple):
     memo_bytes: int = MEMO_BYTES  # for each core
     most_direct: int = MOST_DIRECT  # workers; the same for all of a replica
     giant_length: int | None = None  # by default, according to the number of workers
+    quiet_windows: int = QUIET_WINDOWS
     hash_key: int | None = None  # of hubs' lists; by default, a secret one
 
 
@@ -96,7 +97,10 @@ class Worker:
             hash_key=tuning.hash_key,
         )
         self.spreading = Spreading(
-            self.grid, self.graph, tuning.giant_length or giant_length(workers)
+            self.grid,
+            self.graph,
+            tuning.giant_length or giant_length(workers),
+            tuning.quiet_windows,
         )
         self.position = image.position if image else 0
         self._unrestored = image
@@ -184,16 +188,18 @@ class Worker:
         self.image()  # the allocator keeps what this frees, for the first snapshot
 
     def window(self, feed: Feed) -> Iterator[Round]:
-        """Take in as much of the log as every worker has ready."""
+        """Take in as much of the log as every worker has ready. It may raise `Outdated`."""
         plan = yield from self._agree(feed)
         if self._trust is not Trust.MIRRORS:  # all have what they were sent, or will get every row
             self._changes = Changes()
-        if plan.end == self._agreed_to and not self.recovering:
+        is_idle = plan.end == self._agreed_to and not (self.recovering or plan.routes_again)
+        if not is_idle:
+            self.on_phase("apply")
+            plan = yield from self._follow_spread_list(feed, plan)
+        if plan.gathers:
+            yield from self.spreading.gather()
+        if is_idle:
             return
-        self.on_phase("apply")
-        yield from self.spreading.adopt(
-            plan.spread_lengths, self._changes, is_symmetric=not self._patchwork
-        )
         self._advance_graph(feed, plan.end)
         passed = plan.mark
         if plan.tops_up:
@@ -223,8 +229,8 @@ class Worker:
 
     def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
         self.on_phase("route")
-        is_dense, spread_length = self.layers[-1].hubs.is_dense, len(self.spreading.known)
-        standing = Standing(self._trust, is_dense, spread_length, self.dump_ticket)
+        is_dense = self.layers[-1].hubs.is_dense
+        standing = Standing(self._trust, is_dense, self.dump_ticket, *self.spreading.announce())
         audit, self._audit = self._audit, None
         agreeing = agree(self.grid, feed, self._router, standing)
         plan = yield from carrying(agreeing, *(audit.exchanges() if audit else ()))
@@ -232,6 +238,17 @@ class Worker:
             self.audits.append(audit.report)
             self._is_refuted = audit.report.has_findings and self._trust is not Trust.REFUTED
         self._trust, self.dump_ticket = self._trust.among(plan.trusts), plan.dump_ticket
+        return plan
+
+    def _follow_spread_list(self, feed: Feed, plan: Plan) -> Generator[Round, None, Plan]:
+        is_symmetric = not self._patchwork
+        yield from self.spreading.adopt(
+            plan.spread_versions, self._changes, is_symmetric=is_symmetric
+        )
+        if plan.routes_again:
+            self._router.rewind(self._agreed_to)
+            plan = yield from self._agree(feed)
+            self.on_phase("apply")
         return plan
 
     def _advance_graph(self, feed: Feed, end: int) -> None:

@@ -34,7 +34,7 @@ from graphtide.graph.records import (
     outlast_removals,
 )
 from graphtide.graph.rows import Rows
-from graphtide.graph.spread import LONGEST_LIST, Seniority
+from graphtide.graph.spread import LONGEST_LIST, Seniority, SpreadList, are_among
 from graphtide.model.compiling import kernel
 from graphtide.model.lanes import padded, prefetch
 from graphtide.model.threads import Pool, Work, claims
@@ -88,6 +88,8 @@ class Partition:
         self.hubs = Hubs(self.lists, self._columns[0], self.pool, hash_key)
         self.seniority = Seniority(np.zeros(0, np.int64))
         self.spread_owned: Int64s = np.zeros(0, np.int64)  # numbers, in the order of the list
+        self.leaving, self.edits = self.spread_owned, 0  # of the spread list
+        self.gathered: Partition | None = None  # with all edges of the owned vertices in `leaving`
         self.owned_count = self._swept_to = 0
         # Each is told of vertices before their lists or features change. While there is any, no
         # number is released.
@@ -108,6 +110,11 @@ class Partition:
     def vertices(self) -> Vertices:
         """The vertices as kernels see them, until one is added."""
         return Vertices._make(column.array for column in self._columns)
+
+    @property
+    def spread_list(self) -> SpreadList:
+        """The one that the partition goes by."""
+        return SpreadList(self.seniority.ids, self.leaving, self.edits, self.gathered is not None)
 
     def owned(self, wanted: Callable[[Int64s], Bools] | None = None) -> Int64s:
         """The numbers of the vertices that are owned here, in order: all, or those `wanted`."""
@@ -169,25 +176,11 @@ class Partition:
         `features` has a row for each record that sets them. Lists are not symmetric while they come
         from snapshots at different positions.
         """
-        changes, count = changes or Changes(), len(records)
-        ends = np.empty(2 * count, np.int64)
-        unknown, sets_features = np.empty(2 * count, np.bool_), np.empty(count, np.bool_)
-        found = (self.index.table, records, ends, unknown, sets_features)
-        if any(self.pool.share(count, _RECORDS_AT_ONCE, _find_ends, *found)):
-            # Removing vertices first comes to the same, if what they would have undone is skipped.
-            ops = ops_of(records)
-            removals = np.flatnonzero(ops == Op.REMOVE_VERTEX)
-            self._remove_vertices(records[removals, VERTEX], changes, is_symmetric)
-            lasting = outlast_removals(records, ops <= Op.REMOVE_EDGE, removals)
-            self.apply(records[lasting], features[lasting[sets_features]], changes)
-            return
-        if (missing := np.flatnonzero(unknown)).size:
-            # A removal gives out no number. With number 0 it finds nothing to remove.
-            ids = records[missing >> 1, missing & 1]
-            self.add_vertices(ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE])
-            ends[missing] = self.index.find(ids)
-        self._set_features(ends.take(2 * np.flatnonzero(sets_features)), features)
-        self._change_edges(records, ends, changes)
+        if self.gathered:
+            ops, is_leaving = ops_of(records), are_among(records[:, VERTEX], self.leaving)
+            is_due = (ops == Op.REMOVE_VERTEX) | (is_leaving & (ops <= Op.REMOVE_EDGE))
+            self.gathered.apply(records[is_due], features[:0], is_symmetric=False)
+        self._apply(records, features, changes or Changes(), is_symmetric)
 
     def spread(self, ids: Int64s, changes: Changes, *, is_symmetric: bool = True) -> None:
         """Append these vertices to the spread list, and keep only what it assigns here."""
@@ -201,6 +194,13 @@ class Partition:
             self.spread_owned = np.append(self.spread_owned, owned)
             changes.introduce(owned, np.arange(self.workers)[:, np.newaxis])
             self._cut(owned, changes, is_symmetric)
+
+    def change_arcs(self, arcs: Arcs, changes: Changes) -> None:
+        """Change lists, and note it. The caller keeps them symmetric."""
+        for watcher in self.watchers:
+            watcher(arcs.vertices)
+        self.lists.change(arcs)
+        changes.note_arcs(self.hubs.arcs_into(arcs), _LEAST_ARCS_KEPT + self.lists.copies // 32)
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
         """Before the layers run: bring `hubs` up to date, and complete `changes`."""
@@ -235,6 +235,29 @@ class Partition:
         self.flags[numbers], self.hubs.sources.array[numbers] = 0, False
         self.index.release(numbers)
 
+    def _apply(
+        self, records: Int64s, features: Float32s, changes: Changes, is_symmetric: bool
+    ) -> None:
+        count = len(records)
+        ends = np.empty(2 * count, np.int64)
+        unknown, sets_features = np.empty(2 * count, np.bool_), np.empty(count, np.bool_)
+        found = (self.index.table, records, ends, unknown, sets_features)
+        if any(self.pool.share(count, _RECORDS_AT_ONCE, _find_ends, *found)):
+            # Removing vertices first comes to the same, if what they would have undone is skipped.
+            ops = ops_of(records)
+            removals = np.flatnonzero(ops == Op.REMOVE_VERTEX)
+            self._remove_vertices(records[removals, VERTEX], changes, is_symmetric)
+            lasting = outlast_removals(records, ops <= Op.REMOVE_EDGE, removals)
+            self._apply(records[lasting], features[lasting[sets_features]], changes, is_symmetric)
+            return
+        if (missing := np.flatnonzero(unknown)).size:
+            # A removal gives out no number. With number 0 it finds nothing to remove.
+            ids = records[missing >> 1, missing & 1]
+            self.add_vertices(ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE])
+            ends[missing] = self.index.find(ids)
+        self._set_features(ends.take(2 * np.flatnonzero(sets_features)), features)
+        self._change_edges(records, ends, changes)
+
     def _set_features(self, numbers: Int64s, features: Float32s) -> None:
         rows = np.empty((len(numbers), padded(self.width)), np.float32)
         np.add(features, np.float32(0), out=rows[:, : self.width])  # which leaves no negative zero
@@ -251,23 +274,17 @@ class Partition:
         self.pool.share(len(records), _RECORDS_AT_ONCE, _place, *placing)
         if has_mirrors:
             changes.introduced.append(pairs.take(np.flatnonzero(pairs != 0)))
-        self._change_arcs(arcs, changes)
-
-    def _change_arcs(self, arcs: Arcs, changes: Changes) -> None:
-        for watcher in self.watchers:
-            watcher(arcs.vertices)
-        self.lists.change(arcs)
-        changes.note_arcs(self.hubs.arcs_into(arcs), _LEAST_ARCS_KEPT + self.lists.copies // 32)
+        self.change_arcs(arcs, changes)
 
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
         numbers = distinct(self.index.find(ids))
         if not is_symmetric:
             every = np.flatnonzero(self.lists.heads)
-            self._change_arcs(self._search_for_arcs_from(numbers, every).negated(), changes)
+            self.change_arcs(self._search_for_arcs_from(numbers, every).negated(), changes)
         arcs_before = self.lists.lengths(numbers).cumsum() // _ARCS_REMOVED_AT_ONCE
         for some in np.split(numbers, np.flatnonzero(np.diff(arcs_before)) + 1):
             inbound = self.lists.arcs(some).negated()
-            self._change_arcs(Arcs.join(inbound, inbound.reversed()), changes)
+            self.change_arcs(Arcs.join(inbound, inbound.reversed()), changes)
         owned = numbers[self.flags[numbers] & OWNED != 0]
         self._set_features(owned, np.zeros((len(owned), self.width), np.float32))
 
@@ -278,13 +295,13 @@ class Partition:
         outranked = listed.select(priorities[listed.vertices] > priorities[listed.neighbours])
         is_here = flags[outranked.neighbours] & OWNED != 0
         dropped = outranked.select(~is_here).negated()
-        self._change_arcs(Arcs.join(dropped, dropped.reversed()), changes)
+        self.change_arcs(Arcs.join(dropped, dropped.reversed()), changes)
         if not is_symmetric:
             # Edges between two owned vertices stay, as the outranked end lists them. A snapshot has
             # them only there.
             found = self._search_for_arcs_from(spread, self.owned())
             staying = found.select(priorities[found.vertices] < priorities[found.neighbours])
-            self._change_arcs(
+            self.change_arcs(
                 Arcs.join(outranked.select(is_here).negated(), staying.reversed()), changes
             )
 

@@ -29,7 +29,8 @@ from graphtide.graph.index import FREE
 from graphtide.graph.lists import Arcs, Filter
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
-from graphtide.graph.spread import LONGEST_LIST
+from graphtide.graph.spread import LONGEST_LIST, SpreadList, are_among
+from graphtide.graph.unspreading import edges_of, follow_list, keep_gathered
 from graphtide.model.compiling import kernel
 from graphtide.model.lanes import prefetch
 from graphtide.model.threads import Pool, Work, claims, fetch_add
@@ -47,11 +48,11 @@ class ImageCopy:
     """All of a partition that cannot be derived. Call `advance` until it gives the image."""
 
     def __init__(self, graph: Partition, position: int) -> None:
-        self._graph, self._vertices, spread = graph, graph.owned(), graph.spread_owned
+        self._graph, self._vertices, self._numbers = graph, graph.owned(), len(graph.ids)
         self._is_left = np.ones(len(self._vertices), np.bool_)
-        self._is_left[self._vertices.searchsorted(spread)] = False
+        self._is_left[self._vertices.searchsorted(graph.spread_owned)] = False
         self._ends = (graph.lists.lengths(self._vertices) * self._is_left).cumsum()
-        lengths, entries = _kept_entries(graph, spread)
+        spread, lengths, entries, more_ids = _spread_lists(graph)
         # Vertices are written in the order in which they are copied, so pages are touched in turn.
         self._written = self._entries_written = 0
         self._image = Image(
@@ -59,10 +60,11 @@ class ImageCopy:
             np.empty(len(self._vertices), np.int64),
             np.empty((len(self._vertices), graph.width), np.float32),
             np.empty(len(self._vertices), np.int64),
-            np.empty(len(graph.ids), np.int64),
+            np.empty(self._numbers + len(more_ids), np.int64),
             np.empty(self._ends[-1:].sum() + len(entries), np.int64),
-            graph.seniority.ids,
+            graph.spread_list.pack(),
         )
+        self._image.neighbour_ids[self._numbers :] = more_ids
         self._write(spread, lengths)[:] = entries
         self._slices = self._copy_in_slices()
         graph.watchers.append(self._copy_before_change)
@@ -82,8 +84,10 @@ class ImageCopy:
             at = stop
             yield None
         # A number that was free may have an id by now. No entry refers to it, so it does no harm.
-        for at in range(0, len(image.neighbour_ids), cells):
-            _copy_on_threads(graph.pool, graph.ids[at:], image.neighbour_ids[at : at + cells])
+        for at in range(0, self._numbers, cells):
+            _copy_on_threads(
+                graph.pool, graph.ids[at:], image.neighbour_ids[: self._numbers][at : at + cells]
+            )
             yield None
         graph.watchers.remove(self._copy_before_change)
         used = slice(self._written)
@@ -130,6 +134,19 @@ def take_image(graph: Partition, position: int) -> Image:
     return image
 
 
+def _spread_lists(graph: Partition) -> tuple[Int64s, Int64s, Int64s, Int64s]:
+    """Owned spread vertices, their lengths and entries, and ids for numbers beyond the graph's."""
+    spread, whole = graph.spread_owned, graph.gathered
+    if whole is None:
+        return spread, *_kept_entries(graph, spread), spread[:0]
+    is_leaving = are_among(graph.ids[spread], graph.leaving)
+    staying, leaving = spread[~is_leaving], spread[is_leaving]
+    lengths, entries = _kept_entries(graph, staying)
+    more_lengths, more_entries = whole.lists.gather(whole.index.find(graph.ids[leaving]))
+    entries = np.append(entries, more_entries + (len(graph.ids) << NUMBER_SHIFT))
+    return np.append(staying, leaving), np.append(lengths, more_lengths), entries, whole.ids
+
+
 def _kept_entries(graph: Partition, spread: Int64s) -> tuple[Int64s, Int64s]:
     """Of spread vertices' arcs, those from outranked vertices can be derived."""
     lengths, entries = graph.lists.gather(spread, Filter(graph.flags, SPREAD, SPREAD))
@@ -155,7 +172,12 @@ def restore(graph: Partition, image: Image) -> None:
 
     _require(all(graph.pool.map(len(vertices), _ROWS_AT_ONCE, copy_features)))
     _fill_lists(graph, image, vertices, number_of)
-    graph.spread(image.spread_ids, Changes(), is_symmetric=False)
+    listed = SpreadList.unpack(image.spread_ids)
+    leaving = listed.leaving[graph.flags[graph.index.find(listed.leaving)] & OWNED != 0]
+    edges = edges_of(graph, leaving)
+    follow_list(graph, listed, Changes(), is_symmetric=False)
+    if listed.is_gathered and len(listed.leaving):
+        keep_gathered(graph, edges)
 
 
 def _require(is_sound: bool) -> None:
@@ -165,12 +187,12 @@ def _require(is_sound: bool) -> None:
 
 def _is_sound(image: Image, pool: Pool) -> bool:
     """Whether every length, index and id is one that kernels may see."""
-    lengths, entries, spread_ids = image.lengths, image.entries, np.sort(image.spread_ids)
+    lengths, entries, listed = image.lengths, image.entries, SpreadList.unpack(image.spread_ids)
     is_named = image.neighbour_ids != FREE
     return bool(
-        min(image.vertex_ids.min(initial=0), spread_ids.min(initial=0)) >= 0
-        and len(spread_ids) <= LONGEST_LIST
-        and np.diff(spread_ids).all()
+        image.vertex_ids.min(initial=0) >= 0
+        and len(distinct(listed.ids)) == len(listed.ids) <= LONGEST_LIST
+        and np.array_equal(listed.with_leaving(listed.leaving).leaving, listed.leaving)
         and image.neighbour_ids.min(initial=0) >= FREE
         and 0 <= lengths.min(initial=0) <= lengths.max(initial=0) <= MAX_LENGTH
         and lengths.sum() == len(entries)

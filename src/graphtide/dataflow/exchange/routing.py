@@ -5,7 +5,8 @@ so an owner that sorts by position, stably, has them in the order of the log. Re
 are for every owner, and come first in their batch: see `graphtide.dataflow.exchange.removals`.
 
 Batches are routed before the window's end is agreed, and so by a spread list that may be about to
-grow. That only adds records, for the owner of an edge's senior end, who drops them.
+grow. That only adds records, for the owner of an edge's senior end, who drops them. After any other
+change of the list they are routed again.
 """
 
 from bisect import bisect_right
@@ -31,6 +32,7 @@ from graphtide.graph.records import (
     ops_of,
     positions_of,
 )
+from graphtide.graph.spread import are_among
 from graphtide.model.compiling import inline, kernel
 from graphtide.model.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -77,8 +79,12 @@ class Router:
     def __init__(self, graph: Partition, positions: Sequence[int]) -> None:
         """`positions` are those of the workers' graphs, which need no record up to there."""
         self._graph, self._positions = graph, np.array(positions)
-        self._routed_to = min(positions)
-        self._held = Routed(np.zeros((0, 3), np.int64), np.zeros((0, graph.width), np.float32))
+        self.rewind(min(positions))
+
+    def rewind(self, position: int) -> None:
+        """Drop what is held, and route the batches after `position` again. All workers must."""
+        self._routed_to = position
+        self._held = Routed(NO_RECORDS, np.zeros((0, self._graph.width), np.float32))
 
     def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
         """What `hold` takes, for each worker, of the batches up to `reach` not yet routed."""
@@ -95,6 +101,8 @@ class Router:
         owners = _owners(joined, graph.workers, graph.partitioner, graph.pool)
         if graph.seniority:  # the owner of an edge's senior end keeps nothing of it
             lead = graph.seniority.ranks(joined.dst) - graph.seniority.ranks(joined.src)
+            if len(graph.leaving):  # unless it is gathering that end's edges
+                lead[are_among(np.where(lead > 0, joined.src, joined.dst), graph.leaving)] = 0
             owners[0, (lead > 0) & (joined.op <= Op.REMOVE_EDGE)] = _NOBODY
             owners[1, lead < 0] = _NOBODY
         tables = _deal(_Addressed(joined, positions, ends, owners), graph.workers, graph.pool)

@@ -32,6 +32,7 @@ class Partials:
     def __init__(self, grid: Grid, graph: Partition, aggregation: Aggregation) -> None:
         self._grid, self._graph, self._aggregation = grid, graph, aggregation
         self._latest = TotalsTable(aggregation)
+        self._vertices = graph.spread_owned  # those that `_latest` has rows for
         state = self._latest.totals._asdict().items()
         fields = [(name, column.dtype, column.shape[1:]) for name, column in state]
         self._message = np.dtype([("id", np.int64), ("sender", np.int64), *fields])
@@ -81,9 +82,20 @@ class Partials:
         places, are_owned = places_in(owned, graph.seniority.ranks(partials["id"].copy()))
         if not are_owned.all() or ((senders < 0) | (senders >= workers)).any():
             raise Garbled("a partial is for a vertex that is not spread from here")
-        self._latest.extend_to(len(owned) * workers)
+        self._follow_list()
         rows: Int64s = places * workers + senders
         return rows
+
+    def _follow_list(self) -> None:
+        """Make room for vertices that have been spread, and close the gaps of those that left."""
+        old, new, workers = self._vertices, self._graph.spread_owned, self._grid.workers
+        if new is not old:
+            self._latest.extend_to(len(new) * workers)
+            _, sources, targets = np.intersect1d(old, new, assume_unique=True, return_indices=True)
+            for column in self._latest.totals:
+                by_vertex = column.reshape(len(column) // workers, workers, column.shape[1])
+                by_vertex[targets] = by_vertex[sources]
+            self._vertices = new
 
 
 @kernel

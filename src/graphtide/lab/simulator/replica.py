@@ -103,6 +103,7 @@ class Replica:
         self.log = Log()
         self.workers = [self._new_worker(index, count, None) for index in range(count)]
         self.stopped: dict[int, bool] = {}  # whether it still sends
+        self.stepping = 0  # the worker of the last step
         self.new_generation()
 
     def new_generation(self) -> None:
@@ -137,7 +138,7 @@ class Replica:
 
     def step(self) -> Worker:
         """Let one worker do one thing, if it can. Returns that worker."""
-        index = self._chance.randrange(len(self.workers))
+        index = self.stepping = self._chance.randrange(len(self.workers))
         runner = self._runners[index]
         if index in self.stopped:
             if self.stopped[index] and runner.sending:

@@ -14,6 +14,7 @@ from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
 from graphtide.graph.snapshots import ImageCopy
+from graphtide.graph.spread import Outdated, SpreadList
 from graphtide.lab.oracle import Oracle
 from graphtide.lab.simulator.models import random_model
 from graphtide.lab.simulator.replica import Replica
@@ -46,6 +47,7 @@ class Setup:
     fatal_fraction: float = 0.7  # of the crashes; the others are pauses, which lose no state
     any_model: bool = False  # or else a GraphSAGE like the stand-in
     partitioner: Partitioner = UNKEYED
+    unspreads: bool = False  # whether vertices also leave the spread list
     cores: int = 1  # with more, real threads take part, and only the answers repeat exactly
 
     @staticmethod
@@ -159,7 +161,8 @@ class Trial:
         self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
         self._copies: dict[Worker, ImageCopy] = {}
         self._chores = random.Random(seed + 0.5)  # apart, so that they leave the schedule alone
-        self._spread_list: list[int] = []
+        self._spread_list = SpreadList()
+        self._marked_by = (0, 0)  # an edit of that list, and the log's end just after it
         self._seen: dict[Worker, int] = {}
         self.steps = 0
         self.events: Counter[str] = Counter()
@@ -179,16 +182,20 @@ class Trial:
                 self._append()
             if self.replica.stopped and self._chance.random() < 3 / window_steps:
                 self._recover()
-            self._observe(self._step())
+            self._step()
             self.steps += 1
             if self.steps > _MOST_STEPS:
                 raise Violation("the replica stopped making progress")
         for worker in self.replica.workers:
             self._check(worker)
 
-    def _step(self) -> Worker:
+    def _step(self) -> None:
         try:
-            return self.replica.step()
+            self._observe(self.replica.step())
+        except Outdated:
+            self.events["outdated graphs"] += 1
+            index = self.replica.stepping
+            self.replica.replace(index, self._chance.choice(self._images[index]))
         except Garbled as error:  # a real replica would recover, but nothing here is damaged
             raise Violation(f"a worker refused what a peer sent: {error}") from error
 
@@ -215,24 +222,26 @@ class Trial:
         is_news = worker.published != self._seen.get(worker)
         if is_news or self._chance.random() < 0.3 / self._setup.workers:
             self._check(worker)
-        if is_news and self._chance.random() < 0.3:
+        if is_news and self._chance.random() < (0.8 if self._setup.unspreads else 0.3):
             self._take_image(worker)
         elif is_news and worker in self._copies:
             self._advance_copy(worker)
         if self._setup.tuning.giant_length and self._chance.random() < 0.1 / self._setup.workers**2:
             self._extend_spread_list(worker)
+        if self._setup.unspreads and self._chores.random() < 0.05 / self._setup.workers**2:
+            self._shorten_spread_list(worker)
 
     def _take_image(self, worker: Worker) -> None:
         """All at once, or in slices between the next windows."""
         if worker.published is None or worker in self._copies or self._chores.random() < 0.7:
-            self._images[worker.index].append(worker.image())
+            self._save(worker.index, worker.image())
         else:
             self._copies[worker] = worker.begin_image()
 
     def _advance_copy(self, worker: Worker) -> None:
         for _ in range(self._chores.choice((1, 100))):
             if image := self._copies[worker].advance():
-                self._images[worker.index].append(image)
+                self._save(worker.index, image)
                 self.events["images in slices"] += 1
                 del self._copies[worker]
                 return
@@ -242,8 +251,35 @@ class Trial:
         wanted = worker.spreading.wanted.tolist()
         if self._chance.random() < 0.1:
             wanted.append(int(self._chance.choice(self._ids)))
-        self._spread_list = list(dict.fromkeys(self._spread_list + wanted))
-        worker.spreading.learn(np.array(self._spread_list, np.int64))
+        ids = np.array(list(dict.fromkeys(wanted)), np.int64)
+        self._spread_list = self._spread_list.with_vertices(ids)
+        worker.spreading.learn(self._spread_list.pack())
+
+    def _shorten_spread_list(self, worker: Worker) -> None:
+        """The next step of what nodes do in the registry, for any vertices. Often none is told."""
+        listed, (edits, position) = self._spread_list, self._marked_by
+        if len(listed.leaving) == 0:
+            listed = listed.with_leaving(
+                listed.ids[[self._chores.random() < 0.5 for _ in listed.ids]]
+            )
+        elif edits != listed.edits:
+            self._marked_by = listed.edits, len(self.replica.log.batches)
+        else:
+            later = [
+                [it for it in images if isinstance(it, Image) and it.position > position]
+                for images in self._images
+            ]
+            if all(later):
+                self._images = [list(images) for images in later]
+                self.events["unspread"] += len(listed.leaving)
+                listed = listed.without_leaving()
+        self._spread_list = listed
+        if self._chores.random() < 0.5:
+            worker.spreading.learn(listed.pack())
+
+    def _save(self, index: int, image: Image) -> None:
+        if image.may_be_saved(self._spread_list):
+            self._images[index].append(image)
 
     def _check(self, worker: Worker) -> None:
         if worker.published is None:

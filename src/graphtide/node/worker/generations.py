@@ -9,6 +9,7 @@ import logging
 import time
 
 from graphtide.dataflow.ports import Garbled
+from graphtide.graph.spread import Outdated
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, read_horizon
 from graphtide.log.messages import Progress, Room
@@ -87,6 +88,8 @@ class Generations:
             logger.warning("leaving generation %d: %s", generation.number, error)
             self.joined = None
             mesh.close()
+        except Outdated as error:
+            raise StartOver(str(error)) from error
 
     async def _start_over_if_trimmed(self) -> None:
         """Feeders seek the lowest position of any worker, and break their links if it is gone."""

@@ -62,7 +62,7 @@ from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.proving import Duties, Prover, parent_of
 from graphtide.node.worker.restoring import fetch_start
 from graphtide.node.worker.snapshotting import Pace, Schedule, Snapshotter, time_of_day_s
-from graphtide.node.worker.spreading import keep_listing
+from graphtide.node.worker.spreading import keep_following, keep_listing, keep_unlisting
 from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare
 from graphtide.node.worker.stragglers.usage import UsageMeter
@@ -138,7 +138,7 @@ class WorkerProcess:
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
         generations = Generations(tenure, rendezvous, driver, self._log)
         schedule = Schedule(Pace.of(config), seat, workers, time_of_day_s())
-        snapshotter = Snapshotter(driver, snapshots, schedule, self._view.lag_s)
+        snapshotter = Snapshotter(driver, self._registry, snapshots, schedule, self._view.lag_s)
         audits = AuditWatch(self._log, replica, seat, worker.audits)
         capacity = Capacity(config.node, model, workers)
         meter = UsageMeter(driver, self._thread.native_ids, config.cores, self._view.lag_s)
@@ -146,7 +146,11 @@ class WorkerProcess:
         self._running = _Running(server, driver, generations, snapshotter, audits, capacity, watch)
         for part in (generations, snapshotter, audits, dumps, watch):
             tasks.create_task(part.run())
-        tasks.create_task(keep_listing(self._registry, worker.spreading))
+        for duty in (
+            keep_listing,
+            *([keep_following, keep_unlisting] if seat.partition == 0 else []),
+        ):
+            tasks.create_task(duty(self._registry, worker.spreading))
         gauge = MemoryGauge(config.memory_limit_bytes)
         tasks.create_task(keep_measuring(capacity, gauge, driver, self._view, self._is_resized))
         duties = Duties(

@@ -9,9 +9,11 @@ import logging
 
 from graphtide.dataflow.patchwork import Patchwork, patch_of
 from graphtide.graph.image import Image
+from graphtide.graph.spread import Outdated
 from graphtide.log.lineup import Layout, read_lineup
 from graphtide.log.registry import Registry
 from graphtide.log.snapshots.saving import Snapshots
+from graphtide.log.spread import read_spread_list
 from graphtide.log.storage.blobs import Storage, StorageError
 from graphtide.protocol.partition import Partitioner, overlapping
 
@@ -29,8 +31,8 @@ async def fetch_start(
         for old in (await read_lineup(registry)).layouts - {layout}:
             source = Snapshots(registry, old, storage, partitioner)
             try:
-                return await _piece_together(source, layout, partition)
-            except StorageError as error:
+                return await _piece_together(registry, source, layout, partition)
+            except (StorageError, Outdated) as error:
                 logger.warning(
                     "cannot cut partition %d from the old ones yet: %s", partition, error
                 )
@@ -40,7 +42,9 @@ async def fetch_start(
     return image
 
 
-async def _piece_together(old: Snapshots, layout: Layout, partition: int) -> Patchwork:
+async def _piece_together(
+    registry: Registry, old: Snapshots, layout: Layout, partition: int
+) -> Patchwork:
     """One old snapshot is in memory at a time."""
     partitions = overlapping(partition, layout.workers, old.layout.workers)
     patches = [
@@ -50,6 +54,8 @@ async def _piece_together(old: Snapshots, layout: Layout, partition: int) -> Pat
         for each in partitions
     ]
     logger.info("cut from snapshots at positions %s", [patch.position for patch in patches])
+    listed = await read_spread_list(registry)
+    patches = [await asyncio.to_thread(patch.under, listed) for patch in patches]
     return await asyncio.to_thread(
         Patchwork.sew, patches, partitions, old.layout.workers, old.partitioner
     )

@@ -15,8 +15,10 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, Self
 
+from graphtide.log.registry import Registry
 from graphtide.log.snapshots.encoding import encode
 from graphtide.log.snapshots.saving import Snapshots
+from graphtide.log.spread import read_spread_list
 from graphtide.log.storage.blobs import StorageError
 from graphtide.node.worker.config import Seat, WorkerConfig
 from graphtide.node.worker.driver import Driver
@@ -110,10 +112,16 @@ class Snapshotter:
     """Saves one snapshot at a time, so at most one copy of the graph is in memory."""
 
     def __init__(
-        self, driver: Driver, snapshots: Snapshots, schedule: Schedule, lag_s: Callable[[], float]
+        self,
+        driver: Driver,
+        registry: Registry,
+        snapshots: Snapshots,
+        schedule: Schedule,
+        lag_s: Callable[[], float],
     ) -> None:
         self.saved = 0
         self._driver = driver
+        self._registry = registry
         self._snapshots = snapshots
         self._schedule = schedule
         self._lag_s = lag_s
@@ -148,6 +156,11 @@ class Snapshotter:
 
     async def _save(self) -> None:
         partition, image = self._driver.worker.index, await self._driver.image()
+        # Read only now: `take_off_leaving` counts on that.
+        listed = await read_spread_list(self._registry)
+        if not await asyncio.to_thread(image.may_be_saved, listed):
+            logger.info("no snapshot this time: it lacks the edges of a vertex that is leaving")
+            return
         size_bytes = self._schedule.size_bytes = sum(map(len, encode(image)))
         bytes_per_s = self._schedule.pace.bytes_per_s(size_bytes)
         try:
