@@ -26,6 +26,8 @@ the scripts that they name can still be found.
 - [reading-during-a-window.md](reading-during-a-window.md): never writing what a reader can see
 - [the-grid.md](the-grid.md): 62 peers instead of 999, multicast, and rows without their zeros
 - [spreading-giants.md](spreading-giants.md): a vertex too large or too busy for one worker
+- [unspreading.md](unspreading.md): giving its edges back, whatever snapshots are mixed
+- [chores-in-slices.md](chores-in-slices.md): audits, snapshots, dumps and growth without a pause, and the stalls at 931 workers
 - [fewer-rounds.md](fewer-rounds.md): six rounds a window instead of twelve, and 500 MiB less at 945 workers
 - [memory-for-mirrors.md](memory-for-mirrors.md): an undo area instead of a second copy
 - [memory-over-hours.md](memory-over-hours.md): what a worker gains in an hour, array by array, and blocks that fit

@@ -19,6 +19,8 @@ Only the last was built. The figures beside the others are estimates.
 | Copy the view, and fold it in the background | Lists and mirrors are 250 MB or more, against 22 MB of embeddings, and the copy is a pause too. |
 | **Pause between two windows, and fold** | It costs one pause, and 72 bytes a vertex until they are fetched. |
 
+The fold has since moved [beside the next window](chores-in-slices.md#dumps-a-miss).
+
 ## Agreeing on the position
 
 We first meant to put a mark in the log, as audits do. That changes the log's format, and pauses every

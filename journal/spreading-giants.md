@@ -54,4 +54,4 @@ exchange. ([It no longer does](fewer-rounds.md).)
   ends at 32,768, and its second half is kept for giants. Three new sales every 15 s, as in the
   benchmark, would fill the first half in a day; after that a sale stays with its owner until it is
   a giant. Taking a vertex off means sending its edges back, at a
-  position that all snapshots have passed. That is the next thing to build here.
+  position that all snapshots have passed. [That has since been built](unspreading.md).
