@@ -136,6 +136,12 @@ def chunks_of(worker, layer, numbers, degrees, draw):
         yield deal(packed._replace(runs=runs), members=1)[0][0]
 
 
+def all_rows(worker, layer, numbers):
+    """A slice at a time, so that drawing adds little to the peak."""
+    for some in np.array_split(numbers, 64):
+        yield from chunks_of(worker, layer, some, some, first_rows)
+
+
 def draw_changed(degrees, by_chance, by_degree):
     """A slice at a time, so that drawing adds little to the peak."""
     changed = [
@@ -191,7 +197,7 @@ def measure(options, image, degrees):
     worker.claim_memory()
     say("restored")
     numbers = worker.graph.index.find(ids).astype(np.int32)
-    run_layers(worker, [chunks_of(worker, layer, numbers, degrees, first_rows) for layer in (0, 1)])
+    run_layers(worker, [all_rows(worker, layer, numbers) for layer in (0, 1)])
     worker._publish()
     say("rebuilt")
     by_features = FEATURE_CHANGES / SHARE_VERTICES * options.window
