@@ -74,8 +74,8 @@ def bits_in(byte: int) -> int:
 @inline
 def body_bytes(heads: Bytes, row: int) -> int:
     """All that a carrier needs to know of a row."""
-    size = 0
-    for cell in range(CHECK_BYTES, heads.shape[1]):
+    size: int = _BODY_BYTES[heads[np.uint64(row), CHECK_BYTES]]
+    for cell in range(CHECK_BYTES + 1, heads.shape[1]):
         size += _BODY_BYTES[heads[np.uint64(row), np.uint64(cell)]]
     return size
 
