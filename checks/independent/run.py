@@ -1,0 +1,175 @@
+"""Record one scenario: python -m checks.independent.run SCENARIO FOLDER"""
+
+import multiprocessing
+import random
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from checks.independent import clients
+from checks.independent.faults import Cluster, Failed
+from checks.independent.workload import VERTICES, Workload, save_graph, save_model
+
+
+class Scenario(NamedTuple):
+    up: str
+    faults: list[str]  # inflicted in a random order, with the resize and the rollout among them
+    resize: str = ""
+    widths: tuple[int, ...] = (16, 16, 16)
+    rollout: tuple[int, ...] = ()
+
+
+WORKERS = ["kill worker", "pause worker", "wipe worker", "kill_twice worker"]
+LOG = [
+    "kill sequencer",
+    "pause order",
+    "wipe order",
+    "rewind sequencer",
+    "pause_sequencer sequencer",
+]
+MORE = ["kill_sequencers", "rewind worker", "kill_program log", "kill_program worker"]
+USUAL = [*WORKERS, *LOG, "kill_everything", "kill_writer"]
+
+SCENARIOS = {
+    "one-worker": Scenario(
+        "--workers 1 --cores 4 --spares 1",
+        [*USUAL, *MORE, "down_and_up", "down_in_resize", "flood"],
+        resize="--workers 2 --cores 3",
+    ),
+    "three-workers": Scenario(
+        "--workers 3 --cores 2 --spares 1",
+        [*USUAL, "stutter worker", "kill_sequencers"],
+        resize="--workers 2 --cores 3",
+        rollout=(16, 24, 24, 8),
+    ),
+    "two-replicas": Scenario(
+        "--workers 2 --cores 2 --replicas 2 --spares 1",
+        [*USUAL, *MORE, "stutter worker", "pause worker"],
+        rollout=(16, 32, 16),
+    ),
+    "tls": Scenario(
+        "--workers 1 --cores 3 --replicas 2 --spares 1 --relays 1 --tls",
+        [*USUAL, "kill relay", "pause relay", "rewind log"],
+        resize="--workers 3 --cores 2 --replicas 1",
+    ),
+    "wide": Scenario(
+        "--workers 3 --cores 2 --spares 1",
+        [*USUAL, "pause worker"],
+        resize="--workers 1 --cores 4",
+        widths=(64, 64, 64),
+    ),
+    "grid": Scenario(
+        "--workers 18 --cores 1 --spares 1",
+        [*WORKERS, "rewind worker", "kill sequencer", "kill_everything"],
+    ),
+    "no-room": Scenario(
+        "--workers 2 --cores 2 --memory-limit 600MiB",
+        ["flood", "flood", "fill_disk", "fill_disk", "kill_writer", "kill_everything", *WORKERS],
+    ),
+}
+
+ROLES = {
+    "orders": clients.named_writer,
+    "follows": clients.named_writer,
+    "views": clients.automatic_writer,
+    "events": clients.event_writer,
+    "ballast": clients.ballast_writer,
+    "dumps": clients.dumper,
+    "forking": clients.forking_client,
+    "tokens": clients.token_reader,
+    "tireless": clients.tireless_reader,
+    "ranker": clients.concurrent_reader,
+    "search": clients.concurrent_reader,
+}
+
+
+class Run(Cluster):
+    """A cluster with its clients, and the faults that involve them."""
+
+    def __init__(self, folder: Path, scenario: Scenario) -> None:
+        super().__init__(folder, "faults")
+        self._scenario = scenario
+        self._processes: dict[str, multiprocessing.Process] = {}
+
+    def record(self) -> None:
+        self._start_cluster()
+        try:
+            for name, role in ROLES.items():
+                self._start(name, role)
+            time.sleep(8)
+            for fault in random.sample(self._scenario.faults, len(self._scenario.faults)):
+                self.inflict(fault)
+                time.sleep(random.uniform(1, 3))
+            self._finish()
+        except Failed as error:
+            self.recorder.note("problem", str(error))
+        finally:
+            (self.folder / "stop").touch()
+            for process in self._processes.values():
+                process.kill()
+            (self.folder / "status.json").write_text(self.command("status", "--json"))
+            self.keep_logs()
+            self.command("down")
+
+    def kill_writer(self) -> None:
+        for name in ("orders", "follows"):
+            self._processes[name].kill()
+            self._processes[name].join()
+            self._start(name, ROLES[name])
+
+    def flood(self) -> None:
+        """Large batches, while a worker is paused."""
+        for number in range(2):
+            self._start(f"flood-{len(self._processes)}-{number}", clients.flooding_writer)
+        self.inflict("pause worker")
+
+    def resize(self) -> None:
+        self.change("resize", *self._scenario.resize.split())
+
+    def rollout(self) -> None:
+        model = self.folder / "second.safetensors"
+        save_model(self._scenario.rollout, model)
+        self.change("rollout", "--model", model)
+        self.recorder.note("rolled out", model.name)
+
+    def _start_cluster(self) -> None:
+        (self.folder / "record").mkdir(parents=True)
+        graph, model = self.folder / "graph", self.folder / "first.safetensors"
+        save_graph(Workload(self._scenario.widths[0]).initial(), graph)
+        save_model(self._scenario.widths, model)
+        options = ["--graph", graph, "--model", model, *self._scenario.up.split()]
+        self.command("up", "--snapshot-interval", random.choice([3, 10, 30]), *options)
+
+    def _start(self, name: str, role: Callable[[Path, str], None]) -> None:
+        spawn = multiprocessing.get_context("spawn")
+        self._processes[name] = spawn.Process(
+            target=clients.guarded, args=(role, self.folder, name)
+        )
+        self._processes[name].start()
+
+    def _finish(self) -> None:
+        """Stop the clients, and record all that the cluster holds."""
+        self.wait_until_healthy()
+        time.sleep(3)
+        (self.folder / "stop").touch()
+        for name, process in self._processes.items():
+            process.join(60)
+            if process.exitcode != 0:
+                self.recorder.note("problem", f"{name} has exit code {process.exitcode}")
+        last = clients.Caller(self.folder, "last")
+        position = last.write(0, last.workload.with_receipt([]), named=False)
+        if position is None or not last.read(np.arange(VERTICES), position, timeout=60):
+            self.recorder.note("problem", "the last write or the last read failed")
+        last.client.close()
+        self.command("verify")
+        self.command("backup", self.folder / "backup")
+
+
+if __name__ == "__main__":
+    chosen = SCENARIOS[sys.argv[1]]
+    chosen.faults.extend(verb for verb in ("resize", "rollout") if getattr(chosen, verb))
+    Run(Path(sys.argv[2]).resolve(), chosen).record()
