@@ -25,6 +25,8 @@ the scripts that they name can still be found.
 - [storing-the-graph.md](storing-the-graph.md): one container for lists of any length
 - [reading-during-a-window.md](reading-during-a-window.md): never writing what a reader can see
 - [the-grid.md](the-grid.md): 62 peers instead of 999, multicast, and rows without their zeros
+- [fewer-bytes.md](fewer-bytes.md): rows as checked differences on a fixed step, under ids of four bytes
+- [a-celebritys-change.md](a-celebritys-change.md): 25M rows at once, and why receivers do not recompute them
 - [spreading-giants.md](spreading-giants.md): a vertex too large or too busy for one worker
 - [unspreading.md](unspreading.md): giving its edges back, whatever snapshots are mixed
 - [chores-in-slices.md](chores-in-slices.md): audits, snapshots, dumps and growth without a pause, and the stalls at 931 workers

@@ -75,3 +75,4 @@ and works out their new rows itself. We timed only its inner loop (`benchmarks/r
 At about 3 ms a megabyte each way, that is less than half the cost of sending. We have not built it. The
 dense pass that follows remains, the slowest of 32 machines already misses on `steady`, and every change to
 a follower would carry five times the bytes. On machines with a second core it is what we would try next.
+([We priced it again](a-celebritys-change.md).)

@@ -48,4 +48,4 @@ each lane. A table of 256 permutations does eight lanes at once with AVX2. Unpac
 14 ns a row; the 29 bytes saved cost about 100 ns at each end on the real machines.
 
 Not built: sending differences, which would be about 26 bytes for a hub whose row barely moves.
-Recovery rests on rows being values, which can be sent twice.
+Recovery rests on rows being values, which can be sent twice. ([We have built it since](fewer-bytes.md).)

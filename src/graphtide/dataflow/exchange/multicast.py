@@ -148,7 +148,9 @@ class Multicast:
         _find_audiences(graph.lists.blocks, graph.vertices, self._places, order, audiences)
         if lacking is not None:
             _leave_out(lacking, self._places, order, audiences)
-        are_whole = (order.workers != _AUDIENCE) | (lacking is None)
+        # The low half of a float64 changes in every bit, so its difference would save nothing.
+        are_all_whole = lacking is None or self._rows.array.dtype == np.float64
+        are_whole = (order.workers != _AUDIENCE) | are_all_whole
         packed = pack(graph, self._rows.versions, self._step, order.vertices, are_whole, audiences)
         return self._deal(packed, members)
 
