@@ -131,6 +131,14 @@ def _store_fields(bodies: Bytes, at: int, fields: Int32s, mask: int, bits: int) 
 
 
 @inline
+def _store_full_fields(bodies: Bytes, at: int, fields: Int32s, mask: int) -> None:
+    """As `_store_fields`, and faster, for the 32 bits that features and float64 rows need."""
+    for lane in range(LANES):
+        store_word(bodies, at, fields[0, lane])
+        at += 4 * (mask >> lane & 1)
+
+
+@inline
 def encode(
     row: int, base: int, step: float, head: Bytes, bodies: Bytes, at: int, scratch: Int32s
 ) -> int:
@@ -153,7 +161,11 @@ def encode(
         needed = 64 - leading_zeros(2 * union_of_lanes(fields ^ fields >> _same(31)) + 1)
         size = count * needed + 7 >> 3
         store(scratch, 0, 0, fields)
-        _store_fields(bodies, at, scratch, mask, _FIELD_BITS[np.uint64(size), np.uint64(count)])
+        bits = _FIELD_BITS[np.uint64(size), np.uint64(count)]
+        if bits == 32:
+            _store_full_fields(bodies, at, scratch, mask)
+        else:
+            _store_fields(bodies, at, scratch, mask, bits)
         head[np.uint64(cell)], at = kind * _SIZES + size, at + size
     return at
 
