@@ -77,7 +77,7 @@ same cores of a crowded machine.
 | 32 workers in a grid, a tenth of a share each¹ | 0.64 | 0.37 | 58% | -3% |
 | the same, `celebrity`¹ | 6.69 | 3.85 | 58% | -2% |
 | 4 workers at width 64, half a share each, 100,000/s¹ | 28.7 | 19.4 | 68% | +8% |
-| 4 workers, likewise, with sums and float64 rows | 15.3 | @GIN@ |
+| 4 workers, likewise, with sums and float64 rows | 15.3 | 15.3 | 100% | +16%, +8%, +10% |
 | one of 1,000 (`benchmarks/one_of_many.py`), received, with made-up changes¹ | 28.9 | 13.3 | 46% | 144 ms, now 111 |
 
 1. Before `ce8b8e8` made unpacking cheaper at width 16.
@@ -94,7 +94,7 @@ features, audiences and records, a worker receives:
 
 A row costs about 35 ns more to pack, once, and up to 10 ns more to take in. The 25 bytes that it saves
 cost a projected 145 ns between real machines. Unix sockets cost a tenth of that, so a few busy workers
-on one machine are worse off. We meant to keep that to a few percent, and with two workers we did not.
+on one machine are worse off. We meant to keep that to a few percent, and did not with two workers, wide rows or float64.
 Nothing here was measured between machines.
 
 ## What failed
