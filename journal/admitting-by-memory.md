@@ -76,6 +76,10 @@ cannot know of the watchdog they still crash, and `status` names the loop. Growt
 - **A resize from one full worker to two left each at 66-78%,** and once refused the next write. Some 50 MiB of that was left
   over from cutting the old snapshot and saving the first new one, so that is now given back too. Doing so after every
   start let a growing worker take more, and its recovery then reached 491 MiB of 500.
+- **That was not the cause.** The test failed again. A worker that grew faster than it took snapshots had never made a copy of its
+  full size, and so stopped at 80% without one, and then stood at 88-92%. The next copy now counts as taken. And a copy made in slices
+  referred to itself, and stayed in memory until the collector ran. In six runs since, the two new workers stood at 68-73%, and the
+  highest peak was 88%.
 - **Removing every vertex in one batch** took 90 bytes for each arc. They are now taken out 65,536 arcs at a time, but the window
   still lists every arc that went. For all of a full graph of 8.9M edges, the peak was 1,053 MiB: **over the limit**. The window no
   longer lists them, and [the peak has another cause now](removing-many-vertices.md#removing-every-vertex).

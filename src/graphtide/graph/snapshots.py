@@ -40,6 +40,7 @@ from graphtide.protocol.formats import UnknownFormat
 _ENTRIES_AT_ONCE = 1 << 18  # for each thread
 _CELLS_IN_A_SLICE = 1 << 20  # of 8 bytes, for each thread: a few milliseconds
 _ROWS_AT_ONCE = 1 << 14
+_WORDS_FOR_A_VERTEX = 6  # two in an image, and the rest while it is copied
 _LISTS_AT_ONCE = 256
 _AHEAD = 32
 
@@ -71,7 +72,9 @@ class ImageCopy:
 
     def advance(self) -> Image | None:
         """Copy one more slice."""
-        return next(self._slices)
+        if image := next(self._slices):
+            self._slices.close()  # it refers back to this, and would keep the image in memory
+        return image
 
     def _copy_in_slices(self) -> Iterator[Image | None]:
         graph, image, at = self._graph, self._image, 0
@@ -124,6 +127,12 @@ class ImageCopy:
         graph.pool.map(len(vertices), _ROWS_AT_ONCE, copy_features)
         self._written, self._entries_written = rows.stop, first + lengths.sum()
         return image.entries[first : self._entries_written]
+
+
+def image_bytes(graph: Partition) -> int:
+    """About how much memory an `ImageCopy` takes. Any thread may ask."""
+    of_owned = graph.owned_count * (4 * graph.width + _WORDS_FOR_A_VERTEX * 8)
+    return of_owned + 8 * (len(graph.ids) + graph.lists.copies // min(2, graph.workers))
 
 
 def take_image(graph: Partition, position: int) -> Image:

@@ -1,5 +1,6 @@
 """What a worker makes of its memory and of its partition's hard limits."""
 
+import gc
 import tracemalloc
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import lists, partition
 from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import image_bytes, take_image
 from graphtide.lab.simulator.replica import Replica
 from graphtide.model.files import load_model, stand_in
 from graphtide.node.memory import Memory
@@ -44,6 +46,27 @@ def test_memory_is_given_back_once_after_a_run_of_removals_and_only_near_the_lim
     assert not any(capacity.should_trim(arcs) for arcs in (1000, 900, 900))
     noted(capacity, 790)
     assert [capacity.should_trim(arcs) for arcs in (800, 700, 700, 700)] == [0, 0, 1, 0]
+
+
+def test_the_copy_for_the_next_snapshot_counts_as_taken(capacity):
+    capacity.note(7, Memory(700 << 20, 1000 << 20, "a cgroup"), 1000, {}, due_bytes=101 << 20)
+    assert capacity.room.additions == 0
+
+
+def test_a_copy_of_the_graph_takes_what_was_expected_and_is_freed_without_the_collector():
+    graph, edges = Partition(16), np.random.default_rng(0).integers(0, 200_000, (2, 400_000))
+    graph.apply(*route(check(Updates(edges[0] * 0, *edges), Schema(16)), 1)[0])
+    take_image(graph, 0)  # compiles
+    gc.disable()
+    tracemalloc.start()
+    try:
+        take_image(graph, 0)
+        left_bytes, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+        gc.enable()
+    assert left_bytes < peak_bytes / 100
+    assert 0.7 < image_bytes(graph) / peak_bytes < 1.3
 
 
 def test_what_a_resize_used_is_given_back_once(capacity):

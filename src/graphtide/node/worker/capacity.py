@@ -4,14 +4,15 @@ An *addition* is an update that may make the graph larger: it adds an edge, or s
 is priced at its worst, an edge between two new vertices. The price only limits how many may be
 acknowledged and not yet applied. Once they are applied, what they really took is measured.
 
-Additions stop at `REFUSING_AT` of any limit. The rest of the memory is for recoveries, snapshots,
-dumps and removals, all of which need some while they run.
+Additions stop at `REFUSING_AT` of any limit. The copy for the next snapshot counts as taken
+already. The rest of the memory is for recoveries, dumps and removals, which need some as they run.
 """
 
 import asyncio
 from collections.abc import Callable, Mapping
 from typing import NoReturn
 
+from graphtide.graph.snapshots import image_bytes
 from graphtide.log.messages import Room
 from graphtide.model.weights import Model
 from graphtide.node import tuning
@@ -72,14 +73,22 @@ class Capacity:
         return False
 
     def note(
-        self, position: int | None, memory: Memory, arcs: int, hard: Mapping[str, float]
+        self,
+        position: int | None,
+        memory: Memory,
+        arcs: int,
+        hard: Mapping[str, float],
+        due_bytes: int = 0,
     ) -> None:
-        """All was measured after `position` had been published."""
+        """All was measured after `position` had been published.
+
+        `due_bytes` is what the next snapshot will take beyond what earlier ones have left.
+        """
         # A process keeps the memory of what is removed, and uses it for what is added next.
         self._most_arcs = max(self._most_arcs, arcs)
         freed_bytes = memory.resident_bytes * (1 - arcs / self._most_arcs)
         used_bytes = memory.resident_bytes - min(freed_bytes, MOST_REUSED * memory.limit_bytes)
-        self.fullness = {MEMORY: used_bytes / memory.limit_bytes, **hard}
+        self.fullness = {MEMORY: (used_bytes + due_bytes) / memory.limit_bytes, **hard}
         self.limit_bytes = memory.limit_bytes
         sizes = dict.fromkeys(hard, _ENDS_IN_A_LIMIT) | {
             MEMORY: memory.limit_bytes // self._bytes_per_end
@@ -105,6 +114,8 @@ async def keep_measuring(
         arcs = driver.worker.counters.arcs
         if capacity.should_trim(arcs, is_resized()):
             await asyncio.to_thread(tuning.return_freed_memory)
+            driver.copied_bytes = 0
         memory = await asyncio.to_thread(gauge.read)
-        capacity.note(position, memory, arcs, driver.fullness)
+        due_bytes = max(0, image_bytes(driver.worker.graph) - driver.copied_bytes)
+        capacity.note(position, memory, arcs, driver.fullness, due_bytes)
         await asyncio.sleep(MEASURE_INTERVAL_S)

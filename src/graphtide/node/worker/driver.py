@@ -17,7 +17,7 @@ from typing import NoReturn
 from graphtide.dataflow.ports import EmptyFeed, Round
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.image import Image
-from graphtide.graph.snapshots import ImageCopy
+from graphtide.graph.snapshots import ImageCopy, image_bytes
 from graphtide.log.feed import LogFeed
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh, Traffic
@@ -53,6 +53,7 @@ class Driver:
         self.traffic = Traffic()
         self.timer = PhaseTimer(thread.native_ids, self.traffic)
         worker.on_phase = self.timer.begin
+        self.copied_bytes = 0  # the largest copy of the graph whose memory the allocator still has
         self.largest_hubs: dict[int, int] = {}
         self.fullness: dict[str, float] = {}
         self._hubs_due_s = 0.0
@@ -89,7 +90,7 @@ class Driver:
         if not self._has_memory:
             tuning.return_freed_memory()  # restoring a graph takes almost as much again
             self.worker.claim_memory()
-            self._has_memory = True
+            self._has_memory, self.copied_bytes = True, image_bytes(self.worker.graph)
 
     def _advance(self, mesh: Mesh) -> None:
         """One window, the chores after it, and the rest before the next."""
@@ -153,6 +154,7 @@ class Driver:
             request = self._image_requests.get()
             if request.set_running_or_notify_cancel():
                 self._copying = self.worker.begin_image(), request
+                self.copied_bytes = max(self.copied_bytes, image_bytes(self.worker.graph))
         while self._copying and time.monotonic() < deadline_s:
             copy, request = self._copying
             if image := copy.advance():
