@@ -154,3 +154,14 @@ def test_garbage_on_every_port_disturbs_no_process(rig: Rig) -> None:
 def test_verify_finds_nothing_wrong(rig: Rig) -> None:
     with rig.streaming():
         assert "All 3 workers are right" in python("-m", "graphtide", "verify", "--dir", rig.folder)
+
+
+def test_a_client_that_is_left_open_has_no_thread_running_when_the_interpreter_ends(rig: Rig):
+    program = f"""
+import atexit, threading
+atexit.register(lambda: print([thread.name for thread in threading.enumerate()]))
+import graphtide
+client = graphtide.connect({str(rig.folder)!r})
+atexit.register(lambda: print(len(client.read([1]).stale)))
+"""
+    assert python("-c", program).splitlines() == ["1", "['MainThread']"]

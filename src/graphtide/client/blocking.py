@@ -6,6 +6,7 @@ the caller's. Threads do not survive a fork, so each process that uses the clien
 """
 
 import asyncio
+import atexit
 import threading
 from collections.abc import Callable
 from typing import Self, TypeVar, Unpack
@@ -30,6 +31,9 @@ from graphtide.protocol.forking import Process, this_process
 from graphtide.protocol.updates import Updates
 
 Result = TypeVar("Result")
+
+_EXIT_PATIENCE_S = 2.0
+_running: dict["_LoopThread", Process] = {}
 
 
 class Client:
@@ -150,6 +154,7 @@ class _LoopThread:
         self._lock = threading.Lock()
         self._thread = threading.Thread(target=self._run_loop, name="graphtide", daemon=True)
         self._thread.start()
+        _running[self] = this_process()
 
     def run(self, call: Call[Result]) -> Result:
         with self._lock:
@@ -159,7 +164,9 @@ class _LoopThread:
             outcome = asyncio.run_coroutine_threadsafe(call, self._loop)
         return outcome.result()
 
-    def stop(self, last_call: Callable[[], Call[None]] | None = None) -> None:
+    def stop(
+        self, last_call: Callable[[], Call[None]] | None = None, timeout_s: float | None = None
+    ) -> None:
         with self._lock:
             was_accepting, self._accepting = self._accepting, False
         if not was_accepting:
@@ -169,8 +176,17 @@ class _LoopThread:
                 asyncio.run_coroutine_threadsafe(last_call(), self._loop).result()
         finally:
             self._loop.call_soon_threadsafe(self._stopping.set)
-            self._thread.join()
+            self._thread.join(timeout_s)
+            del _running[self]
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._stopping.wait())
+
+
+@atexit.register
+def _stop_at_exit() -> None:
+    """A loop that woke after the interpreter had gone would crash the process."""
+    for thread, process in list(_running.items()):
+        if process == this_process():
+            thread.stop(timeout_s=_EXIT_PATIENCE_S)

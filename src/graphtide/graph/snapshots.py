@@ -7,7 +7,7 @@ An image has only the lists of owned vertices. Restoring gives every list its fi
 first entry, so none is ever moved. The mirrors' lists are the reverse of the owned ones.
 """
 
-from collections.abc import Iterator
+from collections.abc import Generator
 from itertools import pairwise
 
 import numpy as np
@@ -76,7 +76,7 @@ class ImageCopy:
             self._slices.close()  # it refers back to this, and would keep the image in memory
         return image
 
-    def _copy_in_slices(self) -> Iterator[Image | None]:
+    def _copy_in_slices(self) -> Generator[Image | None, None, None]:
         graph, image, at = self._graph, self._image, 0
         cells = _CELLS_IN_A_SLICE * graph.pool.cores
         while at < len(self._vertices):
