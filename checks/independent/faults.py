@@ -74,6 +74,9 @@ class Cluster:
         time.sleep(random.uniform(2, 5))
         self.kill(_choose(self.status(), "worker"))
 
+    def kill_all_workers(self) -> None:
+        _signal(self._pids("worker"), signal.SIGKILL)
+
     def kill_program(self, node: dict) -> None:
         """Kill one of a node's programs, and leave its supervisor."""
         _signal([random.choice(node["pids"][1:])], signal.SIGKILL)
@@ -87,6 +90,10 @@ class Cluster:
     def pause(self, node: dict) -> None:
         with _paused(node["pids"]):
             time.sleep(random.choice([2.5, 3.5, 7]))
+
+    def pause_whole_log(self) -> None:
+        with _paused(self._pids("log")):
+            time.sleep(4)
 
     def pause_sequencer(self, node: dict) -> None:
         """The sequencer alone, which wakes up deposed."""
@@ -160,8 +167,11 @@ class Cluster:
             yield
 
     def _sequencers(self) -> list[int]:
-        logs = [node for node in self.status()["nodes"] if "log" in node["roles"]]
-        return [pid for node in logs for pid in node["pids"] if b"sequencer" in _command_line(pid)]
+        return [pid for pid in self._pids("log") if b"sequencer" in _command_line(pid)]
+
+    def _pids(self, role: str) -> list[int]:
+        nodes = self.status()["nodes"]
+        return [pid for node in nodes if role in node["roles"] for pid in node["pids"]]
 
 
 def _choose(status: dict, kind: str) -> dict:

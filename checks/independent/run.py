@@ -23,10 +23,11 @@ class Scenario(NamedTuple):
     rollout: tuple[int, ...] = ()
 
 
-WORKERS = ["kill worker", "pause worker", "wipe worker", "kill_twice worker"]
+WORKERS = ["kill worker", "pause worker", "wipe worker", "kill_twice worker", "kill_all_workers"]
 LOG = [
     "kill sequencer",
     "pause order",
+    "pause_whole_log",
     "wipe order",
     "rewind sequencer",
     "pause_sequencer sequencer",
@@ -63,7 +64,7 @@ SCENARIOS = {
         widths=(64, 64, 64),
     ),
     "grid": Scenario(
-        "--workers 18 --cores 1 --spares 1",
+        "--workers 18 --cores 2 --spares 1",
         [*WORKERS, "rewind worker", "kill sequencer", "kill_everything"],
     ),
     "no-room": Scenario(
