@@ -88,6 +88,9 @@ def named_writer(folder: Path, name: str) -> None:
     caller, past = Caller(folder, name), Record.load(folder, name)
     refused = {answer.key for answer in past.answers if answer.outcome == "Overloaded"}
     repeatable = [(key[1], batch) for key, batch, _ in past.sent if key not in refused]
+    # The last may have been in flight. If it is refused now, it is never sent again.
+    if repeatable and caller.send(*repeatable[-1], named=True) is None:
+        repeatable.pop()
     for number, batch in repeatable[-5:]:
         caller.send(number, batch, named=True)
     number = past.sent[-1].key[1] if past.sent else 0
