@@ -106,7 +106,9 @@ def load(
         typer.Option("--step", min=0, help="A fraction of both rates. Give several to step up."),
     ] = None,
     trial_seconds: Annotated[int, typer.Option(min=3, help="Of each step on the way up.")] = 20,
-    writers_per_client: Annotated[int, typer.Option(min=1, help="They share a process.")] = 8,
+    writers_per_client: Annotated[
+        int | None, typer.Option(min=1, help="They share a process. By default 8, and 1 for purge.")
+    ] = None,
     check: Annotated[bool, typer.Option(help="Once left out, no later run can be checked.")] = True,
     folder: shared.AnyFolder = None,
     log: shared.LogUrls = None,
@@ -128,6 +130,7 @@ def load(
     whole = replace(plain, celebrity_changes_at=celebrity_at)
     if workload is Workload.OVERLOAD:
         whole = replace(whole, recovery_seconds=RECOVERY_SECONDS)
+    writers_per_client = writers_per_client or (1 if workload is Workload.PURGE else 8)
     post = Post(cluster, addresses, part, state, writers_per_client)
 
     def holds(fraction: float, is_trial: bool) -> bool:
