@@ -80,6 +80,9 @@ cannot know of the watchdog they still crash, and `status` names the loop. Growt
   full size, and so stopped at 80% without one, and then stood at 88-92%. The next copy now counts as taken. And a copy made in slices
   referred to itself, and stayed in memory until the collector ran. In six runs since, the two new workers stood at 68-73%, and the
   highest peak was 88%.
+- **A replay also left memory behind,** as the independent check found: a restarted worker refused every addition for a minute, until the
+  run ended. Now that the copy is counted, it is safe to trim after every recovery near the limit. In a small reproduction that took the
+  restarted worker from 296 MiB to 233, where it had held 208 before.
 - **Removing every vertex in one batch** took 90 bytes for each arc. They are now taken out 65,536 arcs at a time, but the window
   still lists every arc that went. For all of a full graph of 8.9M edges, the peak was 1,053 MiB: **over the limit**. The window no
   longer lists them, and [the peak has another cause now](removing-many-vertices.md#removing-every-vertex).

@@ -69,10 +69,10 @@ def test_a_copy_of_the_graph_takes_what_was_expected_and_is_freed_without_the_co
     assert 0.7 < image_bytes(graph) / peak_bytes < 1.3
 
 
-def test_what_a_resize_used_is_given_back_once(capacity):
+def test_what_each_recovery_or_resize_used_is_given_back_once(capacity):
     noted(capacity, 790)
-    trims = [capacity.should_trim(1000, is_resized) for is_resized in (False, True, True)]
-    assert trims == [False, True, False]
+    trims = [capacity.should_trim(1000, recoveries) for recoveries in (0, 1, 1, 2)]
+    assert trims == [False, True, False, True]
 
 
 def test_a_hard_limit_ends_the_room_however_much_memory_there_is(capacity):

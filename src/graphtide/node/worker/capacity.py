@@ -53,21 +53,21 @@ class Capacity:
         self._bytes_per_end = bytes_per_end(model)
         self._ends_per_addition = ends_per_addition(workers)
         self._most_arcs = 1
-        self._is_resized = False
+        self._recoveries = 0
         self._last_arcs = self._most_arcs_since_trim = 0
 
-    def should_trim(self, arcs: int, is_resized: bool = False) -> bool:
+    def should_trim(self, arcs: int, recoveries: int = 0) -> bool:
         """Whether to give back what a run of removals used for its work, now that it has ended.
 
-        The same goes for a resize. Otherwise either would make little room, or none. Pages that
-        are given back are slow to get again, so that is done only near the limit.
+        The same goes for each of the `recoveries` and resizes, which would otherwise use up room.
+        Pages that are given back are slow to get again, so that is done only near the limit.
         """
-        is_just_resized, self._is_resized = is_resized and not self._is_resized, is_resized
+        has_recovered, self._recoveries = recoveries > self._recoveries, recoveries
         has_paused, self._last_arcs = arcs >= self._last_arcs, arcs
         self._most_arcs_since_trim = max(self._most_arcs_since_trim, arcs)
         has_shrunk = arcs < _TRIM_BELOW * self._most_arcs_since_trim
         is_near_limit = self.fullness.get(MEMORY, 0.0) >= WARNING_AT
-        if is_near_limit and (is_just_resized or (has_paused and has_shrunk)):
+        if is_near_limit and (has_recovered or (has_paused and has_shrunk)):
             self._most_arcs_since_trim = arcs
             return True
         return False
@@ -111,8 +111,9 @@ async def keep_measuring(
     """Go on until cancelled."""
     while True:
         position = None if driver.worker.recovering else view.published
-        arcs = driver.worker.counters.arcs
-        if capacity.should_trim(arcs, is_resized()):
+        counters = driver.worker.counters
+        arcs, recoveries = counters.arcs, counters.rebuilds + counters.resumptions + is_resized()
+        if capacity.should_trim(arcs, recoveries):
             await asyncio.to_thread(tuning.return_freed_memory)
             driver.copied_bytes = 0
         memory = await asyncio.to_thread(gauge.read)
