@@ -109,6 +109,8 @@ same work for half the CPU, and a cluster of small nodes is never loaded like th
   a virtual machine takes to wake an idle CPU.
 - That the dataflow would be the hard part. It kept up with 1.5M updates a second in its first run on a quiet
   machine. Every such run failed all the same, on the latency of reads.
+- That the update's matrix product at width 128 waited for its weights. Taking them in blocks that fit the first cache
+  changed nothing on a Zen 5: 1.87 us a vertex with AVX2 either way, and 0.96 with AVX-512.
 
 ## What we would try next
 
