@@ -5,6 +5,7 @@ judged apart, and a vertex's row takes only its features with it, unless the map
 A value is what JSON or Arrow gives, or PostgreSQL's text for it.
 """
 
+import reprlib
 from array import array
 from collections.abc import Sequence
 from typing import Any
@@ -34,6 +35,8 @@ Length = tuple[int, int]  # updates, and the numbers in all their features and a
 # As plain integers, which NumPy converts several times faster.
 _ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX = map(int, Op)
 _CELLS = 4  # of an update: op, src, dst and kind
+_BRIEFLY = reprlib.Repr()  # `repr` fails on a value that is nested too deeply
+_BRIEFLY.maxstring = _BRIEFLY.maxother = 80
 _BOOLEANS = {b"t": 1.0, b"f": 0.0}
 _NAMES = (str, tuple, bytes, int, type(None))  # of a type. Others may equal an int, or not hash.
 
@@ -233,4 +236,4 @@ def _integer(name: str, value: Any, highest: int) -> int:
 
 def _shown(value: Any) -> str:
     text = value.decode(errors="replace") if isinstance(value, bytes) else value
-    return "null" if value is None else f"{text!r:.80}"
+    return "null" if value is None else f"{_BRIEFLY.repr(text):.80}"

@@ -113,10 +113,17 @@ def _column(table: pa.Table, name: str, needed: Bools) -> pa.Array | None:
         return None
     if table.column_names.count(name) != 1:
         raise InvalidInput(f"there must be one column named {name}, among {table.column_names}")
-    column = table.column(name).combine_chunks()
-    if pa.types.is_dictionary(column.type):
-        column = column.dictionary_decode()
-    return column
+    try:
+        return pa.chunked_array(map(_plain, table.column(name).chunks)).combine_chunks()
+    except pa.ArrowException as error:
+        raise InvalidInput(f"the column {name} cannot be read: {error}") from error
+
+
+def _plain(values: pa.Array) -> pa.Array:
+    """Without dictionaries and views, which many of Arrow's functions do not take."""
+    if pa.types.is_dictionary(values.type):
+        return _plain(values.dictionary).take(values.indices)
+    return values.cast(pa.large_string()) if values.type == pa.string_view() else values
 
 
 def _refuse_nulls(name: str, column: pa.Array, needed: Bools) -> None:

@@ -8,10 +8,11 @@ import pyarrow as pa
 
 from graphtide.connectors.mapping import Entry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
-from graphtide.protocol.arrow import updates_from_table
+from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
+from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import OPS, Update, as_list
-from graphtide.protocol.updates import Op, check, decode, encode, most_updates
+from graphtide.protocol.updates import MAX_UPDATES, Op, check, decode, encode, most_updates
 
 # Adds the updates of one value, or raises `InvalidInput`.
 Decoder = Callable[[bytes | None, BatchBuilder], None]
@@ -83,18 +84,19 @@ def _debezium(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None
 
 
 def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
-    batch = check(updates_from_table(_table(value), out.schema), out.schema)
+    table = read_stream(value or b"", NOTICED_COLUMNS, MAX_UPDATES)
+    batch = check(updates_from_table(table, out.schema), out.schema)
     encode(batch)  # which refuses a record that no batch could hold
     out.extend(batch)
 
 
 def _arrow_rows(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None:
-    table, own = _table(value), BatchBuilder(out.schema)  # so that it is added whole or not at all
+    most_rows = most_updates(out.schema) // len(mapper.entries)
+    table = read_stream(value or b"", mapper.columns, most_rows)
+    own = BatchBuilder(out.schema)  # so that it is added whole or not at all
     if unclear := [name for name in mapper.columns if table.column_names.count(name) != 1]:
         raise InvalidInput(f"there must be one column named {unclear[0]}")
-    if len(table) * len(mapper.entries) > most_updates(out.schema):
-        raise InvalidInput(f"its {len(table):,} rows may not fit in a batch: split it")
-    for number, row in enumerate(table.select(mapper.columns).to_pylist()):
+    for number, row in enumerate(_as_rows(table)):
         try:
             mapper.change(None, row, own)
         except InvalidInput as error:
@@ -102,10 +104,8 @@ def _arrow_rows(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> No
     out.extend(decode(own.take(own.length()), out.schema))
 
 
-def _table(value: bytes | None) -> pa.Table:
+def _as_rows(table: pa.Table) -> list[Row]:
     try:
-        table = pa.ipc.open_stream(value or b"").read_all()
-        table.validate(full=True)
-    except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
-        raise InvalidInput(f"it is not an Arrow IPC stream: {error}") from error
-    return table
+        return list(table.to_pylist())
+    except (pa.ArrowException, ArithmeticError, ValueError, KeyError) as error:  # as a far date
+        raise InvalidInput(f"a value cannot be read: {error}") from error
