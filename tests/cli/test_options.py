@@ -1,3 +1,4 @@
+import os
 from importlib.metadata import version
 from pathlib import Path
 
@@ -6,6 +7,7 @@ from typer.testing import CliRunner
 
 from graphtide.cli.main import app
 from graphtide.cluster import fleet
+from graphtide.protocol.tokens import new_token
 
 
 @pytest.fixture
@@ -45,3 +47,41 @@ def test_a_misspelt_setting_is_refused(config):
 def test_the_release_can_be_asked_for():
     result = CliRunner().invoke(app, ["--version"])
     assert (result.exit_code, result.output.strip()) == (0, version("graphtide"))
+
+
+@pytest.mark.parametrize(
+    "token",
+    [
+        "",
+        " \n",
+        "t",
+        "admin-",
+        "admin-...",
+        f".{new_token()}",
+        "{{ .Values.cluster.token }}",
+        "0" * 48,
+    ],
+    ids=range(8),
+)
+def test_nothing_is_guarded_by_a_token_that_could_be_guessed(token, config, monkeypatch):
+    started = []
+    monkeypatch.setattr(os, "execve", lambda *arguments: started.append(arguments))
+    monkeypatch.chdir(config.parent)
+
+    def succeeds(token, *command):
+        words = [*command, "--config", str(config), "--token", token]
+        return CliRunner().invoke(app, words).exit_code == 0
+
+    for command in ["node"], ["token", "--nats-accounts"], ["token", "--role", "read"]:
+        assert not succeeds(token, *command)
+        assert succeeds(new_token(), *command) and succeeds("Zk3q9+Lw1uXo7/hT2mBv0A==", *command)
+    assert len(started) == 2
+
+
+def test_a_token_may_keep_the_newline_of_its_file(config, monkeypatch):
+    started, token = [], new_token()
+    monkeypatch.setattr(fleet, "become_node", lambda node, _: started.append(node.access.token))
+    CliRunner().invoke(
+        app, ["node", "--config", str(config)], env={"GRAPHTIDE_TOKEN": f"{token}\n"}
+    )
+    assert started == [token]

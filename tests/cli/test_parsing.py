@@ -33,3 +33,21 @@ def test_hosts_and_prefixes_combine_by_node() -> None:
 def test_a_secret_may_not_go_where_clients_can_read_it():
     with pytest.raises(typer.BadParameter, match="AWS_"):
         parsing.bucket("s3://graphs/one", ["aws_secret_access_key=1"])
+
+
+@pytest.mark.parametrize(
+    "option",
+    [
+        "sse_customer_key_base64=hunter2",
+        "AWS_SSE_CUSTOMER_KEY_BASE64=hunter2",
+        "a_key_of_a_later_release=hunter2",
+        "endpoint=https://user:hunter2@s3.example",
+        "endpoint=https://s3.example/?signature=hunter2",
+    ],
+)
+def test_only_options_that_are_known_to_be_public_are_taken(option):
+    public = ["endpoint=https://s3.example:9000", "AWS_REGION=north", "sse_kms_key_id=name"]
+    assert len(parsing.bucket("s3://graphs/one", public).options) == 3
+    with pytest.raises(typer.BadParameter, match="AWS_") as refusal:
+        parsing.bucket("s3://graphs/one", [option])
+    assert "hunter2" not in str(refusal.value)

@@ -18,6 +18,17 @@ def test_nobody_else_can_write_to_the_cache(tmp_path):
     assert _made_private(tmp_path / "new").stat().st_mode & 0o077 == 0
 
 
+@pytest.mark.parametrize("mode", [0o777, 0o770, 0o1700], ids=["all", "group", "interrupted"])
+def test_kernels_that_others_could_have_written_are_not_kept(tmp_path, mode):
+    planted, unrelated = tmp_path / f"{7:016x}" / "kernel.nbi", tmp_path / "notes"
+    planted.parent.mkdir()
+    planted.touch(), unrelated.touch()
+    assert list(_made_private(tmp_path).rglob("*.nbi")) == [planted]
+    tmp_path.chmod(mode)
+    assert list(_made_private(tmp_path).iterdir()) == [unrelated]
+    assert tmp_path.stat().st_mode & 0o7777 == 0o700
+
+
 def test_another_users_cache_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: tmp_path.stat().st_uid + 1)
     with pytest.raises(PermissionError, match="another user"):

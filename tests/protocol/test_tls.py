@@ -1,10 +1,12 @@
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import pytest
+from cryptography import x509
 
-from graphtide.protocol import tls
+from graphtide.protocol import certificates, tls
 from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
@@ -36,3 +38,14 @@ def test_a_reader_cannot_pose_as_a_node():
 def test_a_token_that_was_cut_short_says_so():
     with pytest.raises(Unauthorized, match="cut short"):
         tls.client_context(READ[:-20])
+
+
+def test_no_connection_depends_on_the_clock(monkeypatch):
+    with monkeypatch.context() as clock_far_behind:
+        clock_far_behind.setattr(certificates, "_VALID_FROM", datetime(9000, 1, 1, tzinfo=UTC))
+        token = new_admin_token(is_encrypted=True)
+    assert shake_hands(token, token) == "TLSv1.3"
+    for_nats = certificates.timeless_authority(token), certificates.host_identity(token, "a")
+    assert all(
+        x509.load_pem_x509_certificate(pem).not_valid_before_utc.year < 1970 for pem in for_nats
+    )

@@ -12,7 +12,7 @@ from graphtide.cli import parsing
 from graphtide.cli.options import setting
 from graphtide.cluster.settings import LOOPBACK, NodeRole, NodeSettings, find_log_node
 from graphtide.protocol.errors import Unavailable
-from graphtide.protocol.tokens import Role, narrow
+from graphtide.protocol.tokens import Role, narrow, require_strong
 
 Host = Annotated[str, setting("host", "The address to listen on, and for others to connect to.")]
 Runs = Annotated[NodeRole, setting("role", "What this node runs.")]
@@ -42,9 +42,11 @@ def token(
 
     if role is None and not nats_accounts:
         typer.echo(new_admin_token(is_encrypted=bool(tls)))
-    elif token is None:
+        return
+    if token is None:
         raise typer.BadParameter("this needs the cluster's token (GRAPHTIDE_TOKEN)")
-    elif role is not None:
+    require_strong(token)
+    if role is not None:
         typer.echo(narrow(token, Role[role.upper()]))
     else:
         for name, account in accounts(token).items():

@@ -47,6 +47,11 @@ def _read_config(context: typer.Context, path: Path | None) -> None:
     context.default_map = {own[key]: values[key] for key in values.keys() & own.keys()}
 
 
+def _read_token(text: str | None) -> str | None:
+    """Without the newline of its file. An unset variable or an unfilled template gives none."""
+    return (text or "").strip() or None
+
+
 def _settings(command: Any) -> dict[str, str]:
     """The name of the parameter behind each of a command's settings."""
     return {each.opts[0].removeprefix("--"): each.name for each in command.params if each.envvar}
@@ -63,7 +68,10 @@ LogUrls = Annotated[
     str | None, setting("log", "The addresses of the three log nodes.", metavar="HOST[:PORT],...")
 ]
 Token = Annotated[
-    str | None, setting("token", "The cluster's token. Prefer the variable: flags show in ps.")
+    str | None,
+    setting(
+        "token", "The cluster's token. Prefer the variable: flags show in ps.", callback=_read_token
+    ),
 ]
 Workers = Annotated[int | None, setting("workers", "Workers in each replica (default 1).", min=1)]
 Cores = Annotated[

@@ -12,6 +12,16 @@ from graphtide.cluster.settings import LOOPBACK
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
 
+_PUBLIC_S3_OPTIONS = {
+    *("access_key_id", "bucket", "bucket_name", "checksum_algorithm", "conditional_put"),
+    *("container_credentials_full_uri", "container_credentials_relative_uri"),
+    *("copy_if_not_exists", "default_region", "disable_bulk_delete", "disable_tagging"),
+    *("endpoint", "endpoint_url", "endpoint_url_s3", "endpoint_url_sts", "imdsv1_fallback"),
+    *("metadata_endpoint", "region", "request_payer", "role_arn", "role_session_name"),
+    *("s3_express", "server_side_encryption", "skip_signature", "sse_bucket_key_enabled"),
+    *("sse_kms_key_id", "sts_endpoint", "unsigned_payload", "virtual_hosted_style_request"),
+}
+
 
 def cpus(text: str | None) -> tuple[int, ...] | None:
     """A list such as `0-7,12`."""
@@ -58,12 +68,23 @@ def bucket(url: str | None, options: list[str] | None) -> Bucket | None:
         if options:
             raise typer.BadParameter("--s3-option needs --s3")
         return None
+    if _has_secret(url):
+        raise typer.BadParameter("every client can read --s3: use the AWS_* variables for keys")
     if not url.startswith("s3://"):
         raise typer.BadParameter(f"{url!r} is not of the form s3://BUCKET/PREFIX")
     settings = _pairs(options)
-    if any(re.search("secret|token", name, re.IGNORECASE) for name in settings):
-        raise typer.BadParameter("every client can read --s3-option: use the AWS_* variables")
+    for name, value in settings.items():
+        if name.lower().removeprefix("aws_") not in _PUBLIC_S3_OPTIONS or _has_secret(value):
+            raise typer.BadParameter(
+                f"every client can read --s3-option, and {name} may hold a secret: "
+                "use the AWS_* variables"
+            )
     return Bucket(url, settings)
+
+
+def _has_secret(value: str) -> bool:
+    """Whether it is a URL with a password or a query."""
+    return re.match(r"\w+://([^/]*@|.*\?)", value) is not None
 
 
 def placements(hosts: list[str] | None, prefixes: list[str] | None) -> dict[str, Placement] | None:

@@ -15,6 +15,7 @@ from graphtide.cluster.local.options import Options
 from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.settings import NodeSettings, log_addresses
 from graphtide.protocol.access import Access
+from graphtide.protocol.tokens import require_strong
 
 
 def default_cores(access: Access, host: str) -> int:
@@ -25,6 +26,7 @@ def default_cores(access: Access, host: str) -> int:
 
 def become_node(node: NodeSettings, path: Path) -> NoReturn:
     """Turn this process into the node's supervisor, which sheds all that it has imported."""
+    require_strong(node.access.token)
     folder = NodeFolder(path.resolve())
     command = programs.prepare(node, folder.run, folder.data)
     # A NATS server that has its machine to itself may use every core.

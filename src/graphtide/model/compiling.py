@@ -9,7 +9,9 @@ later process finds it. So such a global can never be assigned again: that raise
 
 import fcntl
 import os
+import secrets
 import shutil
+import stat
 import sys
 from collections import defaultdict
 from collections.abc import Callable
@@ -26,6 +28,7 @@ import xxhash
 CACHED_VERSIONS = 16
 
 _VERSION_PATTERN = "[0-9a-f]" * 16
+_UNTRUSTED = stat.S_IWGRP | stat.S_IWOTH | stat.S_ISVTX  # the last is set while it is being emptied
 _LENDERS = (
     *("protocol/updates.py", "protocol/reads.py", "node/reads/system_calls.py"),
     "node/reads/openssl.py",
@@ -171,8 +174,22 @@ def _made_private(folder: Path) -> Path:
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError:  # then Numba cannot write there either, and keeps its cache beside the code
             return folder
+    folder = folder.resolve()  # or whoever made a link could point it elsewhere later
     if folder.stat().st_uid != os.geteuid():
         raise PermissionError(f"{folder} belongs to another user: set XDG_CACHE_HOME")
-    if folder.stat().st_mode & 0o022:
-        folder.chmod(0o700)
+    if folder.stat().st_mode & _UNTRUSTED:
+        _discard_versions(folder)
     return folder
+
+
+def _discard_versions(folder: Path) -> None:
+    """Shut others out, and remove what they may have put there. A crash leaves it untrusted."""
+    with Path(__file__).open("rb") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if folder.stat().st_mode & _UNTRUSTED:  # unless another process has just done this
+            folder.chmod(0o700 | stat.S_ISVTX)
+            for version in list(folder.glob(_VERSION_PATTERN)):
+                # Another user's files can be moved out of the way, but perhaps not deleted.
+                aside = version.rename(folder / f"untrusted-{secrets.token_hex(8)}")
+                shutil.rmtree(aside, ignore_errors=True)
+            folder.chmod(0o700)

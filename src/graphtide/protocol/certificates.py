@@ -15,7 +15,7 @@ from graphtide.protocol import tls
 from graphtide.protocol.tokens import new_token
 
 _AUTHORITY = "graphtide"
-_VALID_FROM, _VALID_UNTIL = datetime(2000, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)
+_VALID_FROM, _VALID_UNTIL = datetime(1950, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)
 
 
 def new_admin_token(is_encrypted: bool) -> str:
@@ -23,8 +23,15 @@ def new_admin_token(is_encrypted: bool) -> str:
     token = new_token()
     if not is_encrypted:
         return token
-    authority = _sign(token, _draft(token, _AUTHORITY, is_authority=True))
-    return tls.with_certificate(token, authority.public_bytes(serialization.Encoding.DER))
+    return tls.with_certificate(token, _authority(token).public_bytes(serialization.Encoding.DER))
+
+
+def timeless_authority(token: str) -> bytes:
+    """The authority's certificate as PEM, made again for peers that insist on checking its dates.
+
+    The one in an older token is valid only from the year 2000.
+    """
+    return _authority(token).public_bytes(serialization.Encoding.PEM)
 
 
 def host_identity(token: str, host: str) -> bytes:
@@ -36,6 +43,10 @@ def host_identity(token: str, host: str) -> bytes:
     draft = _draft(token, "graphtide node", is_authority=False)
     signed = _sign(token, draft.add_extension(x509.SubjectAlternativeName([name]), critical=False))
     return signed.public_bytes(serialization.Encoding.PEM) + tls.private_key(token)
+
+
+def _authority(token: str) -> x509.Certificate:
+    return _sign(token, _draft(token, _AUTHORITY, is_authority=True))
 
 
 def _draft(token: str, subject: str, is_authority: bool) -> x509.CertificateBuilder:

@@ -22,6 +22,7 @@ from graphtide.protocol.tokens import Role, narrow, password
 _KEY_PREFIX = bytes.fromhex(
     "3041020100301306072a8648ce3d020106082a8648ce3d030107042730250201010420"
 )
+ANY_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME: no connection depends on a clock
 
 
 def is_encrypted(token: str) -> bool:
@@ -52,6 +53,7 @@ def client_context(token: str) -> ssl.SSLContext | None:
         return None
     context = _context(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
+    context.verify_flags |= ANY_TIME
     try:
         context.load_verify_locations(cadata=certificate(token).decode())
     except (ValueError, ssl.SSLError) as error:

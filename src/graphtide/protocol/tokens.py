@@ -9,12 +9,15 @@ public. Text that names no role is taken for an admin token.
 """
 
 import hmac
+import re
 import secrets
 from enum import IntEnum
 
 from graphtide.protocol.errors import Unauthorized
 
 _SECRET_BYTES = 24
+_STRONG_SECRET = re.compile(r"[\w+/=-]{22,}")  # 128 bits in base64, and no unfilled template
+_FEWEST_SYMBOLS = 8
 
 
 class Role(IntEnum):
@@ -32,6 +35,16 @@ class Role(IntEnum):
 def new_token() -> str:
     """The admin token of a new cluster."""
     return f"{Role.ADMIN.label}-{secrets.token_hex(_SECRET_BYTES)}"
+
+
+def require_strong(token: str) -> None:
+    """For whatever is about to be guarded by this token. Raises `Unauthorized`."""
+    secret = password(token).removeprefix(f"{role_claimed(token).label}-")
+    if not _STRONG_SECRET.fullmatch(secret) or len(set(secret)) < _FEWEST_SYMBOLS:
+        raise Unauthorized(
+            "this token could be guessed: stop every node, and give them all one that "
+            "`graphtide token` has printed. Nothing that is stored depends on it"
+        )
 
 
 def role_claimed(token: str) -> Role:

@@ -1,12 +1,13 @@
 """How the workers of one epoch find each other: the exchange port and its handshake.
 
-Each worker dials the peers with a lower index. Both ends then prove, without sending the token,
-that they hold it and that they mean this epoch and these two workers. A connection that
-says anything else, or nothing, is closed and has no other effect.
+Each worker dials the peers with a lower index. Both ends send a random number, and then prove,
+without sending the token, that they hold it and that they mean this epoch, these two workers and
+this very connection. So a greeting can be neither replayed nor passed on. A connection that says
+anything else, or nothing, is closed and has no other effect.
 
-A peer in the same network namespace is reached by a Unix socket named after its address, which
-moves bytes for half the CPU time of TCP. Any other peer is reached by TCP, and by TLS if the
-token says so.
+A peer of the same user in the same network namespace is reached by a Unix socket named after its
+address, which moves bytes for half the CPU time of TCP. Any other peer is reached by TCP, and by
+TLS if the token says so.
 
 Meeting never gives up: an absent peer is waited for until the caller cancels, which it does when
 the epoch changes. So a dead or cut-off peer causes no further epochs.
@@ -15,12 +16,20 @@ the epoch changes. So a dead or cut-off peer causes no further epochs.
 import asyncio
 import hmac
 import logging
+import secrets
 import socket
 import struct
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
-from graphtide.node.exchange.secure_socket import Connection, receive_exactly, secured, send_short
+from graphtide.node.exchange.secure_socket import (
+    Connection,
+    channel_binding,
+    is_own_user,
+    receive_exactly,
+    secured,
+    send_short,
+)
 from graphtide.node.listener import BACKLOG, Caller, Listener
 from graphtide.node.reads import openssl
 from graphtide.protocol.access import Address
@@ -62,10 +71,7 @@ class Rendezvous:
         self._meeting: _Meeting | None = None
         remote = Listener.at("exchange", host, port)
         self.port: int = remote.address[1]
-        local = socket.socket(socket.AF_UNIX)
-        local.bind(_local_name((host, self.port)))
-        local.listen(BACKLOG)
-        self._listeners = remote, Listener("exchange", local)
+        self._listeners = remote, *_listen_locally((host, self.port))
 
     @property
     def missing(self) -> list[int]:
@@ -117,13 +123,16 @@ class Rendezvous:
         plain.setblocking(False)
         connection: Connection = plain
         try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                if plain.family != socket.AF_UNIX:
+            if plain.family != socket.AF_UNIX:
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                     await asyncio.get_running_loop().sock_connect(plain, address)
-                connection = secured(plain, self._as_client, is_client=True)
-                await send_short(connection, self._greeting(meeting, meeting.index, peer))
-                answer = await receive_exactly(connection, GREETING_BYTES)
-            if not hmac.compare_digest(answer, self._greeting(meeting, peer, meeting.index)):
+            connection = secured(plain, self._as_client, is_client=True)
+            nonce = secrets.token_bytes(GREETING_BYTES)
+            challenge = nonce + await _ask(connection, nonce)
+            challenge += channel_binding(connection, is_client=True)
+            answer = await _ask(connection, self._greeting(meeting, meeting.index, peer, challenge))
+            expected = self._greeting(meeting, peer, meeting.index, challenge)
+            if not hmac.compare_digest(answer, expected):
                 raise ConnectionError("something else listens at its address")
         except BaseException:
             connection.close()
@@ -136,30 +145,42 @@ class Rendezvous:
         connection: Connection = plain
         try:
             plain.setblocking(False)
+            if plain.family == socket.AF_UNIX and not is_own_user(plain):
+                raise ConnectionError("another user")
             connection = secured(plain, self._as_server, is_client=False)
+            nonce = secrets.token_bytes(GREETING_BYTES)
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                greeting = await receive_exactly(connection, GREETING_BYTES)
-            self._welcome(greeting, connection)
+                challenge = await receive_exactly(connection, GREETING_BYTES) + nonce
+            challenge += channel_binding(connection, is_client=False)
+            self._welcome(await _ask(connection, nonce), challenge, connection)
         except OSError as error:
             logger.debug("turned a caller away: %r", error)
             connection.close()
         finally:
             caller.release()
 
-    def _welcome(self, greeting: bytes, connection: Connection) -> None:
+    def _welcome(self, greeting: bytes, challenge: bytes, connection: Connection) -> None:
         """Admit the caller to the meeting under way, or raise `ConnectionError`."""
         if meeting := self._meeting:
             for peer in (peer for peer in meeting.peers if peer > meeting.index):
-                if hmac.compare_digest(greeting, self._greeting(meeting, peer, meeting.index)):
-                    connection.sendmsg([memoryview(self._greeting(meeting, meeting.index, peer))])
+                expected = self._greeting(meeting, peer, meeting.index, challenge)
+                if hmac.compare_digest(greeting, expected):
+                    answer = self._greeting(meeting, meeting.index, peer, challenge)
+                    connection.sendmsg([memoryview(answer)])
                     meeting.admit(peer, connection)
                     return
         raise ConnectionError("not a peer of the epoch that is meeting")
 
-    def _greeting(self, meeting: _Meeting, sender: int, receiver: int) -> bytes:
+    def _greeting(self, meeting: _Meeting, sender: int, receiver: int, challenge: bytes) -> bytes:
         # An epoch is a revision of the registry, so no two replicas ever share one.
         claim = struct.pack("<IQII", PEER_FORMAT, meeting.epoch, sender, receiver)
-        return hmac.digest(self._token, claim, "sha256")
+        return hmac.digest(self._token, claim + challenge, "sha256")
+
+
+async def _ask(connection: Connection, message: bytes) -> bytes:
+    async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+        await send_short(connection, message)
+        return await receive_exactly(connection, GREETING_BYTES)
 
 
 def _local_name(address: Address) -> str:
@@ -167,11 +188,25 @@ def _local_name(address: Address) -> str:
     return f"\0graphtide-exchange-{address[0][:64]}:{address[1]}"
 
 
+def _listen_locally(address: Address) -> list[Listener]:
+    """None if the name is taken, which any user can do. Peers then come by TCP."""
+    listening = socket.socket(socket.AF_UNIX)
+    try:
+        listening.bind(_local_name(address))
+    except OSError as error:
+        logger.warning("peers on this machine will use TCP: %s", error)
+        listening.close()
+        return []
+    listening.listen(BACKLOG)
+    return [Listener("exchange", listening)]
+
+
 def _connect_locally(address: Address) -> socket.socket | None:
-    """A Unix socket connects at once or not at all."""
+    """A Unix socket connects at once or not at all. Any user may be listening under the name."""
     connection = socket.socket(socket.AF_UNIX)
     connection.setblocking(False)
-    if connection.connect_ex(_local_name(address)) == 0:
+    connection.bind("")  # the kernel chooses a name, to which the greetings are bound
+    if connection.connect_ex(_local_name(address)) == 0 and is_own_user(connection):
         return connection
     connection.close()
     return None

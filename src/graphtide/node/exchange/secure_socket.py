@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import socket
+import struct
 import weakref
 from collections.abc import Callable
 from functools import partial
@@ -11,6 +13,9 @@ from typing import Protocol, TypeVar
 from graphtide.node.reads.openssl import Session
 
 T = TypeVar("T")
+
+_CREDENTIALS = struct.Struct("iII")
+_UNMAPPED_USER = 65534  # nobody, which is also how every user of another user namespace appears
 
 
 class SecureSocket:
@@ -55,6 +60,25 @@ def secured(connection: socket.socket, context: int, *, is_client: bool) -> Conn
     if not context or connection.family == socket.AF_UNIX:
         return connection
     return SecureSocket(connection, Session(connection, context, is_client=is_client))
+
+
+def channel_binding(connection: Connection, *, is_client: bool) -> bytes:
+    """What both ends of a connection agree on, and the ends of two joined by a third do not.
+
+    Plain TCP has nothing of the kind, since its addresses may be translated on the way.
+    """
+    if isinstance(connection, SecureSocket):
+        return connection.session.channel_binding()
+    if connection.family == socket.AF_UNIX:
+        return os.fsencode(connection.getsockname() if is_client else connection.getpeername())
+    return b""
+
+
+def is_own_user(connection: socket.socket) -> bool:
+    """Whether the other end of a Unix socket runs as this process's user, by the kernel's word."""
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+    _pid, user, _group = _CREDENTIALS.unpack(credentials)
+    return bool(user == os.geteuid() != _UNMAPPED_USER)
 
 
 async def send_short(connection: Connection, message: bytes) -> None:

@@ -44,7 +44,7 @@ from graphtide.node.logserver.output import lines, one_line_pipe
 from graphtide.node.logserver.presence import SILENCE_S, Neighbours
 from graphtide.node.startup import read_config
 from graphtide.protocol import tls
-from graphtide.protocol.certificates import host_identity
+from graphtide.protocol.certificates import host_identity, timeless_authority
 
 TICK_S = 0.1
 
@@ -342,7 +342,7 @@ async def _spawn(config: ServerConfig, output: int) -> asyncio.subprocess.Proces
         tls_files = None
         if tls.is_encrypted(config.token):
             identity = host_identity(config.token, config.host)
-            tls_files = TlsFiles(path_of(identity), path_of(tls.certificate(config.token)))
+            tls_files = TlsFiles(path_of(identity), path_of(timeless_authority(config.token)))
         return await asyncio.create_subprocess_exec(
             server_binary(),
             *("--config", path_of(server_settings(config, tls_files))),

@@ -23,15 +23,21 @@ WANT_READ, WANT_WRITE = int(ssl.SSL_ERROR_WANT_READ), int(ssl.SSL_ERROR_WANT_WRI
 _SET_MODE, _SET_READ_AHEAD, _SET_MIN_VERSION = 33, 41, 123  # for `SSL_CTX_ctrl`
 _PARTIAL_WRITES_FROM_ANY_BUFFER = 0b11
 _PEM = _VERIFY_PEER = 1
+_BINDING_LABEL, _BINDING_BYTES = b"EXPORTER-Channel-Binding", 32  # RFC 9266
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the arguments
     "ERR_clear_error": (None,),
     "SSL_CTX_ctrl": (c_long, c_void_p, c_int, c_long, c_void_p),
     "SSL_CTX_load_verify_locations": (c_int, c_void_p, c_char_p, c_char_p),
     "SSL_CTX_new": (c_void_p, c_void_p),
+    "SSL_CTX_get0_param": (c_void_p, c_void_p),
     "SSL_CTX_set_num_tickets": (c_int, c_void_p, c_size_t),
     "SSL_CTX_set_verify": (None, c_void_p, c_int, c_void_p),
     "SSL_CTX_use_PrivateKey_file": (c_int, c_void_p, c_char_p, c_int),
     "SSL_CTX_use_certificate_file": (c_int, c_void_p, c_char_p, c_int),
+    "SSL_export_keying_material": (
+        *(c_int, c_void_p, c_char_p, c_size_t),
+        *(c_char_p, c_size_t, c_char_p, c_size_t, c_int),
+    ),
     "SSL_free": (None, c_void_p),
     "SSL_get_error": (c_int, c_void_p, c_int),
     "SSL_new": (c_void_p, c_void_p),
@@ -42,6 +48,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
     "SSL_write": (c_int, c_void_p, c_void_p, c_int),
     "TLS_client_method": (c_void_p,),
     "TLS_server_method": (c_void_p,),
+    "X509_VERIFY_PARAM_set_flags": (c_int, c_void_p, c_long),
 }
 
 
@@ -71,6 +78,13 @@ class Session:
 
     def sendmsg(self, buffers: Sequence[memoryview]) -> int:
         return self._transfer(_library().SSL_write, memoryview(b"".join(buffers)))
+
+    def channel_binding(self) -> bytes:
+        """What the two ends of this session know after the handshake, and no other session has."""
+        value = ctypes.create_string_buffer(_BINDING_BYTES)
+        label = _BINDING_LABEL, len(_BINDING_LABEL)
+        _checked("SSL_export_keying_material", self.address, value, len(value), *label, None, 0, 0)
+        return value.raw
 
     def free(self) -> None:
         """This leaves the socket open."""
@@ -125,6 +139,7 @@ def client_context(token: str) -> int:
     """As `server_context`. It accepts any node of the cluster, at whatever address."""
     context = _context(_library().TLS_client_method())
     _library().SSL_CTX_set_verify(context, _VERIFY_PEER, None)
+    _checked("X509_VERIFY_PARAM_set_flags", _checked("SSL_CTX_get0_param", context), tls.ANY_TIME)
     with tls.in_memory(tls.certificate(token)) as descriptor:
         _checked("SSL_CTX_load_verify_locations", context, f"/dev/fd/{descriptor}".encode(), None)
     return context
