@@ -73,13 +73,14 @@ def sequencer_request() -> Target:
     stored, identity = Location(0, 1, 77, 100), Identity("a", 1)
 
     def attempt(data: bytes) -> bool:
-        request = messages.decode_request(messages.WRITERS_SUBJECT, data)
+        sealed = messages.checksum(data).to_bytes(8, "little") + data  # as any writer can
+        request = messages.decode_request(messages.WRITERS_SUBJECT, sealed)
         if request is None:
             return False
         leader = Leader("s", SequencerState([0, 0]), Admission(1 << 30), 5.0, 0.0)
         leader.has_all_bookmarks = True
         leader.note_stored(stored, 0.0)
-        leader.receive("reply", request, 0.0)
+        leader.receive(messages.ReplyTo("reply", b""), request, 0.0)
         cut, answers = leader.propose(1.0)
         msgspec.msgpack.encode(answers)
         assert messages.decode_cut(messages.encode_cut(cut), cut.index) == cut
@@ -96,7 +97,7 @@ def sequencer_request() -> Target:
         Enquiry(),
         messages.MoveBookmark("a", b"", b"new"),
     ]
-    return Target([msgspec.msgpack.encode(each) for each in valid], attempt)
+    return Target([messages.encode_request(each)[8:] for each in valid], attempt)
 
 
 class Transport(asyncio.Transport):

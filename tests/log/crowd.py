@@ -13,7 +13,15 @@ import msgspec
 import numpy as np
 
 from graphtide.log.flow_control import MOST_HOLD_S
-from graphtide.log.messages import WRITERS_SUBJECT, Answer, Outcome, Verdict, decode_request
+from graphtide.log.messages import (
+    WRITERS_SUBJECT,
+    Answer,
+    Outcome,
+    Verdict,
+    decode_request,
+    encode_answer,
+    nonce_of,
+)
 from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.link import Message
 from graphtide.log.writer import LogWriter
@@ -142,7 +150,7 @@ class _ModelLog:
         await self._next_cut.wait()
         outcomes = [Outcome(Verdict.DONE, 1)] * len(claims)
         answer = Answer(outcomes, 1, "sequencer", MOST_HOLD_S, writers=self._crowd.writers)
-        return msgspec.msgpack.encode(answer)
+        return encode_answer(answer, nonce_of(body))
 
     async def _keep_cutting(self) -> None:
         while True:

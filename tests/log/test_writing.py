@@ -24,6 +24,7 @@ from graphtide.log.messages import (
     Verdict,
     checksum,
     decode_request,
+    encode_request,
 )
 from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.streams import ORDER, SHARDS
@@ -303,8 +304,35 @@ def test_a_batch_that_is_damaged_on_its_way_is_stored_again_before_it_is_acknowl
     run(cluster, scenario)
 
 
+@pytest.mark.parametrize("damaged", ["commit", "answer", "address"])
+def test_a_commit_or_an_answer_that_is_damaged_on_its_way_is_not_believed(cluster, damaged):
+    async def scenario(log, writer, start):
+        request, answers, name = log.request, [], f"damaged-{damaged}"
+
+        async def damage_the_second_commit(subject, body, *rest):
+            if name.encode() not in body:
+                return await request(subject, body, *rest)
+            is_due = len(answers) == 1
+            answers.append(None)
+            if is_due and damaged == "commit":  # to the sequence of the first
+                body = body.replace(name.encode() + b"\x02", name.encode() + b"\x01")
+            answers[-1] = answer = await request(subject, body, *rest)
+            if is_due and damaged == "answer":  # in the position
+                at = answer.body.rindex(b"\xc4\x00") - 1  # which the empty bookmark follows
+                flipped = answer.body[:at] + bytes([answer.body[at] ^ 1]) + answer.body[at + 1 :]
+                return answer._replace(body=flipped)
+            return answers[0] if is_due and damaged == "address" else answer
+
+        log.request = damage_the_second_commit
+        first, second = [await writer.write(record(n), name, n, 60) for n in (1, 2)]
+        end = await writer.write(record(3), None, None, 60)
+        assert await read_labels(log, start, end) == {first: 1, second: 2, end: 3}
+
+    run(cluster, scenario)
+
+
 def test_what_only_nodes_may_ask_is_ignored_on_the_subject_of_writers():
-    mark = msgspec.msgpack.encode(Mark(0, 1))
+    mark = encode_request(Mark(0, 1))
     assert decode_request(NODES_SUBJECT, mark) == Mark(0, 1)
     assert decode_request(WRITERS_SUBJECT, mark) is None
 

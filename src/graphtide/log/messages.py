@@ -4,9 +4,10 @@ The log has a clock of its own: milliseconds that some sequencer has been active
 cuts. Everything that expires does so by that clock, so no two machines' clocks are ever compared.
 """
 
+import secrets
 from collections.abc import Sequence
 from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import xxhash
@@ -82,6 +83,8 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     slot: Count
     identity: Identity
+    # The log's clock was at least this when the call began. None if no other call has its identity.
+    began_ms: Count | None = None
 
 
 class Commit(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -94,7 +97,7 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, tag=0):
 
 
 class Withdraw(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """Unless this write has been applied, see to it that no commit sent so far will apply it."""
+    """Unless this write has been applied, see to it that no call begun so far will apply it."""
 
     identity: Identity
 
@@ -147,7 +150,7 @@ class Verdict(IntEnum):
     AGAIN = 2  # the commit is too old to be sure that its writer still wants it
     MISSING = 3  # the sequencer does not know that the batch is stored, intact and unused
     FORGOTTEN = 4  # the identity is too old to tell whether it was applied
-    WITHDRAWN = 5
+    WITHDRAWN = 5  # of a claim: perhaps since its call began, which is then refused too
     NO_ROOM = 6  # for another writer's name, or for the tombstone of one
 
 
@@ -227,21 +230,37 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
         return self.start + 1 + (self.mark is not None)
 
 
-_CHECKSUM_BYTES = 8
+class ReplyTo(NamedTuple):
+    """Where the answer to a request goes, and what binds it to that request."""
+
+    subject: str
+    nonce: bytes
+
+
+_CHECKSUM_BYTES = _NONCE_BYTES = 8
 _cut_decoder = msgspec.msgpack.Decoder(Cut)
 _request_decoder = msgspec.msgpack.Decoder(Request)
+_answer_decoder = msgspec.msgpack.Decoder(Answer)
+
+
+def _with_checksum(body: bytes) -> bytes:
+    return checksum(body).to_bytes(_CHECKSUM_BYTES, "little") + body
+
+
+def _checked(message: bytes) -> bytes:
+    """The inverse of `_with_checksum`. Empty if the message is damaged."""
+    body = message[_CHECKSUM_BYTES:]
+    return body if checksum(body) == int.from_bytes(message[:_CHECKSUM_BYTES], "little") else b""
 
 
 def encode_cut(cut: Cut) -> bytes:
     """The cut as a record of the order stream."""
-    body = with_log_format(msgspec.msgpack.encode(cut))
-    return checksum(body).to_bytes(_CHECKSUM_BYTES, "little") + body
+    return _with_checksum(with_log_format(msgspec.msgpack.encode(cut)))
 
 
 def decode_cut(record: bytes, index: int) -> Cut | None:
     """The cut that the record at `index` holds, or None for garbage. Raises `UnknownFormat`."""
-    body = record[_CHECKSUM_BYTES:]
-    if not body or checksum(body) != int.from_bytes(record[:_CHECKSUM_BYTES], "little"):
+    if not (body := _checked(record)):
         return None
     cut = _cut_decoder.decode(without_log_format("a cut in the log", body))
     return cut if cut.index == index else None
@@ -254,10 +273,30 @@ def subject_for(request: Request) -> str:
     return NODES_SUBJECT if isinstance(request, Probe | Mark | Forget) else WRITERS_SUBJECT
 
 
+def encode_request(request: Request) -> bytes:
+    """The request behind a checksum and a nonce, which its answer repeats."""
+    return _with_checksum(secrets.token_bytes(_NONCE_BYTES) + msgspec.msgpack.encode(request))
+
+
+def nonce_of(encoded_request: bytes) -> bytes:
+    return encoded_request[_CHECKSUM_BYTES : _CHECKSUM_BYTES + _NONCE_BYTES]
+
+
 def decode_request(subject: str, body: bytes) -> Request | None:
     """The request, or None if `body` is anything else, or does not belong on `subject`."""
     try:
-        request: Request = _request_decoder.decode(body)
+        request: Request = _request_decoder.decode(_checked(body)[_NONCE_BYTES:])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
     return request if subject_for(request) == subject else None
+
+
+def encode_answer(answer: Answer, nonce: bytes) -> bytes:
+    """The answer to the request that had this nonce."""
+    return _with_checksum(nonce + msgspec.msgpack.encode(answer))
+
+
+def decode_answer(message: bytes, nonce: bytes) -> Answer | None:
+    """None if it is damaged, or if a damaged subject has brought it here from another request."""
+    body = _checked(message)
+    return _answer_decoder.decode(body[_NONCE_BYTES:]) if body[:_NONCE_BYTES] == nonce else None

@@ -4,6 +4,7 @@ Every answer follows a cut that was made after the request arrived and was then 
 majority. A sequencer that has been deposed or cut off cannot store one, so it cannot answer.
 """
 
+import asyncio
 import logging
 
 import msgspec
@@ -18,20 +19,25 @@ from graphtide.log.messages import (
     Request,
     Usage,
     Verdict,
+    decode_answer,
+    encode_request,
+    nonce_of,
     subject_for,
 )
-from graphtide.log.nats.connection import Log, NoAnswer
+from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer
 from graphtide.log.nats.streams import PATIENCE_S
-
-_answer_decoder = msgspec.msgpack.Decoder(Answer)
 
 logger = logging.getLogger(__name__)
 
 
 async def ask(log: Log, request: Request, timeout_s: float = PATIENCE_S) -> Answer:
     """Send one request to the active sequencer. Raises `NoAnswer`."""
-    reply = await log.request(subject_for(request), msgspec.msgpack.encode(request), timeout_s)
-    return _answer_decoder.decode(reply.body)
+    encoded = encode_request(request)
+    reply = await log.request(subject_for(request), encoded, timeout_s)
+    if answer := decode_answer(reply.body, nonce_of(encoded)):
+        return answer
+    await asyncio.sleep(RETRY_PAUSE_S)  # as after any failure, so callers may retry in a plain loop
+    raise NoAnswer("the sequencer's answer was damaged on its way")
 
 
 async def ask_until_answered(log: Log, request: Request) -> Answer:

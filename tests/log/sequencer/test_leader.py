@@ -2,7 +2,6 @@
 
 import random
 
-import msgspec
 import pytest
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES
@@ -26,6 +25,7 @@ from graphtide.log.messages import (
     Withdraw,
     decode_request,
     encode_cut,
+    encode_request,
 )
 from graphtide.log.sequencer import leader as leader_limits
 from graphtide.log.sequencer import state as state_limits
@@ -339,7 +339,7 @@ def test_a_bookmark_moves_by_compare_and_set_once_the_old_ones_are_imported():
 def test_a_writer_can_neither_import_nor_forget_nor_store_a_large_bookmark():
     large = MoveBookmark("w", b"", bytes(MAX_BOOKMARK_BYTES + 1))
     for request in large, MoveBookmark("w", b"", b"1", is_import=True), Forget("w", erase=True):
-        assert decode_request(WRITERS_SUBJECT, msgspec.msgpack.encode(request)) is None
+        assert decode_request(WRITERS_SUBJECT, encode_request(request)) is None
 
 
 def test_the_largest_cut_that_writers_can_cause_fits_in_a_record():

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from graphtide.log.messages import Enquiry, Mark, Probe
+from graphtide.log.messages import Enquiry, Mark, Probe, ReplyTo
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.leader import Leader
@@ -20,7 +20,7 @@ async def lead(log, requests):
     leader = Leader("log-0", state, Admission(1 << 30), 5.0, 0.0)
     log.publish = lambda *_: answered.append(state.position)
     for request in requests:
-        leader.receive("reply", request, 0.0)
+        leader.receive(ReplyTo("reply", b""), request, 0.0)
         if not await sequencer._cut(leader):
             break
     return answered

@@ -33,6 +33,7 @@ from graphtide.log.messages import (
     Outcome,
     Placement,
     Probe,
+    ReplyTo,
     Request,
     Run,
     Usage,
@@ -59,7 +60,7 @@ class Proposal(NamedTuple):
     """A cut, and what to send to which reply address once it is appended."""
 
     cut: Cut
-    answers: list[tuple[str, Answer]]
+    answers: list[tuple[ReplyTo, Answer]]
 
 
 class _Stored(NamedTuple):
@@ -108,13 +109,13 @@ _Decidable = Commit | Withdraw | Enquiry | Probe | Forget | MoveBookmark
 
 
 class _Queued(NamedTuple):
-    reply: str
+    reply: ReplyTo
     request: _Decidable
     arrived_s: float
 
 
 class _Decision(NamedTuple):
-    reply: str
+    reply: ReplyTo
     outcomes: list[Outcome]
     is_enquiry: bool = False
 
@@ -172,7 +173,7 @@ class Leader:
         self._shards = [_Uncommitted(offset) for offset in state.unused_offsets()]
         self._stored_bytes = state.stored_bytes
         self._requests: deque[_Queued] = deque()
-        self._marks: deque[tuple[str, Mark]] = deque()
+        self._marks: deque[tuple[ReplyTo, Mark]] = deque()
         self._claims = 0  # of the queued commits
         self._urgent = 0  # of the queued requests: all but probes and streamed commits
         self._has_commits = False
@@ -189,7 +190,7 @@ class Leader:
         self._shards[location.shard].add(location, now_s, additions)
         self._stored_bytes += location.size_bytes
 
-    def receive(self, reply: str, request: Request, now_s: float) -> None:
+    def receive(self, reply: ReplyTo, request: Request, now_s: float) -> None:
         """Queue a request. If too many wait it is dropped, and its sender will repeat it."""
         if len(self._requests) + len(self._marks) >= MAX_QUEUED:
             return
@@ -285,7 +286,7 @@ class Leader:
             queued_requests=len(self._requests) + len(self._marks),
         )
 
-    def _next_mark(self, now_s: float) -> tuple[str | None, Mark | None]:
+    def _next_mark(self, now_s: float) -> tuple[ReplyTo | None, Mark | None]:
         if self._marks:
             return self._marks.popleft()
         if self._has_commits and now_s - self._audited_s >= self._audit_interval_s:

@@ -12,12 +12,20 @@ import logging
 import random
 from collections.abc import Iterator
 
-import msgspec
 import uvloop
 
 from graphtide.log.cuts import CUT_KEY, CutReader, Trimmed, read_cuts, read_log_start
 from graphtide.log.health import HealthReport, LogHealth, watching_reports
-from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Cut, decode_request, encode_cut
+from graphtide.log.messages import (
+    NODES_SUBJECT,
+    WRITERS_SUBJECT,
+    Cut,
+    ReplyTo,
+    decode_request,
+    encode_answer,
+    encode_cut,
+    nonce_of,
+)
 from graphtide.log.named_writers import import_bookmarks
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
 from graphtide.log.nats.link import Message
@@ -160,7 +168,7 @@ class Sequencer:
             logger.debug("ignoring %d bytes that are not a request", len(message.body))
             return
         due_s = leader.due_s()
-        leader.receive(message.reply, request, self._now())
+        leader.receive(ReplyTo(message.reply, nonce_of(message.body)), request, self._now())
         if leader.due_s() < due_s:
             self._request_arrived.set()
 
@@ -171,7 +179,7 @@ class Sequencer:
             return False
         leader.confirm(cut, self._now())
         for reply, answer in answers:
-            self._log.publish(reply, msgspec.msgpack.encode(answer))
+            self._log.publish(reply.subject, encode_answer(answer, reply.nonce))
         return True
 
     async def _append(self, cut: Cut) -> bool:
