@@ -9,11 +9,12 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.cli.options import access, connected
 from graphtide.connectors import streams
-from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.follow import Options, open_destination
 from graphtide.connectors.streams import Destination, SourceError, Stream
 from graphtide.log.named_writers import forget_writers
 from graphtide.log.writer import LogWriter
+from graphtide.protocol import updates
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import decode, encoded_size
 from tests.e2e.rig import open_rig
@@ -151,3 +152,45 @@ def test_a_transaction_is_split_only_if_no_batch_holds_it(
             feed_transactions(scene.open(), sizes)
     feed_transactions(scene.open(), sizes)
     assert scene.batches() == [[1, 2], [3] * 10, [4] * 3, [5] * 10, [5] * 10, [5], [6] * 6]
+
+
+def test_a_transaction_is_split_if_the_workers_lack_room_for_it(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def little_room(_: Sender) -> int:
+        return 40
+
+    monkeypatch.setattr(streams, "SMALL_BATCH_ROWS", 5)
+    feed_transactions(scene.open(), [100])
+    monkeypatch.setattr(Sender, "room", little_room)
+    feed_transactions(scene.open(), [100, 25, 99])
+    whole, small, *parts = map(len, scene.batches())
+    assert (whole, small, sum(parts)) == (100, 25, 99)
+    assert max(parts) < 40
+
+
+def test_a_transaction_is_split_if_workers_would_pad_it_too_much(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(updates, "MAX_PADDING_BYTES", 10)
+    feed_transactions(scene.open(), [25])
+    assert [len(batch) for batch in scene.batches()] == [10, 10, 5]
+
+
+def test_a_bookmark_holds_the_memo_of_its_end_and_waits_for_the_source_to_be_checked(
+    scene: Scene,
+) -> None:
+    def refuse() -> None:
+        raise SourceError("it has changed")
+
+    stream = scene.open()
+    stream.memo = [1]
+    stream.reach((1, 0))
+    stream.memo = [2]
+    stream.flush(even_if_empty=True)
+    stream.check_source = refuse
+    with pytest.raises(SourceError):
+        feed(stream, 1)
+    stream.wait()
+    successor = scene.open()
+    assert (successor.bookmarked, successor.memo) == ((1, 0), [1])

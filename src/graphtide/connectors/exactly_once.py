@@ -11,7 +11,7 @@ import asyncio
 import logging
 import time
 
-from graphtide.log.messages import Identity, Verdict, Withdraw
+from graphtide.log.messages import Enquiry, Identity, Verdict, Withdraw
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.nats.connection import Log
 from graphtide.log.sequencer_client import ask_until_answered
@@ -21,6 +21,8 @@ from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Overl
 ATTEMPT_S = 10.0
 RETRY_PAUSE_S = 0.2
 PACED_BATCH_S = 0.1
+
+_ROOM_PAUSE_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +49,15 @@ class Sender:
             turn_s = max(self._due_s, time.monotonic())
             self._due_s = turn_s + rows / self._rows_per_s
             await asyncio.sleep(turn_s - time.monotonic())
+
+    async def room(self) -> int:
+        """How many edges or rows of features one batch may add. Waits until there is any room."""
+        while True:
+            answer = await ask_until_answered(self.log, Enquiry())
+            if answer.room and answer.outcomes[0].verdict is Verdict.DONE:
+                return answer.room
+            logger.warning("waiting for room: %s", answer.reason)
+            await asyncio.sleep(_ROOM_PAUSE_S)
 
     async def write(
         self, record: bytes, writer: str | None = None, sequence: int | None = None

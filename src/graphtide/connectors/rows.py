@@ -26,6 +26,7 @@ from graphtide.protocol.updates import (
     decode,
     encode,
     feature_widths,
+    require_little_padding,
     type_tables,
 )
 
@@ -62,6 +63,11 @@ class BatchBuilder:
 
     def length(self) -> Length:
         return len(self._cells) // _CELLS, len(self._numbers)
+
+    def additions(self) -> int:
+        """How many of the updates may grow the graph."""
+        ops = self._cells[::_CELLS]
+        return ops.count(_ADD_EDGE) + ops.count(_SET_FEATURES)
 
     def add_edge_update(
         self, op: int, src: Any, dst: Any, kind: Any, attributes: Sequence[float] = ()
@@ -114,7 +120,9 @@ class BatchBuilder:
             features, attributes = features[~is_attribute], features[is_attribute] + np.float32(0)
         if not self.schema.is_typed:
             features = features.reshape(np.count_nonzero(op == _SET_FEATURES), self.schema.width)
-        record = encode(batch._replace(features=features, attributes=attributes))
+        batch = batch._replace(features=features, attributes=attributes)
+        require_little_padding(batch, self.schema)
+        record = encode(batch)
         decode(record, self.schema)  # the log's readers would pass over a batch that they refuse
         return record
 

@@ -9,7 +9,7 @@ import asyncio
 import base64
 import os
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import IO, Any, Literal, TypeVar
@@ -22,7 +22,7 @@ from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size
+from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padded_updates
 
 T = TypeVar("T")
 
@@ -30,9 +30,10 @@ Offset = tuple[int, int]  # the source's own number, and a count of the records 
 BEGINNING: Offset = (0, 0)
 
 # A place where a batch could end. There is one for each record, and a named tuple is too slow.
-_Mark = tuple[Offset, Length]
+_Mark = tuple[Offset, Length, object]
 
 EMPTY_BATCH_S = 1.0  # how often a bookmark moves past offsets that had no updates
+SMALL_BATCH_ROWS = 10_000  # a larger batch is cut to the room that the workers have
 
 
 class SourceError(Error):
@@ -51,6 +52,7 @@ class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     sequence: int
     first: Offset
     end: Offset
+    memo: Any = None  # the stream's, at `end`
 
 
 @dataclass
@@ -90,6 +92,9 @@ class Stream:
     """For each record, call `reach` with its offset, and if that agrees add its updates to `out`.
 
     Any call may wait for the cluster, and may raise `Overtaken`. Then make a new stream.
+
+    A source may keep a few numbers in `memo`, which it replaces and never alters. A bookmark holds
+    the one that was there when its end was reached, and a new stream begins with that, as a list.
     """
 
     def __init__(
@@ -100,6 +105,10 @@ class Stream:
         self.out = BatchBuilder(destination.schema)
         self.applied = BEGINNING  # all records before this are; at first, where to read from
         self.bookmarked = BEGINNING  # where the bookmark was found to end
+        self.memo: object = None
+        self.check_source: Callable[[], None] = lambda: None  # raises to keep the bookmark back
+        self._most_updates = most_padded_updates(destination.schema)
+        self._has_room_for = SMALL_BATCH_ROWS  # of the updates in `out`, as far as is known
         self._destination = destination
         self._writer = BookmarkedWriter(destination.sender, _shortened(writer), source)
         self._origins = checksum(origin), checksum(origin + terms)
@@ -113,7 +122,7 @@ class Stream:
     def start_at(self, offset: Offset) -> None:
         """Only a new stream may choose."""
         self.applied = self._first = offset
-        self._latest: _Mark = offset, (0, 0)
+        self._latest: _Mark = offset, (0, 0), self.memo
         self._boundary = self._latest
 
     def reach(self, offset: Offset, is_boundary: bool = True) -> bool:
@@ -125,16 +134,16 @@ class Stream:
             return offset == self._latest[0]
         if self._end_to_repeat is not None:
             if offset < self._end_to_repeat:
-                self._latest = offset, self.out.length()
+                self._latest = offset, self.out.length(), self.memo
                 return True
-            self._send(self._end_to_repeat, self.out.length())
-        while encoded_size(*(length := self.out.length())) > MAX_BATCH_BYTES:
+            self._send(self._end_to_repeat, self.out.length(), self.memo)
+        while not self._fits(length := self.out.length()):
             self._send(*(self._boundary if self._boundary[0] > self._first else self._latest))
-        self._latest = offset, length
+        self._latest = offset, length, self.memo
         if is_boundary:
             self._boundary = self._latest
             if length[0] >= self._destination.sender.batch_rows:
-                self._send(offset, length)
+                self._send(*self._latest)
         return True
 
     def reject(self, offset: str, reason: str, record: bytes, source: str | None = None) -> None:
@@ -149,9 +158,9 @@ class Stream:
         if self._sending and self._sending.done():
             self.wait()
         is_due = even_if_empty or time.monotonic() >= self._sent_s + EMPTY_BATCH_S
-        end, length = self._boundary
+        end, length, memo = self._boundary
         if end > self._first and (length[0] or is_due):
-            self._send(end, length)
+            self._send(end, length, memo)
 
     def wait(self) -> None:
         """Until all that has been sent is applied."""
@@ -173,7 +182,7 @@ class Stream:
                 f"{self.source} is not what the cluster has followed under that name, so its "
                 "offsets do not apply; see 'When it stops' in docs/connectors.md"
             )
-        self.bookmarked = bookmark.end
+        self.bookmarked, self.memo = bookmark.end, bookmark.memo
         if await self._writer.is_applied(bookmark.sequence):
             self.applied, self._sequence = bookmark.end, bookmark.sequence + 1
         else:
@@ -183,19 +192,35 @@ class Stream:
     def _origin_at(self, offset: Offset) -> int:
         return self._origins[offset[0] > 0]
 
-    def _send(self, end: Offset, length: Length) -> None:
+    def _fits(self, length: Length) -> bool:
+        """A bookmark fixes its batch, so one that the workers have no room for would never go."""
+        if length[0] > self._most_updates or encoded_size(*length) > MAX_BATCH_BYTES:
+            return False
+        if length[0] <= self._has_room_for or not self._latest[1][0]:  # or it is all one record
+            return True
+        if not (additions := self.out.additions()):
+            self._has_room_for = length[0] + SMALL_BATCH_ROWS
+            return True
+        self.wait()
+        room = self._destination.submit(self._destination.sender.room()).result()
+        self._has_room_for = length[0] + (room - additions) // 2
+        return additions <= room * 3 // 4  # other writers need some too
+
+    def _send(self, end: Offset, length: Length, memo: object) -> None:
         if end <= self._first:
             raise RuntimeError("one record has more updates than a batch may have")
         record = self.out.take(length)
         self._destination.sync_dead_letters()
+        self.check_source()
         self.wait()
-        bookmark = OffsetBookmark(1, self._origin_at(end), self._sequence, self._first, end)
+        bookmark = OffsetBookmark(1, self._origin_at(end), self._sequence, self._first, end, memo)
         is_repeat = self._end_to_repeat is not None
         self._sending = self._destination.submit(
             self._write(bookmark, record, length[0], is_repeat)
         )
         self._first, self._end_to_repeat, self._sent_s = end, None, time.monotonic()
         self._sequence += 1
+        self._has_room_for = SMALL_BATCH_ROWS
         self._latest = _after(self._latest, end, length)
         self._boundary = _after(self._boundary, end, length)
 
@@ -213,8 +238,10 @@ class Stream:
 
 def _after(mark: _Mark, end: Offset, taken: Length) -> _Mark:
     """Where `mark` is, once the updates before `end` have been taken away."""
-    offset, (updates, numbers) = mark
-    return (offset, (updates - taken[0], numbers - taken[1])) if offset > end else (end, (0, 0))
+    offset, (updates, numbers), memo = mark
+    if offset <= end:
+        return end, (0, 0), memo
+    return offset, (updates - taken[0], numbers - taken[1]), memo
 
 
 def _shortened(writer: str) -> str:

@@ -226,8 +226,13 @@ def require_little_padding(batch: Batch, schema: Schema) -> None:
         raise InvalidInput(
             f"a batch of {len(batch.op):,} updates is too large where edges have up to "
             f"{schema.attribute_width} attributes: split it into batches of "
-            f"{MAX_PADDING_BYTES // (4 * schema.attribute_width):,}"
+            f"{most_padded_updates(schema):,}"
         )
+
+
+def most_padded_updates(schema: Schema) -> int:
+    """How many updates never have too much padding, whatever their ops and types."""
+    return MAX_PADDING_BYTES // max(1, 4 * schema.attribute_width)
 
 
 def count_additions(record: bytes) -> int:
