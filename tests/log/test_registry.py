@@ -12,7 +12,8 @@ from graphtide.metadata import membership as members
 from graphtide.metadata.description import Description
 from graphtide.metadata.membership import Member
 from graphtide.metadata.storage import Stores
-from graphtide.metadata.topology import read_model, store_model
+from graphtide.metadata.topology import Design, Topology, change_topology, read_model, store_model
+from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
@@ -113,6 +114,36 @@ def test_describing_a_cluster_again_keeps_its_partitioning_key(tmp_path):
         kept = await described.describe(registry, second)
         assert (kept.schema, kept.partitioner) == (second.schema, first.partitioner)
         assert (await described.read_description(registry)).partitioner == first.partitioner
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        run(cluster, scenario)
+
+
+def test_the_description_that_is_read_is_that_of_the_load_that_counts(tmp_path):
+    drafts = [Description(schema=Schema(4 + n), storage=Stores(), load=n) for n in range(3)]
+
+    async def scenario(registry):
+        await described.describe(registry, drafts[0])
+        reading = asyncio.create_task(described.read_description(registry))
+        for _ in drafts:
+            await change_topology(registry, Topology.with_load_begun)
+        await described.describe(registry, drafts[2])
+        await change_topology(registry, lambda old: old.with_first_replicas(Design(1, 1, "", 4), 2))
+        assert await described.describe(registry, drafts[1]) == drafts[2]  # it had been paused
+        assert await reading == drafts[2]
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        run(cluster, scenario)
+
+
+def test_a_connection_ends_when_another_cluster_is_founded_on_servers_that_kept_running(tmp_path):
+    async def scenario(registry):
+        await described.describe(registry, Description(schema=Schema(4), storage=Stores()))
+        async with cluster.connected() as other:
+            await Registry(other).put("description", b'{"identity": "another"}')
+        await registry.log.is_replaced.wait()
+        with pytest.raises(AnotherCluster):
+            await registry.put("a", b"b")
 
     with LogCluster(tmp_path, sequencers=False) as cluster:
         run(cluster, scenario)

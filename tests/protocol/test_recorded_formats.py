@@ -26,7 +26,15 @@ each_format = pytest.mark.parametrize("current", FORMATS, ids=[each.name for eac
 OTHER_FOLDERS = {"lab", "gateway", "model"}
 OTHER_STRUCTS = {
     *("_RaftReport", "_StreamDetail", "_AccountDetail", "_Storage", "_StorageReport"),
-    *("_Refusal", "_Confirmation", "StreamHealth", "_Versioned", "Update", "BackupManifest"),
+    *(
+        "_Refusal",
+        "_Confirmation",
+        "StreamHealth",
+        "_Versioned",
+        "_Identified",
+        "Update",
+        "BackupManifest",
+    ),
     *("ServerConfig", "RelayConfig", "SequencerConfig", "StoreConfig", "WorkerConfig"),
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),
     *("_Segment", "Rates", "LogLocation", "DebeziumEnvelope"),

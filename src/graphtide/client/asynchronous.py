@@ -23,7 +23,7 @@ from graphtide.log.nats import connection
 from graphtide.log.nats.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
-from graphtide.metadata.description import Description, read_description
+from graphtide.metadata.description import Description, bind, read_description
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Unauthorized, Unavailable
 from graphtide.protocol.forks import abandon, this_process
@@ -112,6 +112,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
     def __init__(self, access: Access, description: Description, session: _Session) -> None:
         self.schema = description.schema
         self.partitioner = description.partitioner
+        self._identity = description.identity
         self._access = access
         self._role = role_claimed(access.token)
         self._session = session
@@ -207,6 +208,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         else:
             abandon(session)
             log = Log(self._access.urls, self._access.token)
+            bind(log, self._identity)
             directory = Directory(Registry(log), self.partitioner)
             self._session = _Session(log, session.follower.forked(directory))
         return self._session

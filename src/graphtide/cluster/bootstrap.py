@@ -21,14 +21,19 @@ from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.nats.connection import connected
 from graphtide.log.nats.setup import create_streams
 from graphtide.log.registry import Registry
-from graphtide.metadata.description import Description, describe, wait_for_description
+from graphtide.metadata.description import (
+    Description,
+    Founding,
+    new_identity,
+    wait_for_description,
+)
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name, store_model
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, Schema
 
 CHECK_INTERVAL_S = 0.1
 
@@ -113,6 +118,7 @@ def initialise(
     """Create the log's streams, describe the cluster in its registry, and load the graph.
 
     `scratch` is the folder in which loaders on this machine keep their nameless files.
+    If a graph has been loaded already, this only checks that the options agree with the cluster.
     """
     from graphtide.cluster.loading.load import Load
     from graphtide.model.files import load_model, read_program
@@ -122,6 +128,8 @@ def initialise(
         schema=parsed.schema,
         storage=options.bucket or Stores(),
         partitioner=options.partitioner or Partitioner.random(),
+        identity=new_identity(),
+        founding=_founding(options, parsed.schema),
     )
     design = Design(
         shape.replicas,
@@ -132,12 +140,11 @@ def initialise(
         parsed.schema.type_widths,
         read_program(model).name,
     )
-    description = patience.wait(_prepare_log(access, wanted, model), lambda: "starting the log")
-    if description is None:
+    if not patience.wait(_prepare_log(access, options, model), lambda: "starting the log"):
         return
     if options.bucket is None:
         await_stores(access, shape.workers, patience)
-    load = Load(access, description, design, partial(patience.report, "loading the graph"))
+    load = Load(access, wanted, design, partial(patience.report, "loading the graph"))
     if options.loaders is not None:
         load.from_loaders(options.loaders, patience.timeout_s)
     elif options.graph is not None:
@@ -206,14 +213,44 @@ def _limit(feature_limit: float | None) -> float:
     return DEFAULT_FEATURE_LIMIT if feature_limit is None else feature_limit
 
 
-async def _prepare_log(access: Access, wanted: Description, model: bytes) -> Description | None:
-    """Returns the description to load the graph by, or None if it has already been loaded."""
+def _founding(options: Options, schema: Schema) -> Founding:
+    from graphtide.cluster.graph_files import find_pieces, fingerprint
+
+    graph = fingerprint(find_pieces(options.graph, schema)) if options.graph else None
+    return Founding(options.shape.workers, options.shape.replicas, options.loaders, graph)
+
+
+async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:
+    """Returns whether the graph is still to be loaded."""
     async with connected(access) as log:
         await create_streams(log)
         registry = Registry(log)
         if not (topology := await current_topology(registry)).serving:
-            description = await describe(registry, wanted)
             await store_model(registry, model)
-            return description
-        _require_serving(topology, model)
-        return None
+            return True
+        if options.model:
+            _require_serving(topology, model)
+        _require_agreement(options, await wait_for_description(registry), topology)
+        return False
+
+
+def _require_agreement(options: Options, description: Description, topology: Topology) -> None:
+    """A size may be the first or the present one: the same command may be run after a resize."""
+    serving, first = Design.of(topology.serving), description.founding
+    accepted: dict[str, tuple[object, list[object]]] = {
+        "feature-limit": (options.feature_limit, [description.schema.feature_limit]),
+        "s3": (options.bucket, [description.storage]),
+        "workers": (options.workers, [serving.workers, (first or serving).workers]),
+        "replicas": (options.replicas, [serving.replicas, (first or serving).replicas]),
+    }
+    if first:
+        accepted["loaders"] = options.loaders, [first.loaders]
+        accepted["graph"] = _founding(options, description.schema).graph, [first.graph]
+    for name, (given, values) in accepted.items():
+        if given is not None and given not in values:
+            is_size = name in ("workers", "replicas")
+            remedy = "use `graphtide resize`" if is_size else "begin a new cluster, on empty disks"
+            raise ClusterError(
+                f"this cluster has been initialised with a different --{name}; "
+                f"leave the option out, or {remedy}"
+            )

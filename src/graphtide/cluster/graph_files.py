@@ -109,13 +109,20 @@ def listing_of(names_and_sizes: list[tuple[str, int]]) -> int:
 
 def fingerprint(pieces: list[Piece]) -> int | None:
     """A number that is the same for copies of the pieces' files, or None if there are none."""
-    digest = xxhash.xxh3_64()
-    for path in dict.fromkeys(piece.path for piece in pieces):
+    return xxhash.xxh3_64_intdigest(ascii(list(fingerprints(pieces))).encode()) if pieces else None
+
+
+def fingerprints(pieces: list[Piece]) -> dict[int, str]:
+    """The name of each of the pieces' files, by a number that is the same for its copies."""
+    found = {}
+    for path, type_number in dict.fromkeys((piece.path, piece.type) for piece in pieces):
+        digest = xxhash.xxh3_64(seed=type_number)
         with path.open("rb") as file:
             digest.update(file.read(_FINGERPRINTED_BYTES))
             file.seek(max(0, path.stat().st_size - _FINGERPRINTED_BYTES))
             digest.update(file.read())
-    return digest.intdigest() if pieces else None
+        found[digest.intdigest()] = path.name
+    return found
 
 
 def read_piece(piece: Piece, schema: Schema) -> Iterator[Batch]:

@@ -16,6 +16,7 @@ from graphtide.gateway.backend import Backend
 from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.monitor import Monitor
 from graphtide.log.nats.connection import Log
+from graphtide.metadata.description import end_with_cluster
 from graphtide.node.listener import Caller, Listener
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import read_config
@@ -56,7 +57,8 @@ class _Server(uvicorn.Server):
 
 async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
     backend = Backend(Access(config.log_urls, config.token))
-    monitor = Monitor(Log(config.log_urls, config.token))
+    log = Log(config.log_urls, config.token)
+    monitor = Monitor(log)
     settings = uvicorn.Config(
         make_app(backend, monitor, config.token),
         ws="none",
@@ -70,9 +72,10 @@ async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
         ssl_keyfile=certificate.key_file if certificate else None,
     )
     async with asyncio.TaskGroup() as tasks:
-        connected = tasks.create_task(backend.run())
+        chores = [tasks.create_task(backend.run()), tasks.create_task(end_with_cluster(log))]
         await _Server(settings, Listener.at("http", config.host, config.port)).serve(sockets=[])
-        connected.cancel()
+        for chore in chores:
+            chore.cancel()
 
 
 def main() -> None:

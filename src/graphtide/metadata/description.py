@@ -1,13 +1,24 @@
-"""A cluster's description, as the registry holds it, and the log's format that it names."""
+"""A cluster's description, as the registry holds it, and the log's format that it names.
+
+Each attempt to load a graph writes the description, so it is a draft until one has succeeded.
+The identity and the partitioner are final from the first. Whoever reads or writes a description
+has its connection bound to that cluster, and can never act on another.
+"""
 
 import asyncio
 import logging
+import secrets
+from typing import NoReturn
 
 import msgspec
 
-from graphtide.log.nats.connection import RETRY_PAUSE_S
+from graphtide.log.nats.binding import Binding
+from graphtide.log.nats.connection import RETRY_PAUSE_S, Log
+from graphtide.log.nats.streams import REGISTRY
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.metadata.storage import StorageConfig
+from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
+from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.formats import (
     LOG_FORMAT,
     OLDEST_LOG_FORMAT,
@@ -18,71 +29,153 @@ from graphtide.protocol.formats import (
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
 
-_DESCRIPTION_KEY = "description"
+DESCRIPTION_KEY = "description"
+
 _READS_OF_AN_OLDER_FORMAT = 12
+_POLL_S = 0.1
 
 logger = logging.getLogger(__name__)
 
 
-class Description(msgspec.Struct, frozen=True, kw_only=True):
-    """What only an upgrade changes about a cluster.
+class Founding(msgspec.Struct, frozen=True):
+    """What a cluster began with, as far as the rest of its description does not say."""
 
-    Its replicas are in `graphtide.metadata.topology`.
+    workers: int
+    replicas: int
+    loaders: int | None = None
+    graph: int | None = None  # the fingerprint of a folder's files
+
+
+class Description(msgspec.Struct, frozen=True, kw_only=True):
+    """What only an upgrade changes about a cluster, once its graph has been loaded.
+
+    Its replicas are in `graphtide.metadata.topology`. Before format 5 there were none of the last
+    three fields, and a cluster from then keeps their defaults.
     """
 
     schema: Schema
     storage: StorageConfig
     partitioner: Partitioner = UNKEYED
     format: int = LOG_FORMAT
+    identity: str = ""  # tells the cluster from any other, even one with its address and token
+    load: int | None = None  # the number of the layout into which its writer loads the graph
+    founding: Founding | None = None
+
+
+class _Identified(msgspec.Struct):
+    identity: str = ""
+
+
+def new_identity() -> str:
+    return secrets.token_hex(8)
+
+
+def identity_in(record: bytes) -> str:
+    """That of a description, whatever its format."""
+    return msgspec.json.decode(record, type=_Identified).identity
+
+
+def bind(log: Log, identity: str) -> None:
+    """From now on, let the connection use only the servers of this cluster."""
+    subject = f"{REGISTRY.name}.{DESCRIPTION_KEY}"
+    question = msgspec.json.encode({"multi_last": [subject]})
+    log.bind(Binding(identity, REGISTRY.direct, question, f"stored.{subject}", identity_in))
 
 
 async def describe(registry: Registry, description: Description) -> Description:
-    """Record the cluster's description, and return what was recorded.
+    """Record the description for a load, unless a later load has begun. Returns the record.
 
-    The first partitioner stays: after an interrupted start, running processes may have read it.
+    Only the last load to begin can succeed, so the description that stays is that of the graph.
     """
 
     def change(old: Description | None) -> Description:
-        return msgspec.structs.replace(description, partitioner=(old or description).partitioner)
+        if old is None:
+            return description
+        if (old.load or 0) > (description.load or 0):
+            return old
+        return msgspec.structs.replace(
+            description, identity=old.identity, partitioner=old.partitioner
+        )
 
-    return change(await change_record(registry, _DESCRIPTION_KEY, _as_description, change))
+    recorded = change(await change_record(registry, DESCRIPTION_KEY, _as_description, change))
+    bind(registry.log, recorded.identity)
+    return recorded
 
 
 async def read_description(registry: Registry) -> Description:
-    """The cluster's description. Waits until there is one. Raises `UnknownFormat`."""
-    description = _description(await registry.constant(_DESCRIPTION_KEY))
-    for _ in range(_READS_OF_AN_OLDER_FORMAT):  # one copy may lag behind an upgrade
-        if description.format == LOG_FORMAT:
-            return description
-        await asyncio.sleep(RETRY_PAUSE_S)
-        description = _description(await registry.constant(_DESCRIPTION_KEY))
-    raise NotUpgraded(
-        f"this cluster's log has format {description.format}, and this release of Graphtide uses "
-        f"format {LOG_FORMAT}: use the cluster's release, or restart the cluster on this one"
-    )
+    """The cluster's final description. Waits until there is one. Raises `UnknownFormat`."""
+    if (draft := await _read_draft(registry)).load is None:
+        return draft
+    while True:
+        found = await registry.peek_all([DESCRIPTION_KEY, TOPOLOGY_KEY])  # as of one moment
+        if DESCRIPTION_KEY in found and as_topology(found.get(TOPOLOGY_KEY)).replicas:
+            return _description(found[DESCRIPTION_KEY].value)
+        await asyncio.sleep(_POLL_S)
+
+
+async def join_cluster(registry: Registry) -> None:
+    """Wait until there is a cluster of this release, and bind the connection to it.
+
+    Nodes may start before `init`, and before any sequencer has upgraded the log.
+    """
+    while True:
+        try:
+            await _read_draft(registry)
+        except NotUpgraded as error:
+            logger.info("waiting for an upgrade: %s", error)
+        else:
+            return
 
 
 async def wait_for_description(registry: Registry) -> Description:
-    """As `read_description`, but waits for an upgrade: nodes may start before any sequencer."""
-    while True:
-        try:
-            return await read_description(registry)
-        except NotUpgraded as error:
-            logger.info("waiting for an upgrade: %s", error)
+    """As `read_description`, but waits for an upgrade."""
+    await join_cluster(registry)
+    return await read_description(registry)
+
+
+async def end_with_cluster(log: Log) -> NoReturn:
+    """Join the cluster, and raise `AnotherCluster` once another has taken its place."""
+    await join_cluster(Registry(log))
+    await log.is_replaced.wait()
+    raise AnotherCluster
 
 
 async def upgrade_format(registry: Registry) -> None:
     """Shut older releases out, before writing what they would misread. Raises `UnknownFormat`."""
+    await _amend(registry, format=LOG_FORMAT)
 
-    def upgraded(old: Description | None) -> Description | None:
-        return msgspec.structs.replace(old, format=LOG_FORMAT) if old else None
 
-    await change_record(registry, _DESCRIPTION_KEY, _as_description, upgraded)
+async def change_identity(registry: Registry, identity: str) -> Description:
+    """For a copy of a cluster, before any of its workers has started."""
+    description = await _amend(registry, identity=identity)
+    assert description, "only a cluster that has been loaded is copied"
+    return description
 
 
 async def check_format(registry: Registry) -> None:
     """For those who start before there is a description. Raises `UnknownFormat`."""
-    _as_description(await registry.get(_DESCRIPTION_KEY))
+    _as_description(await registry.get(DESCRIPTION_KEY))
+
+
+async def _amend(registry: Registry, **fields: object) -> Description | None:
+    def amended(old: Description | None) -> Description | None:
+        return msgspec.structs.replace(old, **fields) if old else None
+
+    return await change_record(registry, DESCRIPTION_KEY, _as_description, amended)
+
+
+async def _read_draft(registry: Registry) -> Description:
+    description = _description(await registry.constant(DESCRIPTION_KEY))
+    for _ in range(_READS_OF_AN_OLDER_FORMAT):  # one copy may lag behind an upgrade
+        if description.format == LOG_FORMAT:
+            bind(registry.log, description.identity)
+            return description
+        await asyncio.sleep(RETRY_PAUSE_S)
+        description = _description(await registry.constant(DESCRIPTION_KEY))
+    raise NotUpgraded(
+        f"this cluster's log has format {description.format}, and this release of Graphtide uses "
+        f"format {LOG_FORMAT}: use the cluster's release, or restart the cluster on this one"
+    )
 
 
 def _as_description(entry: Entry | None) -> Description | None:

@@ -50,5 +50,15 @@ class Unauthorized(Error):
     """The credentials are missing or wrong."""
 
 
+class AnotherCluster(Unauthorized):
+    """The cluster that was connected to is gone, and another has its address."""
+
+    def __str__(self) -> str:
+        return (
+            "another cluster has taken the place of the one that was connected to, as after a "
+            "restore. Its positions and writers' sequences have begun afresh: connect again"
+        )
+
+
 class ClusterError(Error):
     """A cluster could not be started, inspected or stopped. The message says what to do."""

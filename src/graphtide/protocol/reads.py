@@ -31,6 +31,7 @@ from enum import IntEnum
 import numpy as np
 
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.tokens import Role, narrow, password
 
 MAX_IDS = 4096
@@ -68,22 +69,32 @@ def relayed_row(width: int) -> np.dtype[np.void]:
     )
 
 
-def token_digest(token: str) -> bytes:
+def token_digest(token: str, partitioner: Partitioner = UNKEYED) -> bytes:
     """What a greeting holds in place of the read token, so that greetings have one size."""
-    return hashlib.sha256(password(narrow(token, Role.READ)).encode()).digest()
+    secret = password(narrow(token, Role.READ)) + partitioner.fingerprint
+    return hashlib.sha256(secret.encode()).digest()
 
 
-def encode_greeting(token: str, replica: int, partition: int) -> bytes:
-    """A greeting names the assignment, so that a reused address cannot give wrong rows."""
-    return GREETING.pack(FORMAT, token_digest(token), replica, partition)
+def accepted_digests(token: str, partitioner: Partitioner) -> list[bytes]:
+    """A client of an earlier release, which may outlive an upgrade, names no partitioner."""
+    return [token_digest(token, partitioner), token_digest(token)]
 
 
-def objection_to(greeting: bytes, expected_digest: bytes) -> str | None:
-    """Why no server would accept this greeting, if none would."""
+def encode_greeting(
+    token: str, replica: int, partition: int, partitioner: Partitioner = UNKEYED
+) -> bytes:
+    """It names the assignment and the cluster's key, so a reused address cannot give wrong rows."""
+    return GREETING.pack(FORMAT, token_digest(token, partitioner), replica, partition)
+
+
+def objection_to(greeting: bytes, accepted: list[bytes]) -> str | None:
+    """Why no server of this cluster would accept this greeting, if none would."""
     found_format, digest, _, _ = GREETING.unpack(greeting)
     if found_format != FORMAT:
         return "this is not Graphtide's read protocol, or not this version"
-    return None if hmac.compare_digest(digest, expected_digest) else "the token is wrong"
+    if any(hmac.compare_digest(digest, each) for each in accepted):
+        return None
+    return "the token is wrong, or this is another cluster"
 
 
 def encode_refusal(reason: str) -> bytes:

@@ -48,6 +48,7 @@ class Snapshots:
         self._catalogue = Catalogue(registry, layout)
         self._storage = storage
         self._node = node
+        self._log = registry.log
 
     async def newest(self, partition: int) -> Snapshot | None:
         """The catalogue's record of the partition's snapshot, or None if there is none yet."""
@@ -120,15 +121,17 @@ class Snapshots:
         layout, pieces = self.layout, codec.encode(image)
         digest = await asyncio.to_thread(checksum, pieces)
         upload_id = begun.open_uploads[-1].number
-        blob = Blob(layout.number, partition, upload_id, sum(map(len, pieces)), digest)
+        size_bytes = sum(map(len, pieces))
+        blob = Blob(layout.number, partition, upload_id, size_bytes, digest, self._log.identity)
         delivery = Delivery(bytes_per_s, self._node, layout.workers)
         stores = await self._storage.put(blob, pieces, delivery)
         return Snapshot(image.position, blob, stores, self.partitioner.fingerprint)
 
 
 def open_storage(registry: Registry, config: StorageConfig, token: str) -> Storage:
+    """For the cluster that the registry's connection is bound to."""
     if isinstance(config, Stores):
         return StoreClient(StoreDirectory(registry), token)
     from graphtide.snapshots.stores.bucket import BucketClient  # most workers never need obstore
 
-    return BucketClient(config)
+    return BucketClient(config, registry.log.identity)

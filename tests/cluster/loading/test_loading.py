@@ -1,5 +1,6 @@
 import asyncio
 import pickle
+import shutil
 import subprocess
 import sys
 import threading
@@ -205,6 +206,8 @@ def test_loaders_with_files_of_their_own_leave_a_giant_with_its_followers(cluste
     features, arcs = {}, Counter()
     for part, folder in enumerate(folders):  # no loader has enough followers to call it a giant
         own_features, own_arcs = write_graph(folder, seed=part // 2)
+        for path in (folder / "edges").iterdir():  # the same rows, but no copy of another's file
+            pq.write_table(pq.read_table(path), path, row_group_size=60_000 + part)
         features, arcs = features | own_features, arcs + own_arcs
         followers = np.arange(100_000) + 100_000 * (part + 1)
         table = {"src": followers, "dst": np.full(100_000, giant), "kind": followers * 0}
@@ -220,6 +223,20 @@ def test_loaders_with_files_of_their_own_leave_a_giant_with_its_followers(cluste
     images = snapshots(log, load)
     assert [image.split_ids.tolist() for image in images] == [[giant]] * 17
     assert contents(images) == (features, arcs)
+
+
+def test_loaders_may_have_a_file_of_vertices_in_common_but_none_of_edges(cluster, tmp_path):
+    log, _, load = cluster
+    folders = [tmp_path / "whole", tmp_path / "cut short"]
+    expected = write_graph(folders[0], seed=5)
+    shutil.copytree(folders[0], folders[1])
+    (folders[1] / "edges/a.parquet").unlink()
+    with loaders(load, folders), pytest.raises(ClusterError, match=r"give b\.parquet to only one"):
+        load.from_loaders(2, timeout_s=300)
+    (folders[1] / "edges/b.parquet").unlink()
+    with loaders(load, folders):
+        load.from_loaders(2, timeout_s=300)
+    assert contents(snapshots(log, load)) == expected
 
 
 def test_loaders_share_a_graph_in_s3(cluster, tmp_path, monkeypatch):

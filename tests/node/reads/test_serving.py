@@ -13,6 +13,7 @@ from graphtide.node import listener
 from graphtide.node.worker.threads import cpu_s
 from graphtide.protocol import reads
 from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.reads import BUSY, BUSY_AFTER_S, MAX_IDS, REQUEST, Answer
 from graphtide.protocol.tls import client_context
 from tests.client.fakes import TOKEN, FakeWorker, RawClient, ids_of, on_loop, until
@@ -60,6 +61,7 @@ def owned_negative_id():
     [
         (False, b"GET / HTTP/1.1\r\n" * 10, b"protocol"),
         (False, reads.encode_greeting("guess", 0, 0) + reads.encode_read(OWNED[:1]), b"token"),
+        (False, (0, 0, Partitioner.seeded(987)), b"another cluster"),
         (False, (0, 1), b"partition 0 of replica 0"),
         (False, (1, 0), b"partition 0 of replica 0"),
         (True, REQUEST.pack(MAX_IDS + 1, False, 0, 0), b"limit"),
@@ -67,7 +69,10 @@ def owned_negative_id():
         (True, reads.encode_read(ids_of(1, 2, 1)), b"another partition"),
         (True, reads.encode_read(owned_negative_id()), b"negative"),
     ],
-    ids=["http", "token", "partition", "replica", "size", "garbage", "foreign id", "negative id"],
+    ids=[
+        *("http", "token", "cluster", "partition", "replica"),
+        *("size", "garbage", "foreign id", "negative id"),
+    ],
 )
 @on_loop
 async def test_a_bad_request_is_refused_and_harms_no_other_client(greet, sent, reason, token):

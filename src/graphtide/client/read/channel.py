@@ -14,6 +14,7 @@ from graphtide.client.read.overload import BUSY_FOR_S, Backlog
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
 from graphtide.protocol.forks import hide_from_children
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.reads import (
     ANSWER,
     BUSY,
@@ -40,8 +41,8 @@ class Greeting(NamedTuple):
     tls: ssl.SSLContext | None
 
     @classmethod
-    def to(cls, token: str, replica: int, partition: int) -> Self:
-        return cls(encode_greeting(token, replica, partition), client_context(token))
+    def to(cls, token: str, replica: int, partition: int, partitioner: Partitioner) -> Self:
+        return cls(encode_greeting(token, replica, partition, partitioner), client_context(token))
 
 
 class Channel(asyncio.Protocol, ABC):

@@ -96,7 +96,8 @@ class DirectRoute:
         replicas = self._partitions.get(partition)
         if replicas is None:
             order = random.sample(self._replica_set.replicas, len(self._replica_set.replicas))
-            greetings = {each: Greeting.to(self._token, each, partition) for each in order}
+            key = self._replica_set.partitioner
+            greetings = {each: Greeting.to(self._token, each, partition, key) for each in order}
             replicas = self._partitions[partition] = Replicas(greetings, self._pacer)
             replicas.set_addresses(self._workers_of(partition))
         return replicas

@@ -36,7 +36,7 @@ class Directory:
         watches = (self._watch_topology(), self._watch_members(), self._watch_relays())
         self._watches = [asyncio.create_task(watch) for watch in watches]
         for watch in self._watches:
-            watch.add_done_callback(lambda _: self._changed.set())
+            watch.add_done_callback(self._note_end)
 
     async def changed(self) -> None:
         """Wait for news since the last call. Raises whatever has ended a watch."""
@@ -76,6 +76,11 @@ class Directory:
                 host = await asyncio.to_thread(own_host, self.relays)
                 self.placement = self.placement._replace(own_host=host)
                 self._heard("relays")
+
+    def _note_end(self, watch: asyncio.Task[None]) -> None:
+        if not watch.cancelled():
+            watch.exception()  # all may fail alike, and `changed` raises only the first
+        self._changed.set()
 
     def _heard(self, topic: str) -> None:
         self._unheard.discard(topic)

@@ -18,6 +18,7 @@ from graphtide.client.read.directory import Directory
 from graphtide.client.read.lookup import Counters, ReplicaSet
 from graphtide.client.read.reader import Reader
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.errors import AnotherCluster
 
 logger = logging.getLogger(__name__)
 
@@ -91,7 +92,11 @@ class Follower:
     async def _follow(self) -> None:
         directory = self._directory
         while True:
-            await directory.changed()
+            try:
+                await directory.changed()
+            except AnotherCluster:
+                self.reader.close(AnotherCluster)
+                return
             self.reader.set_servers(directory.workers, directory.relays, directory.placement)
             if directory.replica_sets["serving"] != self.reader.replica_set:
                 successor = await _ready_reader(directory, self._token, self.counters)

@@ -82,7 +82,9 @@ class RelayedRoute:
         self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: Counters
     ) -> None:
         self.direct = DirectRoute(token, replica_set, pacer, counters)
-        self._greeting = Greeting.to(token, replica_set.replicas[0], ANY_PARTITION)
+        self._greeting = Greeting.to(
+            token, replica_set.replicas[0], ANY_PARTITION, replica_set.partitioner
+        )
         self._workers = replica_set.workers
         self._row = relayed_row(replica_set.width)
         self._pacer = pacer

@@ -92,10 +92,12 @@ class Standing:
             return Failure(f"there are {loaders} loaders, from 0, and so no part {part}")
         if self._bulletins.get(part, bulletin).address != bulletin.address:
             return Failure(f"loader {part} was started twice")
-        if bulletin.fingerprint is not None:
-            other = self._claimants.setdefault(bulletin.fingerprint, part)
-            if other != part:
-                return Failure(f"loaders {other} and {part} have the same files: add --shared")
+        for fingerprint, name in bulletin.claims.items():
+            if (other := self._claimants.setdefault(fingerprint, part)) != part:
+                return Failure(
+                    f"loaders {other} and {part} have the same files: add --shared if each has the "
+                    f"whole graph, or else give {name} to only one"
+                )
         if bulletin.sample is not None:  # so it has seen its files
             other, listing = self._first_listing = self._first_listing or (part, bulletin.listing)
             if listing != bulletin.listing:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from graphtide.cluster.graph_files import find_pieces
 from graphtide.cluster.loading.assembly import assemble
@@ -21,7 +22,7 @@ from graphtide.cluster.settings import LOOPBACK
 from graphtide.graph.widths import Widths
 from graphtide.log.nats.connection import connected
 from graphtide.log.registry import Registry
-from graphtide.metadata.description import Description
+from graphtide.metadata.description import Description, describe
 from graphtide.metadata.topology import Design, Layout, Topology, TopologyConflict, change_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
@@ -29,6 +30,8 @@ from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 
 _MOST_LOCAL_LOADERS = 8  # each costs a second to start, and may take the memory of a partition
+
+Save = Callable[[Registry, Layout, Description], Awaitable[None]]
 
 
 class Load(NamedTuple):
@@ -39,7 +42,7 @@ class Load(NamedTuple):
     """
 
     access: Access
-    description: Description
+    description: Description  # that is wanted. An earlier attempt's identity and partitioner stay
     design: Design
     progress: Callable[[float], None]  # is told the fraction done
 
@@ -75,13 +78,13 @@ class Load(NamedTuple):
 
     def from_nothing(self) -> None:
         """An empty graph has snapshots too, so that having none can only mean a fault."""
-        partitioner = self.description.partitioner
-        image = assemble(
-            [list], Widths.of(self.description.schema), np.zeros(0, np.int64), partitioner
-        )
 
-        async def save(registry: Registry, layout: Layout) -> None:
-            storage = open_storage(registry, self.description.storage, self.access.token)
+        async def save(registry: Registry, layout: Layout, description: Description) -> None:
+            widths, partitioner = Widths.of(description.schema), description.partitioner
+            image = await asyncio.to_thread(
+                assemble, [list], widths, np.zeros(0, np.int64), partitioner
+            )
+            storage = open_storage(registry, description.storage, self.access.token)
             snapshots = Snapshots(registry, layout, storage, partitioner)
             for partition in range(layout.workers):
                 await snapshots.save_first(partition, image)
@@ -94,21 +97,24 @@ class Load(NamedTuple):
             check(standing)
             self.progress(min(standing.done(), 1.0))
 
-        def save(registry: Registry, layout: Layout) -> Awaitable[None]:
-            return coordinate(registry, Orders(layout, loaders, self.description), watch)
+        def save(registry: Registry, layout: Layout, description: Description) -> Awaitable[None]:
+            return coordinate(registry, Orders(layout, loaders, description), watch)
 
         asyncio.run(self._run(save))
 
-    async def _run(self, save: Callable[[Registry, Layout], Awaitable[None]]) -> None:
+    async def _run(self, save: Save) -> None:
         try:
             async with connected(self.access) as log:
                 registry = Registry(log)
                 number = (await change_topology(registry, Topology.with_load_begun)).next_layout - 1
-                await save(registry, Layout(number, self.design.workers))
+                description = await describe(registry, replace(self.description, load=number))
+                if description.load != number:
+                    raise TopologyConflict("another load has begun")
+                await save(registry, Layout(number, self.design.workers), description)
                 topology = await change_topology(
                     registry, lambda old: old.with_first_replicas(self.design, number)
                 )
-                storage = open_storage(registry, self.description.storage, self.access.token)
+                storage = open_storage(registry, description.storage, self.access.token)
                 await storage.sweep(lambda blob: topology.has_dropped(blob.layout))
         except (TopologyConflict, StorageError) as error:
             raise ClusterError(f"cannot save the graph: {error}") from error

@@ -6,6 +6,7 @@ and are waited for: one that is still inside Arrow when the interpreter ends abo
 """
 
 import asyncio
+import copy
 import os
 import socket
 import tempfile
@@ -23,7 +24,7 @@ import numpy as np
 from graphtide.cluster.graph_files import (
     Piece,
     find_pieces,
-    fingerprint,
+    fingerprints,
     listing_of,
     read_piece,
     share_of,
@@ -48,6 +49,7 @@ from graphtide.graph.vertex_cut import Ranks, giant_length
 from graphtide.graph.widths import Widths
 from graphtide.log.nats.connection import Log, NoAnswer, connect
 from graphtide.log.registry import Registry
+from graphtide.metadata.description import bind
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
 from graphtide.node.tuning import return_freed_memory
@@ -120,6 +122,7 @@ class _Loader:
     async def run(self, timeout_s: float) -> None:
         if (orders := await self._report(timeout_s)) is None:
             raise ClusterError("the cluster has loaded a graph already")
+        bind(self._log, orders.description.identity)
         self._bulletin.layout = orders.layout.number
         work = asyncio.create_task(self._work(orders))
         try:
@@ -144,7 +147,8 @@ class _Loader:
         """The coordinator's answer, or None once the graph is loaded. Raises if the load failed."""
         bulletin, deadline_s = self._bulletin, time.monotonic() + patience_s
         while time.monotonic() < deadline_s:
-            sent_sample, body = bulletin.sample is not None, msgspec.msgpack.encode(bulletin)
+            sent = copy.copy(bulletin)  # a thread may add to it meanwhile
+            body = msgspec.msgpack.encode(sent)
             try:
                 answer = await self._log.request(LOAD_SUBJECT, body, _ANSWER_PATIENCE_S)
             except NoAnswer:
@@ -157,7 +161,10 @@ class _Loader:
                 raise ClusterError("another load has begun")
             if orders.failure:
                 raise orders.failure.as_error()
-            bulletin.sample = None if sent_sample else bulletin.sample
+            if sent.sample is not None:
+                bulletin.sample = None
+            if sent.claims:
+                bulletin.claims = {}
             return orders
         raise ClusterError(f"no coordinator answered for {patience_s:g} s: is `init` running?")
 
@@ -210,7 +217,8 @@ class _Loader:
             self._bulletin.listing = listing_of([(each.path.name, each.rows) for each in pieces])
             pieces = share_of(pieces, [each.rows for each in pieces], part.number, orders.loaders)
         else:
-            self._bulletin.fingerprint = fingerprint(pieces)
+            # A vertex's row may come twice, but an edge's would be two edges.
+            self._bulletin.claims = fingerprints([each for each in pieces if each.table == "edges"])
         return self._spill(pieces, orders, spill)
 
     def _spill(self, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:

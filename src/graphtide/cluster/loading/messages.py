@@ -34,7 +34,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     part: int
     address: Address  # where its records can be fetched
     layout: int | None = None  # that it is loading, once it has had orders
-    fingerprint: int | None = None  # of the files that it claims as its own, if any
+    claims: dict[int, str] = {}  # its own files of edges, by fingerprint; until it is answered
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them

@@ -5,6 +5,8 @@ moves to whichever other server answers a ping first, so leaving a paused or cut
 one timeout and no handshake. A server with a bad network does answer pings, so while there is one,
 the log nodes advise everyone which servers to use.
 
+Once it is bound to a cluster, it uses no new link until that has proved to lead to the same one.
+
 Delivery is at most once: callers retry, and subscribers must be able to miss messages.
 """
 
@@ -22,10 +24,11 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
+from graphtide.log.nats.binding import Binding
 from graphtide.log.nats.lateness import Lateness
 from graphtide.log.nats.link import Handler, Link, Message
 from graphtide.protocol.access import Access, Address
-from graphtide.protocol.errors import InvalidInput, Unauthorized
+from graphtide.protocol.errors import AnotherCluster, InvalidInput, Unauthorized
 from graphtide.protocol.tls import client_context
 from graphtide.protocol.tokens import Role, password, role_claimed
 
@@ -117,6 +120,8 @@ class Log:
         self._loop = asyncio.get_running_loop()
         self.role = role_claimed(token)
         self.unanswered = 0  # requests that were sent in vain
+        self.is_replaced = asyncio.Event()  # by another cluster; requests raise `AnotherCluster`
+        self._binding: Binding | None = None
         self._login = (user or USERS[self.role], password(token))
         self._inboxes: dict[Link, str] = {}  # of the open links
         self._current: Link | None = None
@@ -142,6 +147,20 @@ class Log:
         for reconnector in self._reconnectors:
             reconnector.cancel()
         await asyncio.wait(self._reconnectors)
+
+    @property
+    def identity(self) -> str:
+        """Of the cluster that it is bound to, if any."""
+        return self._binding.identity if self._binding else ""
+
+    def bind(self, binding: Binding) -> None:
+        """Stay with the cluster that the open links lead to. Raises `AnotherCluster`."""
+        if self._binding is None:
+            self._binding = binding
+            for link in self._inboxes:
+                binding.guard(link)
+        elif binding.identity != self.identity:
+            raise AnotherCluster
 
     @property
     def socket(self) -> socket.socket | None:
@@ -191,6 +210,8 @@ class Log:
         A failure takes at least `RETRY_PAUSE_S`, so callers may retry in a plain loop. The
         timeout is stretched while answers on this subject have been coming late.
         """
+        if self.is_replaced.is_set():
+            raise AnotherCluster
         failure = "no server is reachable"
         if link := self._current:
             inbox = f"{self._inboxes[link]}.{next(self._request_ids)}"
@@ -324,6 +345,16 @@ class Log:
         if not self._first_contact.done():
             self._first_contact.set_result(accepted)
 
+    async def _leads_to_own_cluster(self, link: Link) -> bool:
+        if self._binding is None:
+            return True
+        self._binding.guard(link)
+        if await self._binding.admits(link):
+            return True
+        if self._current is None:
+            self.is_replaced.set()
+        return False
+
     async def _use(self, link: Link) -> None:
         """Offer a new link to requests until it ends, or stops answering pings."""
         try:
@@ -331,7 +362,7 @@ class Log:
                 accepted = await link.ready
             if accepted or link.unauthorized:
                 self._note_first_contact(accepted)
-            if accepted:
+            if accepted and await self._leads_to_own_cluster(link):
                 self._inboxes[link] = f"_INBOX.{secrets.token_hex(8)}"
                 link.subscribe(f"{self._inboxes[link]}.*", self._on_answer)
                 link.subscribe(ADVICE_SUBJECT, functools.partial(self._take_advice, link))

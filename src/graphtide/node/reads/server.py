@@ -88,7 +88,7 @@ class ReadServer:
     ) -> None:
         self.pause_ms = 0
         self._published = published
-        self._token_digest = reads.token_digest(token)
+        self._digests = reads.accepted_digests(token, partitioner)
         self._tls_context = openssl.server_context(token) if is_encrypted(token) else 0
         self._replica, self._partition = assignment
         self._costs = worker_costs(cores)
@@ -153,7 +153,7 @@ class ReadServer:
                 connection.close()
 
     def _objection(self, greeting: bytes, connection: _Connection) -> str | None:
-        if objection := reads.objection_to(greeting, self._token_digest):
+        if objection := reads.objection_to(greeting, self._digests):
             return objection
         if GREETING.unpack(greeting)[2:] != (self._replica, self._partition):
             return f"this is partition {self._partition} of replica {self._replica}"

@@ -28,6 +28,7 @@ from graphtide.protocol.reads import (
     BUSY_AFTER_S,
     ID_BYTES,
     Answer,
+    accepted_digests,
     relayed_row,
 )
 
@@ -82,6 +83,7 @@ class RelayServer(Server):
         """Relay for these replica sets, and hang up on the clients of any other."""
         old, self._desks = self._desks, {}
         for replica_set in replica_sets:
+            self._digests = accepted_digests(self._token, replica_set.partitioner)
             first = replica_set.replicas[0]
             desk = old.pop(first, None) or _Desk(
                 self._token, replica_set, self.counters, self._send

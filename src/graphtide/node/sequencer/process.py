@@ -37,7 +37,7 @@ from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.trimming import trim
-from graphtide.metadata.description import upgrade_format
+from graphtide.metadata.description import end_with_cluster, upgrade_format
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import read_topology, watch_topology
@@ -243,7 +243,10 @@ class Sequencer:
 async def _run(config: SequencerConfig) -> None:
     log = await connect(config.log_urls, config.token)
     await upgrade_format(Registry(log))
-    await Sequencer(log, config, await load_state(log)).run()
+    async with asyncio.TaskGroup() as tasks:
+        if not config.has_disk_reports:  # with no server of its own, it can outlive the log
+            tasks.create_task(end_with_cluster(log))
+        await Sequencer(log, config, await load_state(log)).run()
 
 
 def main() -> None:

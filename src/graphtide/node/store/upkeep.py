@@ -14,6 +14,7 @@ from functools import partial
 from typing import NoReturn
 
 from graphtide.log.registry import Registry
+from graphtide.metadata.description import DESCRIPTION_KEY, identity_in
 from graphtide.metadata.stores import COPIES, RETIRED_KEY, Store, StoreDirectory, as_retired, choose
 from graphtide.metadata.topology import TOPOLOGY_KEY, Layout, as_topology
 from graphtide.node.store.config import StoreConfig
@@ -79,11 +80,15 @@ class Upkeep:
     async def _sweep(self) -> tuple[list[Snapshot], dict[int, Layout], Set[str]]:
         """Delete garbage. Returns the snapshots that count, the layouts, and the retired stores."""
         keys = {blob: manifest_key(blob.layout, blob.partition) for blob in self._folder.blobs()}
-        found = await self._registry.peek_all([TOPOLOGY_KEY, RETIRED_KEY, *set(keys.values())])
+        wanted = [DESCRIPTION_KEY, TOPOLOGY_KEY, RETIRED_KEY, *set(keys.values())]
+        found = await self._registry.peek_all(wanted)
+        identity = identity_in(found[DESCRIPTION_KEY].value) if DESCRIPTION_KEY in found else ""
         topology = as_topology(found.get(TOPOLOGY_KEY))
         layouts = {layout.number: layout for layout in topology.without("retiring").layouts}
         held: list[Snapshot] = []
         for blob, key in keys.items():
+            if blob.cluster != identity:  # it may be all that is left of a cluster that was here
+                continue
             manifest = as_manifest(found.get(key))
             if topology.has_dropped(blob.layout) or manifest.is_garbage(blob):
                 await asyncio.to_thread(self._folder.delete, blob)

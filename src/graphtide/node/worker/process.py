@@ -26,7 +26,7 @@ from graphtide.log.nats.connection import Log, connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.log.sequencer_client import probe
-from graphtide.metadata.description import Description, wait_for_description
+from graphtide.metadata.description import Description, join_cluster, read_description
 from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.topology import Replica, current_topology, read_model, watch_topology
 from graphtide.model.compiling import count_cached_versions
@@ -61,7 +61,9 @@ from graphtide.node.worker.stragglers.watch import StragglerWatch
 from graphtide.node.worker.vertex_cuts import keep_following, keep_listing, keep_unlisting
 from graphtide.node.worker.view import ServedView
 from graphtide.node.worker.warmup import compile_all
+from graphtide.protocol.errors import AnotherCluster
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.snapshots.stores.blobs import Storage
 
 T = TypeVar("T")
 
@@ -73,12 +75,12 @@ class WorkerProcess:
     lives.
     """
 
-    def __init__(self, config: WorkerConfig, log: Log, description: Description) -> None:
+    def __init__(self, config: WorkerConfig, log: Log) -> None:
         self._config = config
         self._log = log
-        self._description = description
         self._registry = Registry(log)
-        self._storage = open_storage(self._registry, description.storage, config.token)
+        self._description: Description  # these two are known once it has an assignment
+        self._storage: Storage
         self._incarnation = secrets.token_hex(8)
         self._thread = DataflowThread(config.cores)
         self._view = ServedView()
@@ -109,6 +111,8 @@ class WorkerProcess:
         replica = (await current_topology(self._registry)).replica(assignment.replica)
         if replica is None:
             raise StartOver(f"replica {assignment.replica} has been retired")
+        self._description = await read_description(self._registry)
+        self._storage = open_storage(self._registry, self._description.storage, self._config.token)
         config, workers, partitioner = self._config, replica.workers, self._description.partitioner
         server = ReadServer(
             lambda: self._view.published,
@@ -266,8 +270,9 @@ async def _run(config: WorkerConfig) -> None:
     crash_on_failed_callbacks()
     try:
         log = await connect(config.log_urls, config.token)
-        await WorkerProcess(config, log, await wait_for_description(Registry(log))).run()
-    except* StartOver as reasons:
+        await join_cluster(Registry(log))
+        await WorkerProcess(config, log).run()
+    except* (StartOver, AnotherCluster) as reasons:
         logger.warning("starting over: %s", reasons.exceptions[0])
         os._exit(os.EX_TEMPFAIL)  # without waiting for the dataflow thread
     except* Exception as errors:  # noqa: BLE001

@@ -2,6 +2,7 @@
 
 A blob is written once and never changes. Its name holds its size and checksum, so whoever has a
 copy can tell whether it is sound, and a copy from an old disk is either right or never asked for.
+It also holds its cluster's identity. Only that cluster ever deletes it.
 """
 
 import re
@@ -11,7 +12,7 @@ from typing import Annotated, NamedTuple, Protocol, Self
 import msgspec
 import xxhash
 
-_NAME = re.compile(r"p(\d+)-l(\d+)-t(\d+)-b(\d+)-([0-9a-f]{16})")
+_NAME = re.compile(r"p(\d+)-l(\d+)-t(\d+)-b(\d+)-([0-9a-f]{16})(?:-c([0-9a-f]{16}))?")
 Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 
@@ -28,11 +29,13 @@ class Blob(msgspec.Struct, frozen=True):
     upload_id: Natural = msgspec.field(name="ticket")
     size_bytes: Natural
     checksum: Natural
+    cluster: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""  # its identity
 
     @property
     def name(self) -> str:
         manifest = f"p{self.partition}-l{self.layout}"
-        return f"{manifest}-t{self.upload_id}-b{self.size_bytes}-{self.checksum:016x}"
+        owner = f"-c{self.cluster}" if self.cluster else ""
+        return f"{manifest}-t{self.upload_id}-b{self.size_bytes}-{self.checksum:016x}{owner}"
 
     @classmethod
     def parse(cls, name: str) -> Self | None:
@@ -40,7 +43,8 @@ class Blob(msgspec.Struct, frozen=True):
         match = _NAME.fullmatch(name)
         if match is None:
             return None
-        return cls(int(match[2]), int(match[1]), int(match[3]), int(match[4]), int(match[5], 16))
+        partition, layout, upload_id, size_bytes = map(int, match.groups()[:4])
+        return cls(layout, partition, upload_id, size_bytes, int(match[5], 16), match[6] or "")
 
 
 class Delivery(NamedTuple):

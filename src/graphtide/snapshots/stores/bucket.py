@@ -3,6 +3,8 @@
 A blob is a handful of plain objects, `<layout>/<partition>/<blob's name>/<offset>`, and not one
 multipart upload. The parts of an abandoned multipart upload are billed but not listed, whereas
 these are swept like any other garbage. They also move in parallel, with little memory.
+
+Other clusters may keep objects under the same prefix, or under one within it. Those are left alone.
 """
 
 import asyncio
@@ -30,8 +32,9 @@ _Item = TypeVar("_Item")
 class BucketClient:
     """A `Storage`. The bucket's disks are not the log's, so only the sender needs pacing."""
 
-    def __init__(self, bucket: Bucket) -> None:
+    def __init__(self, bucket: Bucket, cluster: str) -> None:
         self._objects = open_objects(bucket)
+        self._cluster = cluster
 
     async def put(
         self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery
@@ -59,8 +62,11 @@ class BucketClient:
 
     async def sweep(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
         def is_of_garbage(path: str) -> bool:
-            blob = Blob.parse(PurePosixPath(path).parent.name)
-            return blob is not None and is_garbage(blob)
+            folder = PurePosixPath(path).parent
+            blob = Blob.parse(folder.name)
+            if blob is None or blob.cluster != self._cluster or str(folder) != _prefix(blob):
+                return False
+            return is_garbage(blob)
 
         with talking_to_bucket():
             paths = await self._list("/".join(map(str, under)))
