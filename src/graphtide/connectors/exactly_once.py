@@ -91,9 +91,18 @@ class BookmarkedWriter:
 
     async def is_applied(self, sequence: int) -> bool:
         """If it is not, the process that moved the bookmark may yet apply it. So `repeat` it."""
-        request = Withdraw(Identity(self._name, sequence))
-        [outcome] = (await ask_until_answered(self._sender.log, request)).outcomes
-        return outcome.verdict is Verdict.DONE
+        return await self._withdraw(sequence) is Verdict.DONE
+
+    async def forgotten_sequence(self) -> int:
+        """The highest that the name had used when an admin forgot it, or -1 if none has."""
+        known, free = -1, 0
+        while await self._withdraw(free) is Verdict.FORGOTTEN:
+            known, free = free, 2 * free + 1
+        while known + 1 < free:
+            middle = (known + free) // 2
+            is_forgotten = await self._withdraw(middle) is Verdict.FORGOTTEN
+            known, free = (middle, free) if is_forgotten else (known, middle)
+        return known
 
     async def repeat(self, sequence: int, record: bytes) -> None:
         """Write the batch that the bookmark names."""
@@ -107,7 +116,16 @@ class BookmarkedWriter:
 
     async def send(self, bookmark: bytes, sequence: int, record: bytes) -> None:
         """Write the next batch, which `bookmark` names. Raises `Overtaken`."""
+        await self.move(bookmark)
+        await self.repeat(sequence, record)
+
+    async def move(self, bookmark: bytes) -> None:
+        """Raises `Overtaken`."""
         if await move_bookmark(self._sender.log, self._name, self._bookmark, bookmark) != bookmark:
             raise Overtaken(self._overtaken)
         self._bookmark = bookmark
-        await self.repeat(sequence, record)
+
+    async def _withdraw(self, sequence: int) -> Verdict:
+        request = Withdraw(Identity(self._name, sequence))
+        [outcome] = (await ask_until_answered(self._sender.log, request)).outcomes
+        return outcome.verdict

@@ -5,15 +5,22 @@ import logging
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack, contextmanager
+from contextlib import (
+    AbstractAsyncContextManager,
+    AsyncExitStack,
+    ExitStack,
+    closing,
+    contextmanager,
+)
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO, Protocol
+from typing import Protocol
 
 from prometheus_client import CollectorRegistry, Metric, start_http_server
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.mapping import Mapping, check_mapping
 from graphtide.connectors.streams import Destination, SourceError
@@ -71,27 +78,21 @@ def open_destination(
     """Connects to the cluster from a new thread."""
     loop, connected = asyncio.new_event_loop(), AsyncExitStack()
 
-    async def connect(dead_letters: IO[bytes] | None) -> Destination:
+    async def connect(dead_letters: DeadLetters | None) -> Destination:
         log = await connected.enter_async_context(connection)
         schema = (await read_description(Registry(log))).schema
         sender = Sender(log, options.batch_rows, options.rows_per_s)
         return Destination(loop, sender, schema, dead_letters)
 
     with ExitStack() as stack:
-        file = stack.enter_context(_append(options.dead_letters)) if options.dead_letters else None
+        path = options.dead_letters
+        file = stack.enter_context(closing(DeadLetters(path))) if path else None
         threading.Thread(target=loop.run_forever, name="cluster", daemon=True).start()
         try:
             yield asyncio.run_coroutine_threadsafe(connect(file), loop).result()
         finally:
             asyncio.run_coroutine_threadsafe(connected.aclose(), loop).result()
             loop.call_soon_threadsafe(loop.stop)
-
-
-def _append(path: Path) -> IO[bytes]:
-    try:
-        return path.open("ab")
-    except OSError as error:
-        raise InvalidInput(f"cannot write {path}: {error}") from error
 
 
 def _source(mapping: Mapping, destination: Destination) -> Source:

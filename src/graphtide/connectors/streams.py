@@ -6,20 +6,20 @@ batch was applied, and only if it was not does it read the range again, which ma
 """
 
 import asyncio
-import base64
-import os
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import IO, Any, Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 import xxhash
 
+from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import BookmarkedWriter, Sender
 from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
+from graphtide.log.named_writers import read_bookmark
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padded_updates
@@ -45,7 +45,10 @@ class BadRecord(InvalidInput):
 
 
 class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
-    """The last batch that may have been sent: the records from `first` and before `end`."""
+    """The last batch that may have been sent: the records from `first` and before `end`.
+
+    If there are none, it only says where the stream begins, and its sequence is never used.
+    """
 
     format: Literal[1]
     origin: int  # a checksum of whatever gives the offsets their meaning
@@ -53,6 +56,7 @@ class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     first: Offset
     end: Offset
     memo: Any = None  # the stream's, at `end`
+    first_memo: Any = None  # and at `first`
 
 
 @dataclass
@@ -62,7 +66,7 @@ class Destination:
     loop: asyncio.AbstractEventLoop
     sender: Sender
     schema: Schema
-    dead_letters: IO[bytes] | None
+    dead_letters: DeadLetters | None
     updates: int = 0
     bad_records: int = 0
 
@@ -73,19 +77,13 @@ class Destination:
         """Raises `BadRecord` if there is no file for it."""
         if self.dead_letters is None:
             raise BadRecord(f"{source}, {offset}: {reason}. To go past it, give --dead-letter FILE")
-        letter = {"source": source, "offset": offset, "reason": reason}
-        try:
-            letter["record"] = record.decode()
-        except UnicodeDecodeError:
-            letter["record_base64"] = base64.b64encode(record).decode()
-        self.dead_letters.write(msgspec.json.encode(letter) + b"\n")
-        self.dead_letters.flush()  # a line at a time, so that processes can share the file
+        self.dead_letters.add(source, offset, reason, record)
         self.bad_records += 1
 
     def sync_dead_letters(self) -> None:
         """Call this before anything records that they have been dealt with."""
         if self.dead_letters and self.bad_records:
-            os.fsync(self.dead_letters.fileno())
+            self.dead_letters.sync()
 
 
 class Stream:
@@ -106,6 +104,8 @@ class Stream:
         self.applied = BEGINNING  # all records before this are; at first, where to read from
         self.bookmarked = BEGINNING  # where the bookmark was found to end
         self.memo: object = None
+        self.first_memo: object = None  # as it was where the next batch begins
+        self.saved: OffsetBookmark | None = None  # the last whose batch is known to be applied
         self.check_source: Callable[[], None] = lambda: None  # raises to keep the bookmark back
         self._most_updates = most_padded_updates(destination.schema)
         self._has_room_for = SMALL_BATCH_ROWS  # of the updates in `out`, as far as is known
@@ -124,6 +124,18 @@ class Stream:
         self.applied = self._first = offset
         self._latest: _Mark = offset, (0, 0), self.memo
         self._boundary = self._latest
+
+    def begin(self, offset: Offset, sequence: int) -> None:
+        """Bookmark where a stream without batches starts. Its first has the next sequence."""
+        memo, origin = self.memo, self._origin_at(offset)
+        bookmark = OffsetBookmark(1, origin, sequence, offset, offset, memo, memo)
+        self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
+        self.saved, self.first_memo, self._sequence = bookmark, memo, sequence + 1
+        self.start_at(offset)
+
+    def forgotten_sequence(self) -> int:
+        """Of a stream without a bookmark, as `BookmarkedWriter.forgotten_sequence`."""
+        return self._destination.submit(self._writer.forgotten_sequence()).result()
 
     def reach(self, offset: Offset, is_boundary: bool = True) -> bool:
         """All records before `offset` have been added. Returns false if that one has been too.
@@ -183,11 +195,12 @@ class Stream:
                 "offsets do not apply; see 'When it stops' in docs/connectors.md"
             )
         self.bookmarked, self.memo = bookmark.end, bookmark.memo
-        if await self._writer.is_applied(bookmark.sequence):
+        if bookmark.first == bookmark.end or await self._writer.is_applied(bookmark.sequence):
             self.applied, self._sequence = bookmark.end, bookmark.sequence + 1
+            self.saved, self.first_memo = bookmark, bookmark.memo
         else:
             self.applied, self._sequence = bookmark.first, bookmark.sequence
-            self._end_to_repeat = bookmark.end
+            self._end_to_repeat, self.first_memo = bookmark.end, bookmark.first_memo
 
     def _origin_at(self, offset: Offset) -> int:
         return self._origins[offset[0] > 0]
@@ -213,12 +226,15 @@ class Stream:
         self._destination.sync_dead_letters()
         self.check_source()
         self.wait()
-        bookmark = OffsetBookmark(1, self._origin_at(end), self._sequence, self._first, end, memo)
+        bookmark = OffsetBookmark(
+            1, self._origin_at(end), self._sequence, self._first, end, memo, self.first_memo
+        )
         is_repeat = self._end_to_repeat is not None
         self._sending = self._destination.submit(
             self._write(bookmark, record, length[0], is_repeat)
         )
         self._first, self._end_to_repeat, self._sent_s = end, None, time.monotonic()
+        self.first_memo = memo
         self._sequence += 1
         self._has_room_for = SMALL_BATCH_ROWS
         self._latest = _after(self._latest, end, length)
@@ -232,8 +248,14 @@ class Stream:
             await self._writer.repeat(bookmark.sequence, record)
         else:
             await self._writer.send(msgspec.msgpack.encode(bookmark), bookmark.sequence, record)
-        self.applied = bookmark.end
+        self.applied, self.saved = bookmark.end, bookmark
         self._destination.updates += updates
+
+
+def read_memo(destination: Destination, writer: str) -> Any:
+    """That of another stream's bookmark, or None."""
+    encoded = destination.submit(read_bookmark(destination.sender.log, _shortened(writer))).result()
+    return msgspec.msgpack.decode(encoded, type=OffsetBookmark).memo if encoded else None
 
 
 def _after(mark: _Mark, end: Offset, taken: Length) -> _Mark:

@@ -20,7 +20,7 @@ NODES_SUBJECT = f"sequencer.{LOG_FORMAT}.nodes"  # apart, so that a writer can b
 HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
 MAX_BATCHES_PER_RECORD = 256
 MAX_WRITER_LENGTH = 200
-MAX_BOOKMARK_BYTES = 128
+MAX_BOOKMARK_BYTES = 256
 MAX_SEQUENCE = 2**63 - 1
 ANY_ROOM = 2**62  # additions, while no worker has said how many it can take
 

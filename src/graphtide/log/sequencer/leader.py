@@ -49,7 +49,7 @@ ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large r
 CROWDED_WAIT_S = 2.0  # instead, among many writers, whose next ones soon show that it was lost
 MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
-MAX_PER_CUT = 8_000  # outcomes; even with the longest names, so many fit in a record
+MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
 
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
