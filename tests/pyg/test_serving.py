@@ -1,5 +1,9 @@
 """`graphtide.serve` behaves as a client of a cluster does."""
 
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -11,7 +15,10 @@ import graphtide
 from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.connectors.mapping import Edges, Mapping, check_mapping
 from graphtide.dataflow.operators.layer import Layer
+from graphtide.graph.partition import Partition
 from graphtide.protocol.json_updates import Update, updates_from_objects
+from tests.cluster.waiting import eventually
+from tests.interrupts import is_interrupted
 from tests.pyg.graphs import VERTICES, WIDTH, Form
 
 IDS = np.arange(VERTICES)
@@ -55,6 +62,49 @@ def test_a_write_that_is_interrupted_is_finished_by_the_next_call(monkeypatch):
             client.remove_vertices([0])
         other.remove_vertices([0])
         assert np.array_equal(client.read(IDS).embeddings, other.read(IDS).embeddings)
+
+
+def test_an_interrupt_at_any_moment_leaves_a_write_applied_once_or_not_at_all():
+    with serve() as client, serve() as other:
+        for moment in itertools.count():
+            edges = [moment % VERTICES, 3], [5, moment % 7]
+            write = partial(client.add_edges, *edges, writer="notebook", sequence=moment + 1)
+            was_interrupted, before = is_interrupted(write, moment), other.read(IDS)
+            other.add_edges(*edges)
+            after, result = other.read(IDS), client.read(IDS)
+            expected = after if result.positions[0] > moment else before
+            assert np.array_equal(result.embeddings, expected.embeddings)
+            assert write() == moment + 1
+            assert np.array_equal(client.read(IDS).embeddings, after.embeddings)
+            if not was_interrupted:
+                break
+    assert moment > 20
+
+
+def test_after_a_failure_in_the_middle_of_changing_the_graph_every_call_is_refused(monkeypatch):
+    def fail_late(*arguments, apply=Partition.apply, **keywords):
+        apply(*arguments, **keywords)
+        raise MemoryError
+
+    with serve() as client:
+        with monkeypatch.context() as patch, pytest.raises(MemoryError):
+            patch.setattr(Partition, "apply", fail_late)
+            client.add_edges([1], [2])
+        with pytest.raises(graphtide.Unavailable, match="failed half-way"):
+            client.read(IDS)
+
+
+def test_closing_ends_a_read_that_waits():
+    with serve() as client, ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(client.read, IDS, at_least=5, timeout=30)
+        eventually(lambda: client._lock._waiters)
+        client.close()
+        assert "closed" in str(reading.exception())
+
+
+def test_at_least_must_be_a_possible_position():
+    with serve() as client, pytest.raises(graphtide.InvalidInput, match="at_least"):
+        client.read(IDS, at_least=2**63, timeout=0)
 
 
 def test_tracing_leaves_pygs_functions_as_they_were():

@@ -10,12 +10,13 @@ import atexit
 import sys
 import threading
 from collections.abc import Callable
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from graphtide.client.asynchronous import AsyncClient, Backlog, Call, Connecting, connect_async
 from graphtide.client.methods import Methods, Query
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.reader import CLOSED
+from graphtide.client.shielding import Outcome
 from graphtide.client.target import Target
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.forks import Process, this_process
@@ -120,6 +121,7 @@ class _LoopThread:
         self._loop = new_event_loop()
         self._stopping = asyncio.Event()
         self._accepting = True
+        self._calls: set[asyncio.Task[Any]] = set()  # the loop does not keep its tasks alive
         self._lock = threading.Lock()
         self._thread = threading.Thread(target=self._run_loop, name="graphtide", daemon=True)
         self._thread.start()
@@ -130,8 +132,8 @@ class _LoopThread:
             if not self._accepting:
                 call.close()
                 raise Unavailable(CLOSED)
-            outcome = asyncio.run_coroutine_threadsafe(call, self._loop)
-        return outcome.result()
+            outcome = self._submit(call)
+        return outcome.wait()
 
     def stop(
         self, last_call: Callable[[], Call[None]] | None = None, timeout_s: float | None = None
@@ -142,11 +144,22 @@ class _LoopThread:
             return
         try:
             if last_call is not None:
-                asyncio.run_coroutine_threadsafe(last_call(), self._loop).result()
+                self._submit(last_call()).wait()
         finally:
             self._loop.call_soon_threadsafe(self._stopping.set)
             self._thread.join(timeout_s)
             del _running[self]
+
+    def _submit(self, call: Call[Result]) -> Outcome[Result]:
+        outcome: Outcome[Result] = Outcome()
+        self._loop.call_soon_threadsafe(self._begin, call, outcome)
+        return outcome
+
+    def _begin(self, call: Call[Result], outcome: Outcome[Result]) -> None:
+        task = self._loop.create_task(call)
+        self._calls.add(task)
+        task.add_done_callback(lambda _: outcome.settle(task.result))
+        task.add_done_callback(self._calls.discard)
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:

@@ -9,6 +9,8 @@ import http.client
 import itertools
 import logging
 import ssl
+import threading
+from concurrent.futures import Future
 from contextlib import closing
 from urllib.parse import urlsplit
 
@@ -18,7 +20,8 @@ from graphtide.protocol import tls
 from graphtide.protocol.access import LOG_PATH, Access, LogLocation
 from graphtide.protocol.errors import InvalidInput, Unauthorized
 
-_ANSWER_S = 2.0
+_ANSWER_S = 2.0  # for each step of a request
+_WHOLE_ANSWER_S = 4 * _ANSWER_S  # after which one that trickles makes way for the next
 _RETRY_PAUSE_S = 0.1
 _MOST_BYTES = 1 << 16
 
@@ -36,12 +39,28 @@ async def locate_log(given: Access) -> Access:
     while True:
         url = next(urls)
         try:
-            return Access(await asyncio.to_thread(_ask, url, given.token), given.token)
+            async with asyncio.timeout(_WHOLE_ANSWER_S):
+                return Access(await _ask_on_a_thread(url, given.token), given.token)
         except ssl.SSLCertVerificationError as error:
             raise Unauthorized(f"{url} is not trusted: {error.verify_message}") from error
         except (OSError, http.client.HTTPException) as error:
             logger.debug("%s does not answer: %r", url, error)
         await asyncio.sleep(_RETRY_PAUSE_S)
+
+
+def _ask_on_a_thread(url: str, token: str) -> asyncio.Future[list[str]]:
+    """Not one of the loop's executor, for which the loop would wait as it closes."""
+    answer: Future[list[str]] = Future()
+
+    def ask() -> None:
+        try:
+            answer.set_result(_ask(url, token))
+        except Exception as error:  # noqa: BLE001 - whoever still waits raises it
+            answer.set_exception(error)
+
+    answer.set_running_or_notify_cancel()
+    threading.Thread(target=ask, name="graphtide-discovery", daemon=True).start()
+    return asyncio.wrap_future(answer)
 
 
 def _ask(url: str, token: str) -> list[str]:

@@ -20,6 +20,7 @@ from graphtide.protocol.updates import Batch, Op, Updates, check, check_ids
 DEFAULT_TIMEOUT_S = 30.0
 
 _NUMBER = float | numbers.Real  # the first is far quicker to test for
+_LAST_POSITION = 2**63 - 1
 _LONGEST_TIMEOUT_S = 1e9  # thirty years; larger numbers overflow floats and timers
 
 Position = TypeVar("Position")
@@ -167,6 +168,6 @@ def seconds(timeout: float | None) -> float:
 def _position(at_least: int | None) -> int:
     if at_least is None:
         return 0
-    if not isinstance(at_least, int | numbers.Integral) or at_least < 0:
+    if not isinstance(at_least, int | numbers.Integral) or not 0 <= at_least <= _LAST_POSITION:
         raise InvalidInput(f"at_least must be a position, not {at_least!r}")
     return int(at_least)

@@ -31,8 +31,12 @@ from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.description import Description, read_description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Replica, read_model, read_topology
+from graphtide.model.checking import schema_of
+from graphtide.model.files import read_program, stand_in
+from graphtide.protocol.conventions import Conventions, lasting
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.files import draft_folder, sync
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.protocol.updates import Batch, Op
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
@@ -81,6 +85,15 @@ async def back_up(
     except OSError as error:
         raise ClusterError(f"cannot write {folder}: {error}") from error
     return manifest
+
+
+def conventions_of(folder: Path) -> Conventions:
+    """If it is a backup, those of the model that it was serving. Older backups record no others."""
+    if not ((folder / MANIFEST).exists() and (folder / MODEL).exists()):
+        return ()
+    if (model := (folder / MODEL).read_bytes()) == stand_in():
+        return ()
+    return lasting(schema_of(read_program(model), DEFAULT_FEATURE_LIMIT).conventions)
 
 
 async def _attempt_patiently(
@@ -150,6 +163,7 @@ class _Attempt(NamedTuple):
             restore(graph, image)
             graph.apply(*later)
             image = take_image(graph, image.position)
+        schema = schema._replace(conventions=lasting(schema.conventions))
         for batch in (_vertices(image), _edges(image, Ranks(listed.ids), Widths.of(schema))):
             write_batch(self.draft, f"{partition:05}", batch, schema)
 

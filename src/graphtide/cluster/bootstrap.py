@@ -31,6 +31,7 @@ from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name, store_model
 from graphtide.protocol.access import Access
+from graphtide.protocol.conventions import merged, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, Schema
@@ -75,7 +76,6 @@ class Patience:
 def checked_model(model: Path | None, graph: Path | None, feature_limit: float | None) -> bytes:
     """The model file's contents, once it and the graph's files have passed a quick check."""
     from graphtide.cluster import backup
-    from graphtide.cluster.graph_files import find_pieces
     from graphtide.model.files import load_model, stand_in
 
     content = read_model_file(model) if model else stand_in()
@@ -86,8 +86,22 @@ def checked_model(model: Path | None, graph: Path | None, feature_limit: float |
     if graph is not None:
         if model is None and (graph / backup.MANIFEST).exists():
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
-        find_pieces(graph, schema)
+        _agreed_schema(content, schema, graph)
     return content
+
+
+def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
+    """The model's schema, with the graph's conventions. Raises `InvalidInput` if they differ."""
+    from graphtide.cluster import backup, graph_files
+    from graphtide.model.files import stand_in
+
+    needed = schema.conventions if model != stand_in() else ()  # it was trained on no graph
+    if graph is None:
+        return schema._replace(conventions=needed)
+    recorded = graph_files.conventions_of(graph, schema._replace(conventions=needed))
+    recorded = merged(backup.conventions_of(graph), recorded)
+    require_agreement(needed, recorded, f"{graph} is a backup: give its --model too")
+    return schema._replace(conventions=merged(needed, recorded))
 
 
 @contextmanager
@@ -125,7 +139,7 @@ def initialise(
 
     parsed, shape = load_model(model, _limit(options.feature_limit)), options.shape
     wanted = Description(
-        schema=parsed.schema,
+        schema=_agreed_schema(model, parsed.schema, options.graph),
         storage=options.bucket or Stores(),
         partitioner=options.partitioner or Partitioner.random(),
         identity=new_identity(),

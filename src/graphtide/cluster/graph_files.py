@@ -15,6 +15,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -28,6 +29,7 @@ from graphtide.protocol.arrow import (
     refuse_unused,
     updates_from_table,
 )
+from graphtide.protocol.conventions import Conventions, merged, require_agreement
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.type_names import folder_name, type_folders
@@ -42,6 +44,11 @@ from graphtide.protocol.updates import (
 )
 
 TABLES = ("vertices", "edges")
+_CONVENTIONS = b"graphtide.conventions"  # a key of a file's metadata
+_REMEDY = (
+    "Export the model with the whole graph as its example, and save that graph with the same "
+    "model= and options"
+)
 _PIECE_ROWS = 500_000
 _FINGERPRINTED_BYTES = 1 << 20  # at each end of a file
 _BATCH_ROWS = 1 << 16
@@ -74,6 +81,15 @@ def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
         for path in _find_files(folder / table, schema)
         for piece in _split(path, table, schema)
     ]
+
+
+def conventions_of(folder: Path, schema: Schema) -> Conventions:
+    """Those that a graph's files record, once `find_pieces` has checked them."""
+    recorded = []
+    for path in {piece.path for piece in find_pieces(folder, schema)}:
+        with _open(path) as file:
+            recorded.append(_recorded_in(file.schema_arrow))
+    return merged(*recorded)
 
 
 def data_files(folder: str, names: Iterable[str], schema: Schema) -> list[str]:
@@ -152,6 +168,8 @@ def write_batch(folder: Path, name: str, batch: Batch, schema: Schema) -> None:
             (folder / table / within).mkdir(exist_ok=True)
             path = folder / table / within / f"{name}.parquet"
             group_rows = min(_PIECE_ROWS, max(1, 16 * _BATCH_NUMBERS // (1 + schema.width)))
+            recorded = {_CONVENTIONS: msgspec.json.encode(schema.conventions)}
+            rows = rows.replace_schema_metadata(recorded)
             pq.write_table(rows, path, group_rows, write_page_checksum=True)
 
 
@@ -241,6 +259,7 @@ def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
     number = type_folders(table, schema).index(path.parent.name) if schema.is_typed else 0
     try:
         _check_columns(table, _width(table, number, schema), columns, schema)
+        require_agreement(schema.conventions, _recorded_in(columns), _REMEDY)
     except InvalidInput as error:
         raise InvalidInput(f"{path}: {error}") from None
     first_group = first_row = rows = 0
@@ -249,6 +268,14 @@ def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
         if rows >= _PIECE_ROWS or end == metadata.num_row_groups:
             yield Piece(path, table, number, range(first_group, end), first_row, rows)
             first_group, first_row, rows = end, first_row + rows, 0
+
+
+def _recorded_in(columns: pa.Schema) -> Conventions:
+    try:
+        recorded = (columns.metadata or {}).get(_CONVENTIONS, b"[]")
+        return msgspec.json.decode(recorded, type=Conventions)
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"its metadata {_CONVENTIONS.decode()} is damaged: {error}") from None
 
 
 def _width(table: str, number: int, schema: Schema) -> int:

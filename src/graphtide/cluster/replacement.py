@@ -26,11 +26,12 @@ from graphtide.metadata.topology import (
     TopologyConflict,
     change_topology,
     current_topology,
+    read_model,
     store_model,
 )
 from graphtide.node.worker.status import gather_status
 from graphtide.protocol.access import Access
-from graphtide.protocol.compatibility import require_same_graph
+from graphtide.protocol.compatibility import as_read_by, require_same_graph
 from graphtide.protocol.errors import ClusterError
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import survey_snapshots
@@ -161,8 +162,11 @@ class _Replacement:
         if wish.model is None:
             return design
         schema = (await read_description(self._registry)).schema
-        model = await asyncio.to_thread(load_model, wish.model, schema.feature_limit)
-        require_same_graph(model.schema, schema)
+        model, old = [
+            await asyncio.to_thread(load_model, content, schema.feature_limit)
+            for content in (wish.model, await read_model(self._registry, serving.model))
+        ]
+        require_same_graph(model.schema, as_read_by(old.schema, schema))
         name = await store_model(self._registry, wish.model)
         return design._replace(
             model=name,

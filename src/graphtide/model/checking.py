@@ -27,9 +27,11 @@ from graphtide.model.program import (
     Source,
     Value,
 )
+from graphtide.protocol import conventions as words
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, MAX_VERTEX_TYPES, Schema
+from graphtide.protocol.type_names import triple
 
 MAX_WIDTH = 1 << 15  # of any value
 MAX_OPERATIONS = 1 << 14
@@ -115,6 +117,10 @@ def schema_of(program: Program, feature_limit: float) -> Schema:
         for kind in (every_kind if each.relation.kinds is None else each.relation.kinds)
     }
     attribute_widths = [each.attribute_width for each in program.edge_types]
+    needs_kinds = not program.vertex_types and any(
+        each.kinds is not None for each in relations_of(program)
+    )
+    shown = (*_shown_conventions(program), *[(words.KINDS, words.GIVEN)] * needs_kinds)
     return Schema(
         max(feature_widths(program)),
         feature_limit,
@@ -122,8 +128,32 @@ def schema_of(program: Program, feature_limit: float) -> Schema:
         program.vertex_types,
         program.edge_types,
         tuple(sorted(weighted)),
-        not program.vertex_types and any(each.kinds is not None for each in relations_of(program)),
+        needs_kinds,
+        words.merged(shown, program.conventions),
     )
+
+
+def _shown_conventions(program: Program) -> Iterator[tuple[str, str]]:
+    """Those that its types and operations leave no doubt about. Older files record no others."""
+    relations = list(relations_of(program))
+    for kind, edges in enumerate(program.edge_types):
+        own = [each for each in relations if each.kinds is None or kind in each.kinds]
+        yield from _shown_by(own, triple(edges))
+        direction = words.UNDIRECTED if edges.is_undirected else words.DIRECTED
+        yield words.topic(words.EDGES, triple(edges)), direction
+    if not program.vertex_types:
+        yield from _shown_by(relations, None)
+
+
+def _shown_by(relations: list[Relation], edge_type: object) -> Iterator[tuple[str, str]]:
+    directions = {each.direction for each in relations}
+    if directions in ({"both"}, {"forward"}):
+        direction = words.UNDIRECTED if "both" in directions else words.DIRECTED
+        yield words.topic(words.EDGES, edge_type), direction
+    loops = {each.self_loops for each in relations if each.direction == "both"} & {"once", "too"}
+    if len(loops) == 1:
+        count = words.ONCE if "once" in loops else words.TWICE
+        yield words.topic(words.SELF_LOOPS, edge_type), count
 
 
 def relations_of(program: Program) -> Iterator[Relation]:

@@ -10,6 +10,7 @@ from typing import Literal
 from msgspec import Struct
 
 from graphtide.protocol.arrays import Float64s
+from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.schema import EdgeType, VertexType
 
 Value = int
@@ -176,5 +177,6 @@ class Program(_Strict, frozen=True):
     vertex_types: tuple[VertexType, ...] = ()
     edge_types: tuple[EdgeType, ...] = ()
     name: str = ""  # of the model's class, for people
+    conventions: Conventions = ()  # those that its operations do not show
     architecture: Literal["program"] = "program"
     version: Literal[1] = 1

@@ -5,17 +5,32 @@ It may differ in all else: in the embeddings' widths, and in which types and rev
 
 from collections.abc import Iterator
 
+from graphtide.protocol.conventions import lasting, merged, require_agreement
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import EdgeType, Schema
 from graphtide.protocol.type_names import triple
+
+_REMEDY = "Export it with an example of this graph, or start a new cluster for it"
 
 
 def require_same_graph(model: Schema, graph: Schema) -> None:
     """Raises `InvalidInput`, which names the first difference."""
     if difference := next(_differences(model, graph), None):
+        raise InvalidInput(f"{difference}. {_REMEDY}")
+    require_agreement(model.conventions, graph.conventions, _REMEDY)
+    if model.needs_kinds and not graph.needs_kinds:
         raise InvalidInput(
-            f"{difference}. Export it with an example of this graph, or start a new cluster for it"
+            "the model tells kinds of edge apart, but the graph has been accepting edges without "
+            "one. If every edge has its kind, start a new cluster for it from a backup"
         )
+
+
+def as_read_by(model: Schema, graph: Schema) -> Schema:
+    """Where a graph's own record is silent, as an older cluster's is, its model has the say."""
+    return graph._replace(
+        needs_kinds=graph.needs_kinds or model.needs_kinds,
+        conventions=lasting(merged(model.conventions, graph.conventions)),
+    )
 
 
 def _differences(model: Schema, graph: Schema) -> Iterator[str]:

@@ -7,6 +7,8 @@ lists need no further column for either.
 
 from typing import NamedTuple
 
+from graphtide.protocol.conventions import Conventions
+
 DEFAULT_FEATURE_LIMIT = 1e4
 KINDS = 256
 TYPE_SHIFT = 56
@@ -43,6 +45,7 @@ class Schema(NamedTuple):
     edge_types: tuple[EdgeType, ...] = ()
     weighted_kinds: tuple[int, ...] = ()  # whose first attribute is a weight, and is not negative
     needs_kinds: bool = False  # a plain graph's model tells kinds apart, so 0 is no safe default
+    conventions: Conventions = ()
 
     @property
     def is_typed(self) -> bool:

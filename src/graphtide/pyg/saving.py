@@ -10,6 +10,7 @@ import torch
 from graphtide.cluster.graph_files import TABLES, write_batch
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema, VertexType
+from graphtide.pyg import conventions
 from graphtide.pyg.exporter import only_invalid_input
 from graphtide.pyg.layout import Layout, batches_of, remembered
 from graphtide.pyg.translation import Options, translate
@@ -67,7 +68,8 @@ def _schema(layout: Layout) -> Schema:
     edges = map(layout.example.attribute_widths, layout.directions.written)
     types = tuple(VertexType(type, width, 0) for type, width in widths.items() if type is not None)
     widest = max(sum(each.values()) for each in edges)
-    return Schema(max(widths.values()), math.inf, widest, types, layout.directions.edge_types())
+    schema = Schema(max(widths.values()), math.inf, widest, types, layout.directions.edge_types())
+    return schema._replace(conventions=conventions.of_graph(layout))
 
 
 def _clear(folder: Path) -> None:

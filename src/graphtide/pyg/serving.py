@@ -1,10 +1,16 @@
 """`graphtide.serve`: a model and its graph inside this process, behind a client's methods.
 
-One worker runs the real dataflow on the caller's thread, a window for each write. So a row has
-the same bits as a cluster's, and is never stale. Nothing is saved.
+One worker runs the real dataflow, a window for each write. So a row has the same bits as a
+cluster's, and is never stale. Nothing is saved.
+
+Ctrl-C may strike a caller's thread at any line, so that thread takes no lock and changes nothing.
+It hands a write over in one step, and waits while another thread does the work.
 """
 
 import threading
+from collections import deque
+from dataclasses import dataclass
+from functools import partial
 from typing import Self, Unpack
 
 import numpy as np
@@ -15,11 +21,14 @@ from graphtide.client.methods import Methods, Query, output_width
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.reader import CLOSED
+from graphtide.client.shielding import shielded
 from graphtide.dataflow.in_process import run_together
 from graphtide.dataflow.ports import Audit, Offer
 from graphtide.dataflow.worker import Worker
+from graphtide.log.messages import Identity
 from graphtide.log.writer import identity_of
 from graphtide.metadata.topology import model_name
+from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
@@ -71,6 +80,13 @@ class _Feed:
         return batches
 
 
+@dataclass
+class _Write:
+    batch: Batch
+    identity: Identity | None
+    position: int = 0  # once it has one
+
+
 class LocalClient(Methods[int, ReadResult]):
     """Made by `serve`. Any number of threads may share it, and take turns."""
 
@@ -84,8 +100,11 @@ class LocalClient(Methods[int, ReadResult]):
         self._writers: dict[str, dict[int, int]] = {}  # each one's positions, by sequence
         self._seen = MinPositions(1)
         self._lock = threading.Condition()
-        self._needs_join = True
-        self._catch_up()
+        self._handed_over: deque[_Write] = deque()
+        self._needs_join, self._phase = True, ""
+        self._ended = CLOSED  # why there is no worker, if there is none
+        self._worker.on_phase = partial(setattr, self, "_phase")
+        shielded(self._catch_up)
 
     def seen(self) -> str:
         """What this client has read so far, as a token to `adopt`."""
@@ -97,8 +116,7 @@ class LocalClient(Methods[int, ReadResult]):
 
     def close(self) -> None:
         """Forget the graph."""
-        with self._lock:
-            self._worker = None
+        shielded(partial(self._end, CLOSED))
 
     def __enter__(self) -> Self:
         return self
@@ -113,39 +131,57 @@ class LocalClient(Methods[int, ReadResult]):
     def _write(
         self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
     ) -> int:
-        identity = identity_of(writer, sequence)
+        write = _Write(batch, identity_of(writer, sequence))
         require_little_padding(batch, self.schema)  # these refuse what a cluster's client would
         encode(batch)
-        with self._lock:
-            self._catch_up()
-            position = self._feed.end + 1 - self._start
-            if identity:
-                known = self._writers.setdefault(identity.writer, {})
-                if identity.sequence in known:
-                    return known[identity.sequence]
-                known[identity.sequence] = position
-            self._feed.append(batch)
-            self._lock.notify_all()
-            self._catch_up()
-        return position
+        self._handed_over.append(write)
+        shielded(self._catch_up)
+        return write.position
 
     def _read(self, query: Query) -> ReadResult:
         is_typed = self.schema.is_typed
         width = output_width(query, self._type_widths, self.schema) if is_typed else None
-        with self._lock:
-            least = max(query.at_least, self._seen[0]) + self._start
-            if not self._lock.wait_for(lambda: self._feed.end >= least, query.timeout_s):
-                raise Unavailable(f"no write has reached position {least - self._start}")
-            rows, position = self._catch_up().read(query.ids)[1], self._feed.end - self._start
-            self._seen.lift(0, position)
+        rows, position = shielded(partial(self._read_rows, query))
         positions, stale = np.full(len(rows), position), np.zeros(len(rows), np.bool_)
         return ReadResult(np.ascontiguousarray(rows[:, :width]), positions, stale, self._model_name)
 
+    def _read_rows(self, query: Query) -> tuple[Float32s, int]:
+        least = max(query.at_least, self._seen[0]) + self._start
+        with self._lock:
+            if not self._lock.wait_for(lambda: self._catch_up().position >= least, query.timeout_s):
+                raise Unavailable(f"no write has reached position {least - self._start}")
+            rows, position = self._catch_up().read(query.ids)[1], self._feed.end - self._start
+            self._seen.lift(0, position)
+        return rows, position
+
     def _catch_up(self) -> Worker:
-        """In a notebook, a window may be interrupted. The worker then recovers as in a cluster."""
-        worker, feed = self._worker, self._feed
-        if worker is None:
-            raise Unavailable(CLOSED)
+        """Apply every write that has been handed over, in order."""
+        with self._lock:
+            if self._worker is None:
+                self._handed_over.clear()
+                raise Unavailable(self._ended)
+            while self._handed_over:
+                self._sequence(self._handed_over.popleft())
+            try:
+                self._run_windows(self._worker)
+            except BaseException as error:
+                if not self._phase.startswith("layer"):  # only rows can be computed again
+                    self._end(f"a write failed half-way with {error!r}: call serve again")
+                raise
+            return self._worker
+
+    def _sequence(self, write: _Write) -> None:
+        write.position = following = self._feed.end + 1 - self._start
+        if write.identity:
+            known = self._writers.setdefault(write.identity.writer, {})
+            write.position = known.setdefault(write.identity.sequence, following)
+        if write.position == following:
+            self._feed.append(write.batch)
+            self._lock.notify_all()
+
+    def _run_windows(self, worker: Worker) -> None:
+        """After a window that failed, the worker recovers as in a cluster."""
+        feed = self._feed
         if self._needs_join:
             run_together([worker.join(feed)])
         while worker.published != feed.end or self._needs_join:
@@ -153,4 +189,8 @@ class LocalClient(Methods[int, ReadResult]):
             run_together([worker.window(feed)])
             self._needs_join = False
         feed.unpublished.clear()
-        return worker
+
+    def _end(self, reason: str) -> None:
+        with self._lock:
+            self._worker, self._ended = None, reason
+            self._lock.notify_all()

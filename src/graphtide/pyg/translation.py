@@ -18,7 +18,7 @@ from graphtide.model.program import Aggregate, Attend, Program, Value
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, VertexType
-from graphtide.pyg import calling, reference, trials
+from graphtide.pyg import calling, conventions, reference, trials
 from graphtide.pyg.directions import Override
 from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
 from graphtide.pyg.layout import Choices, Layout
@@ -384,6 +384,7 @@ class _Subject:
             vertex_types if example.is_typed else (),
             self.directions.edge_types(),
             self._model.__class__.__name__,
+            conventions.of_model(self._layout),
         )
         shapes_of(program)
         return program

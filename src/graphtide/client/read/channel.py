@@ -45,8 +45,33 @@ class Greeting(NamedTuple):
         return cls(encode_greeting(token, replica, partition, partitioner), client_context(token))
 
 
-class Channel(asyncio.Protocol, ABC):
-    """The protocol of each of its successive connections."""
+class _Attempt(asyncio.Protocol):
+    """One connection of a channel. Once that has given up on it, it has no effect.
+
+    So the channel need not wait to hear of its end, which uvloop does not report if connecting was
+    cancelled at the last moment.
+    """
+
+    def __init__(self, channel: "Channel") -> None:
+        self.channel: Channel | None = channel
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        if self.channel:
+            self.channel.connection_made(transport)
+        else:
+            transport.close()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self.channel:
+            self.channel.connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        if self.channel:
+            self.channel.data_received(data)
+
+
+class Channel(ABC):
+    """Hears from each of its successive connections, as their protocol would."""
 
     def __init__(self, address: Address, greeting: Greeting, pacer: Pacer, retry_s: float) -> None:
         """`retry_s` is the wait between losing a connection and trying for the next."""
@@ -59,6 +84,7 @@ class Channel(asyncio.Protocol, ABC):
         self._pacer = pacer
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
+        self._attempt = _Attempt(self)
         self._greeted = asyncio.Event()
         self._ended = asyncio.Event()
         self._received = bytearray()
@@ -73,13 +99,10 @@ class Channel(asyncio.Protocol, ABC):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         hide_from_children(transport)
-        self._ended.clear()
         self._send(self._greeting.message)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._transport = None
         self._go_down(self.trouble or str(exc or "it hung up"))
-        self._ended.set()
 
     def data_received(self, data: bytes) -> None:
         self._silent_checks = 0
@@ -136,20 +159,23 @@ class Channel(asyncio.Protocol, ABC):
 
     def _go_down(self, reason: str) -> None:
         self.trouble = reason
+        self._attempt.channel = self._transport = None
         self._silent_checks = 0
         self._received.clear()
         self.backlog, self._clock_offset_s = Backlog(), math.inf
         self._greeted.set()
+        self._ended.set()
         self._forget_connection()
 
     async def _stay_connected(self, retry_s: float) -> None:
-        self._ended.set()
         while True:
+            self._attempt = _Attempt(self)
             self._greeted.clear()
+            self._ended.clear()
             try:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await self._loop.create_connection(
-                        lambda: self, *self.address, ssl=self._greeting.tls
+                        lambda: self._attempt, *self.address, ssl=self._greeting.tls
                     )
                     await self._greeted.wait()
             except OSError as error:

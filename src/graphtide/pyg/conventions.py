@@ -1,0 +1,57 @@
+"""What was decided from an example, in the words that a model's file and a graph's both record."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import xxhash
+
+from graphtide.protocol import conventions as words
+from graphtide.protocol.conventions import Conventions, topic
+from graphtide.pyg.example import Owner, Slot
+from graphtide.pyg.layout import Layout
+
+
+def of_model(layout: Layout) -> Conventions:
+    """Its operations tell the rest: how it counts self loops, and whether it needs kinds."""
+    return (*_features(layout), *(_direction(layout, each) for each in layout.example.edge_types))
+
+
+def of_graph(layout: Layout) -> Conventions:
+    """It is silent on what it has none of, since any model reads that alike."""
+    example, decided = layout.example, list(_features(layout))
+    for edge_type, direction in layout.directions.of.items():
+        src, dst, _ = example.edges(edge_type)[0].T
+        if len(src):
+            decided.append(_direction(layout, edge_type))
+        if direction.way == "both" and (src == dst).any():
+            count = words.ONCE if direction.has_loops_once else words.TWICE
+            decided.append((topic(words.SELF_LOOPS, direction.written), count))
+        if len(src) and edge_type is None and Slot(None, "edge_type") not in example.tensors:
+            decided.append((words.KINDS, words.LEFT_OUT))
+    return words.merged(tuple(decided))
+
+
+def _direction(layout: Layout, edge_type: Owner) -> tuple[str, str]:
+    written, way, _ = layout.directions.of[edge_type]
+    if written != edge_type:
+        decision = f"the reverse of {written!r}"
+    elif way == "inverse":
+        decision = f"reversed as kind k + {layout.directions.inverse_kinds}"
+    else:
+        decision = words.UNDIRECTED if way == "both" else words.DIRECTED
+    return topic(words.EDGES, edge_type), decision
+
+
+def _features(layout: Layout) -> Iterator[tuple[str, str]]:
+    for type in layout.example.counts:
+        tables = layout.choices.tables.get(type, {})
+        parts = [
+            f"{width} of {'a table' if name in tables else name}"
+            for name, width in layout.widths(type).items()
+        ]
+        yield topic(words.FEATURES, type), ", then ".join(parts) or "none"
+        if tables:
+            digest = xxhash.xxh3_64()
+            for rows in tables.values():
+                digest.update(np.ascontiguousarray(rows, np.float32).data)
+            yield topic(words.TABLES, type), f"those with the digest {digest.hexdigest()}"

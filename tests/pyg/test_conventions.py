@@ -1,0 +1,133 @@
+"""A model is served only on a graph that was saved as it reads it."""
+
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+import torch
+from torch_geometric import nn
+from torch_geometric.data import Data
+
+import graphtide
+from graphtide.cluster import backup
+from graphtide.cluster.bootstrap import _agreed_schema, checked_model
+from graphtide.model.files import load_model, stand_in
+from graphtide.protocol.compatibility import as_read_by, require_same_graph
+from tests.pyg.graphs import Form
+
+MODEL, GRAPH = Path("model"), Path("graph")
+PAIRS, LOOP = [(0, 1), (1, 0), (1, 2), (2, 1)], [(2, 2)]
+
+
+@pytest.fixture(autouse=True)
+def _in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    torch.manual_seed(0)
+
+
+class WithTable(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table, self.conv = torch.nn.Embedding(3, 16), nn.SAGEConv(16, 2)
+
+    def forward(self, x, edge_index):
+        return self.conv(self.table.weight, edge_index)
+
+
+def sage():
+    return nn.SAGEConv(16, 2)
+
+
+def rgcn():
+    return nn.RGCNConv(16, 2, 2)
+
+
+def example(edges, has_kinds=False):
+    kinds = {"edge_type": torch.ones(len(edges), dtype=torch.int64)} if has_kinds else {}
+    return Data(torch.randn(3, 16), torch.tensor(edges).T, **kinds)
+
+
+def exported(model, data):
+    graphtide.export(model, MODEL, data)
+    return load_model(MODEL.read_bytes()).schema
+
+
+def up(model=MODEL):
+    """The schema that a new cluster would record."""
+    content = checked_model(model, GRAPH, None)
+    return _agreed_schema(content, load_model(content).schema, GRAPH)
+
+
+@pytest.mark.parametrize(
+    ("model", "trained_on", "saved", "reason"),
+    [
+        (sage, example(PAIRS[1:]), example(PAIRS), "edges as directed"),
+        (sage, example(PAIRS), example(PAIRS[1:]), "edges as undirected"),
+        (sage, example(PAIRS), example(PAIRS + LOOP), "self loops as counted twice"),
+        (sage, example(PAIRS + LOOP), example(PAIRS + LOOP * 2), "self loops as counted once"),
+        (rgcn, example(PAIRS, has_kinds=True), example(PAIRS), "kinds of edge as given"),
+        (WithTable, example(PAIRS), example(PAIRS), "features as 16 of a table"),
+    ],
+)
+def test_up_refuses_a_graph_saved_under_other_decisions(model, trained_on, saved, reason):
+    exported(model(), trained_on)
+    graphtide.save_graph(trained_on, GRAPH)
+    up()
+    graphtide.save_graph(saved, GRAPH)
+    with pytest.raises(graphtide.InvalidInput, match=f"{reason}.*whole graph as its example"):
+        up()
+    for path in GRAPH.rglob("*.parquet"):  # as an older release, or a user, wrote it
+        pq.write_table(pq.read_table(path).replace_schema_metadata(), path)
+    up()
+
+
+def test_up_refuses_a_folder_that_lacks_a_reverse_which_the_model_reads_as_its_own():
+    whole, sampled = Form(typed=True).data(), Form(typed=True).data()
+    sampled["rev_rates"].edge_index = sampled["rev_rates"].edge_index[:, 1:]
+    exported(nn.to_hetero(nn.GraphSAGE((-1, -1), 2, 1), whole.metadata()), sampled)
+    graphtide.save_graph(whole, GRAPH)
+    with pytest.raises(graphtide.InvalidInput, match=r"rev_rates.* as directed"):
+        up()
+
+
+def test_the_table_of_another_training_is_refused_by_up_but_may_be_written_after_a_rollout():
+    first = exported(WithTable(), data := example(PAIRS))
+    graphtide.save_graph(data, GRAPH)
+    cluster, second = up(), exported(WithTable(), data)
+    with pytest.raises(graphtide.InvalidInput, match="tables as those with the digest"):
+        up()
+    require_same_graph(second, as_read_by(first, cluster))
+    with pytest.raises(graphtide.InvalidInput, match="features as 16 of x"):
+        require_same_graph(exported(sage(), data), as_read_by(first, cluster))
+
+
+def test_what_makes_no_difference_is_not_refused_but_is_remembered():
+    graphtide.save_graph(example(PAIRS), GRAPH)
+    exported(sage(), example(PAIRS + LOOP))
+    up()
+    graphtide.save_graph(example(PAIRS + LOOP), GRAPH)
+    first = exported(nn.GCNConv(16, 2), example(PAIRS))  # which replaces all self loops
+    cluster = as_read_by(first, up())
+    with pytest.raises(graphtide.InvalidInput, match="self loops as counted twice"):
+        require_same_graph(exported(sage(), example(PAIRS)), cluster)
+
+
+def test_the_untrained_model_takes_any_graph_and_makes_way_for_the_one_trained_on_it():
+    graphtide.save_graph(data := example(PAIRS[1:]), GRAPH)
+    cluster = as_read_by(load_model(stand_in()).schema, up(None))
+    require_same_graph(exported(sage(), data), cluster)
+
+
+def test_where_a_cluster_or_a_backup_records_nothing_its_model_has_the_say():
+    first = exported(sage(), example(PAIRS))
+    (GRAPH / "edges").mkdir(parents=True)
+    (GRAPH / backup.MANIFEST).touch()
+    MODEL.rename(GRAPH / backup.MODEL)
+    cluster = as_read_by(first, first._replace(conventions=()))
+    with pytest.raises(graphtide.InvalidInput, match="edges as directed"):
+        require_same_graph(exported(sage(), example(PAIRS[1:])), cluster)
+    with pytest.raises(graphtide.InvalidInput, match="edges as directed"):
+        up()
+    with pytest.raises(graphtide.InvalidInput, match="accepting edges without one"):
+        require_same_graph(exported(rgcn(), example(PAIRS, has_kinds=True)), cluster)
+    up()  # which is the way that the refusal advises
