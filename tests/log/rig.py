@@ -12,9 +12,10 @@ from pathlib import Path
 import msgspec
 
 from graphtide.cluster.local.ports import reserve_ports
-from graphtide.cluster.settings import ROUTE_OFFSET
+from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
 from graphtide.log.nats.connection import Log, connect
 from graphtide.log.nats.setup import ServerConfig, create_streams
+from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.sequencer.config import SequencerConfig
 
 TOKEN = "a token for tests"
@@ -28,7 +29,7 @@ def free_ports(count: int) -> list[int]:
 
 
 class LogCluster:
-    """Three nodes, each with a log server and, if asked for, a sequencer."""
+    """Three nodes, each with a log server, a proxy and, if asked for, a sequencer."""
 
     token = TOKEN
 
@@ -45,10 +46,13 @@ class LogCluster:
                     node=node,
                     token=TOKEN,
                     folder=str(folder / node),
-                    port=port,
+                    port=port + SERVER_OFFSET,
                     route_port=route_port,
                     peers=tuple(("127.0.0.1", each) for each in route_ports if each != route_port),
-                )
+                ),
+                "proxy": ProxyConfig(
+                    node=node, token=TOKEN, port=port, server_port=port + SERVER_OFFSET
+                ),
             }
             if sequencers:
                 self._configs[node]["sequencer"] = SequencerConfig(

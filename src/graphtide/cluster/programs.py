@@ -11,6 +11,7 @@ from graphtide.cluster.layout import RunFolder
 from graphtide.cluster.settings import (
     EXCHANGE_OFFSET,
     ROUTE_OFFSET,
+    SERVER_OFFSET,
     STORE_OFFSET,
     NodeRole,
     NodeSettings,
@@ -18,6 +19,7 @@ from graphtide.cluster.settings import (
 from graphtide.cluster.supervisor import Plan
 from graphtide.gateway.config import DEFAULT_PORT, GatewayConfig
 from graphtide.log.nats.setup import ServerConfig
+from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.relay.config import RelayConfig
 from graphtide.node.sequencer.config import (
     SPARSE_AUDIT_INTERVAL_S,
@@ -48,9 +50,9 @@ def prepare(
         kind = program.partition("-")[0]  # several of one kind are numbered
         module = _MODULES.get(kind, f"graphtide.node.{kind}")
         commands[program] = [sys.executable, "-m", module, str(path)]
-    if node.is_compact and commands.keys() == set(_COMPACTED):
-        paths = [commands[program][-1] for program in _COMPACTED]
-        commands = {"compact": [sys.executable, "-m", "graphtide.node.compact", *paths]}
+    if node.is_compact and commands.keys() >= set(_COMPACTED):
+        paths = [commands.pop(program)[-1] for program in _COMPACTED]
+        commands["compact"] = [sys.executable, "-m", "graphtide.node.compact", *paths]
     return supervised(node.name, run, data, commands, cpus)
 
 
@@ -77,6 +79,7 @@ def _programs(node: NodeSettings, data: Path) -> dict[str, msgspec.Struct]:
         programs["worker"] = _worker(node)
     else:
         programs["sequencer"] = _sequencer(node)
+        programs["proxy"] = _proxy(node)
     if node.role is NodeRole.LOG:
         programs["logserver"] = _log_server(node, data)
     if node.has_store:
@@ -102,9 +105,21 @@ def _log_server(node: NodeSettings, data: Path) -> ServerConfig:
         folder=str(data / "log"),
         snapshot_folder=str(data / _SNAPSHOTS) if node.has_store else None,
         host=node.host,
-        port=node.port,
+        port=node.port_at(SERVER_OFFSET),
         route_port=node.port_at(ROUTE_OFFSET),
         peers=node.other_log_nodes(ROUTE_OFFSET),
+    )
+
+
+def _proxy(node: NodeSettings) -> ProxyConfig:
+    has_server = node.role is NodeRole.LOG
+    return ProxyConfig(
+        node=node.name,
+        token=node.access.token,
+        host=node.host,
+        port=node.port,
+        server_port=node.port_at(SERVER_OFFSET) if has_server else 0,
+        log_urls=() if has_server else tuple(node.access.urls),
     )
 
 

@@ -20,14 +20,15 @@ GATEWAY = "gateway"  # the name of the one that `up` starts
 PORTS_PER_NODE = 4
 ROUTE_OFFSET = 1  # from a log node's port for clients
 STORE_OFFSET = 2  # from any node's first port
+SERVER_OFFSET = 3  # likewise, to the NATS server behind a log node's proxy
 EXCHANGE_OFFSET = 1  # from a worker's port for reads
 
 
 class NodeRole(StrEnum):
     """What a node runs, besides a store."""
 
-    LOG = "log"  # a NATS server and a sequencer
-    SEQUENCER = "sequencer"  # that alone, beside NATS servers that someone else runs
+    LOG = "log"  # a NATS server, a proxy and a sequencer
+    SEQUENCER = "sequencer"  # the last two, beside NATS servers that someone else runs
     WORKER = "worker"
     RELAY = "relay"  # merges the reads of many clients, and has no store
     GATEWAY = "gateway"  # serves HTTP, and has no store

@@ -186,6 +186,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     reason: str = ""  # why writes have to wait, or else what limits the room
     crash_looping: tuple[str, ...] = ()  # nodes
     writers: int = 0  # that have lately tried to commit, and so share the log
+    is_full: bool = False  # the log has no room, even for record batches that are never committed
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):

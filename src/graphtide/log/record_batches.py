@@ -19,10 +19,13 @@ from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
 from graphtide.log.nats.connection import MOST_PATIENCE_S, Log, NoAnswer, Patience, happens_within
 from graphtide.log.nats.link import Message
-from graphtide.log.nats.streams import PATIENCE_S, SHARDS, as_record
+from graphtide.log.nats.streams import PATIENCE_S, SHARDS, Refused, as_record
 from graphtide.log.shared_requests import Group
-from graphtide.protocol.updates import count_additions
+from graphtide.protocol.errors import InvalidInput, Overloaded
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import count_additions, decode
 
+RECORD_BATCH_KEY = "parcel"
 MAX_QUEUED_S = 5.0
 FULL_RECORD_BATCH_BYTES = 256 << 10  # beyond this, sharing saves next to nothing
 
@@ -112,7 +115,8 @@ class Uploader:
         """Try until some shard confirms an encoded batch, and return its record batch and slot.
 
         It waits at most `hold_s` for others to join it. None if its record batch's turn does not
-        come in `MAX_QUEUED_S`. Copies left by other attempts are never committed.
+        come in `MAX_QUEUED_S`. Copies left by other attempts are never committed. Raises
+        `InvalidInput` or `Overloaded` if a proxy refuses the record batch.
         """
         record_batch = self._record_batch
         full_bytes = min(max(_LEAST_FULL_BYTES, self._window.limit_bytes), FULL_RECORD_BATCH_BYTES)
@@ -174,7 +178,7 @@ class Uploader:
             in_flight_bytes = self._budget.used_bytes
             timeout_s = self._patience.timeout_s(now_s) + in_flight_bytes / _SLOW_BYTES_PER_S
             try:
-                offset = await SHARDS[shard].append(self._log, "parcel", record, None, timeout_s)
+                offset = await self._append(shard, record, timeout_s)
             except NoAnswer as error:
                 logger.debug("trying another shard: %s", error)
                 self._shunned_until[shard] = loop.time() + _SHUN_S
@@ -188,6 +192,16 @@ class Uploader:
                 self._window.note_answer(latency_s, in_flight_bytes)
                 self._follow_window(now_s, record)
                 return Location(shard, offset, checksum(record), len(record))
+
+    async def _append(self, shard: int, record: bytes, timeout_s: float) -> int:
+        try:
+            return await SHARDS[shard].append(self._log, RECORD_BATCH_KEY, record, None, timeout_s)
+        except Refused as error:
+            if error.refusal.invalid_checksum is None:
+                raise Overloaded(str(error)) from None
+            if error.refusal.invalid_checksum == checksum(record):
+                raise InvalidInput(str(error)) from None
+            raise NoAnswer("a record batch was damaged on its way") from None
 
     def _follow_window(self, sent_s: float, record: bytes) -> None:
         now_s = asyncio.get_running_loop().time()
@@ -213,6 +227,16 @@ def unpack(record: bytes) -> list[bytes]:
     except msgspec.DecodeError as error:
         logger.warning("a record is not a record batch: %s", error)
         return []
+
+
+def check_record_batch(record: bytes, schema: Schema) -> None:
+    """Raise `InvalidInput` unless it holds nothing but batches that every worker will apply."""
+    try:
+        batches = _record_batch_decoder.decode(record)
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f"the record is not a record batch: {error}") from error
+    for batch in batches:
+        decode(batch, schema)
 
 
 async def fetch(

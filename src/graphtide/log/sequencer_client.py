@@ -40,11 +40,11 @@ async def ask(log: Log, request: Request, timeout_s: float = PATIENCE_S) -> Answ
     raise NoAnswer("the sequencer's answer was damaged on its way")
 
 
-async def ask_until_answered(log: Log, request: Request) -> Answer:
-    """For a request that is in no hurry, and safe to repeat."""
+async def ask_until_answered(log: Log, request: Request, timeout_s: float = 1.0) -> Answer:
+    """For a request that is safe to repeat."""
     while True:
         try:
-            return await ask(log, request, timeout_s=1.0)
+            return await ask(log, request, timeout_s)
         except NoAnswer as error:
             logger.debug("asking the sequencer again: %s", error)
 

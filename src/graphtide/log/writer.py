@@ -243,7 +243,10 @@ class LogWriter:
         stored: tuple[Location, int] | None = None
         while await self._gate.opens(write):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
-            stored = stored or await self._uploader.store(write.record, hold_s)
+            try:
+                stored = stored or await self._uploader.store(write.record, hold_s)
+            except Overloaded as refusal:
+                write.reason = str(refusal)
             if stored is None:
                 break
             location, slot = stored

@@ -1,7 +1,8 @@
-"""A log node's three programs in one process: `python -m graphtide.node.compact CONFIG.json...`.
+"""Three of a log node's programs in one process: `python -m graphtide.node.compact CONFIG.json...`.
 
 They are the same programs, so the promises are the same. But they share an interpreter lock, and
-if one fails they all restart, which to the other nodes is a crash of this one.
+if one fails they all restart, which to the other nodes is a crash of this one. The proxy is
+not among them, so that nothing a guest sends can take that lock from the node's heartbeats.
 """
 
 import threading

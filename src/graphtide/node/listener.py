@@ -34,7 +34,7 @@ _TURN = 64, 64  # the most callers that are attended to, and that are accepted
 _TURN_IN_A_FLOOD = 4, 256
 _TURN_WITH_THREADS = 1, 256  # starting a thread waits for the scheduler
 
-Port = Literal["http", "reads", "relay", "exchange", "store", "loader"]
+Port = Literal["http", "reads", "relay", "exchange", "store", "loader", "log"]
 
 logger = logging.getLogger(__name__)
 
@@ -90,6 +90,7 @@ class Listener:
     """Use either `start`, on an event loop, or `serve_in_threads`."""
 
     def __init__(self, port: Port, listening: socket.socket) -> None:
+        self.greeting = b""  # sent to each caller at once, for a protocol whose callers may wait
         _raise_descriptor_limit()
         self.address = listening.getsockname()
         listening.setblocking(False)
@@ -200,7 +201,7 @@ class Listener:
     def _poll(self, timeout_s: float, attended: int, accepted: int) -> Iterator[Caller]:
         """The callers that have just sent their first bytes. Raises `OSError` if it cannot accept.
 
-        In all our protocols the caller speaks first, so until then it costs only a descriptor.
+        Until a caller speaks it costs only a descriptor.
         Attending to one costs far more than accepting one. So in a flood few are attended to in a
         turn, those of quiet hosts first, and accepting keeps up.
         """
@@ -216,13 +217,16 @@ class Listener:
     def _accept(self) -> None:
         connection, peer = self._socket.accept()
         caller = Caller(self, connection, peer[0] if isinstance(peer, tuple) else "")
+        if self.greeting:
+            with contextlib.suppress(OSError):  # it has hung up, which the next poll finds
+                connection.send(self.greeting, socket.MSG_DONTWAIT)
         self._events.register(connection, select.EPOLLIN)
         self._silent[connection.fileno()] = caller
         with _lock:
             self._strangers[caller] = connection
             self._strangers_by_host[caller.host] += 1
             self._counts.strangers += 1
-            while len(self._strangers) > min(MAX_STRANGERS, _descriptor_limit() // 16):
+            while len(self._strangers) > min(MAX_STRANGERS, descriptor_limit() // 16):
                 self._flooded_until_s = time.monotonic() + _SWEEP_S
                 hosts = self._strangers_by_host
                 most = max(hosts.values())
@@ -251,7 +255,7 @@ class Listener:
     def _admit(self, caller: Caller) -> bool:
         with _lock:
             if caller in self._strangers:
-                if len(self._clients) >= min(MAX_CLIENTS, _descriptor_limit() // 2):
+                if len(self._clients) >= min(MAX_CLIENTS, descriptor_limit() // 2):
                     self._counts.refused_clients += 1
                     return False
                 self._forget_stranger(caller).close()
@@ -293,7 +297,8 @@ class Listener:
             task.result()
 
 
-def _descriptor_limit() -> int:
+def descriptor_limit() -> int:
+    """How many this process may have. Making a listener raises it."""
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 

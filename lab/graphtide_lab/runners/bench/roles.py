@@ -12,6 +12,7 @@ _ROLES = {
     "graphtide.node.sequencer": "sequencer",
     "graphtide.node.store": "store",
     "graphtide.node.logserver": "log",
+    "graphtide.node.proxy": "log",
     "nats-server": "log",
 }
 

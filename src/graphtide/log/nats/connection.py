@@ -5,6 +5,9 @@ moves to whichever other server answers a ping first, so leaving a paused or cut
 one timeout and no handshake. A server with a bad network does answer pings, so while there is one,
 the log nodes advise everyone which servers to use.
 
+A log node's URL is that of its proxy, which is all that readers and writers ever talk to. An admin
+goes on to the server behind it. Someone else's servers only tell guests where the proxies are.
+
 Once it is bound to a cluster, it uses no new link until that has proved to lead to the same one.
 
 Delivery is at most once: callers retry, and subscribers must be able to miss messages.
@@ -24,9 +27,11 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
+import msgspec
+
 from graphtide.log.nats.binding import Binding
 from graphtide.log.nats.lateness import Lateness
-from graphtide.log.nats.link import Handler, Link, Message
+from graphtide.log.nats.link import Endpoint, Handler, Link, Message
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.errors import AnotherCluster, InvalidInput, Unauthorized
 from graphtide.protocol.tls import client_context
@@ -35,12 +40,12 @@ from graphtide.protocol.tokens import Role, password, role_claimed
 USERS = {Role.READ: "graphtide-read", Role.WRITE: "graphtide-write", Role.ADMIN: "graphtide"}
 SYSTEM_USER = "system"
 ADVICE_SUBJECT = "log.advice"  # the names of the servers to use, while that is not all of them
+PROXIES_SUBJECT = "log.proxies"  # on someone else's servers, where each proxy sends a `Referral`
 ADVICE_LIFE_S = 0.5  # short: if the fit nodes die, an unfit one must soon be used again
 RETRY_PAUSE_S = 0.03
 MOST_PATIENCE_S = 3.0
 
 _DEFAULT_PORT = 7400
-_HANDSHAKE_S = 2.0
 _RECONNECT_PAUSE_S = 0.25
 _PING_INTERVAL_S = 2.0
 _PONG_TIMEOUT_S = 5.0
@@ -54,6 +59,13 @@ logger = logging.getLogger(__name__)
 
 class NoAnswer(Exception):
     """A request got no usable answer. It may or may not have been acted on."""
+
+
+class Referral(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Where one node's proxy listens."""
+
+    node: str
+    address: Address
 
 
 class Patience:
@@ -114,7 +126,7 @@ class Log:
     """Made by `connect`. To be used from one event loop."""
 
     def __init__(self, urls: Sequence[str], token: str, user: str | None = None) -> None:
-        servers = [(*address_of(url), _context(url, token)) for url in urls]
+        servers = [endpoint_of(url, token) for url in urls]
         if not servers:
             raise InvalidInput("the log needs at least one URL")
         self._loop = asyncio.get_running_loop()
@@ -123,6 +135,9 @@ class Log:
         self.is_replaced = asyncio.Event()  # by another cluster; requests raise `AnotherCluster`
         self._binding: Binding | None = None
         self._login = (user or USERS[self.role], password(token))
+        self._token = token
+        self._behind: dict[Endpoint, Endpoint] = {}  # by proxy, its server
+        self._referred: dict[str, tuple[Address, asyncio.Task[None]]] = {}  # by node
         self._inboxes: dict[Link, str] = {}  # of the open links
         self._current: Link | None = None
         self._moved_at = self._advised_until_s = 0.0
@@ -135,7 +150,7 @@ class Log:
         self._request_ids = itertools.count()
         self._first_contact: asyncio.Future[bool] = self._loop.create_future()
         random.shuffle(servers)  # the first to answer is used, and clients should spread out
-        self._reconnectors = [asyncio.create_task(self._keep_linked(*each)) for each in servers]
+        self._reconnectors = [asyncio.create_task(self._keep_linked(each)) for each in servers]
 
     async def opened(self) -> None:
         """Wait until a server has accepted us. Raises `Unauthorized` if one refuses first."""
@@ -144,9 +159,10 @@ class Log:
 
     async def close(self) -> None:
         """End every link. Requests in flight raise `NoAnswer`."""
-        for reconnector in self._reconnectors:
-            reconnector.cancel()
-        await asyncio.wait(self._reconnectors)
+        while running := [each for each in self._reconnectors if not each.done()]:
+            for reconnector in running:
+                reconnector.cancel()
+            await asyncio.wait(running)
 
     @property
     def identity(self) -> str:
@@ -326,20 +342,44 @@ class Log:
             if new:
                 subscription.id_on_link = new.subscribe(subscription.subject, subscription.handler)
 
-    async def _keep_linked(self, host: str, port: int, context: ssl.SSLContext | None) -> None:
+    async def _keep_linked(self, endpoint: Endpoint) -> None:
+        host, port, _ = endpoint
         while True:
             try:
-                async with asyncio.timeout(_HANDSHAKE_S):
-                    _, link = await self._loop.create_connection(
-                        lambda: Link(*self._login, self._on_error), host, port, ssl=context
-                    )
-                await self._use(link)
+                link = await self._open_past_proxy(endpoint)
+                is_usable = link.proxy_port or self.role is Role.ADMIN
+                await (self._use(link) if is_usable else self._hear_referrals(link))
+            except Unauthorized:
+                self._note_first_contact(accepted=False)
             except ssl.SSLCertVerificationError as error:
                 logger.warning("%s:%d is not of this cluster: %s", host, port, error)
                 self._note_first_contact(accepted=False)
-            except OSError as error:  # which timeouts are, too
+            except OSError as error:
                 logger.debug("no link to %s:%d: %r", host, port, error)
             await asyncio.sleep(_RECONNECT_PAUSE_S)
+
+    async def _open_past_proxy(self, endpoint: Endpoint) -> Link:
+        """An admin stays with a proxy only if a firewall or a tunnel keeps it from the server."""
+        if server := self._behind.get(endpoint):
+            with contextlib.suppress(OSError):
+                return await self._open(server)
+        link = await self._open(endpoint)
+        if self.role < Role.ADMIN or not link.server_port or link.proxy_port != endpoint.port:
+            return link
+        server = self._behind[endpoint] = endpoint._replace(port=link.server_port)
+        with contextlib.ExitStack() as on_leaving:
+            on_leaving.callback(link.abort)
+            try:
+                return await self._open(server)
+            except OSError as error:
+                logger.debug("staying with the proxy at %s: %r", endpoint.host, error)
+            on_leaving.pop_all()
+        return link
+
+    async def _open(self, endpoint: Endpoint) -> Link:
+        link = Link(*self._login, self._on_error)
+        await link.open(endpoint)
+        return link
 
     def _note_first_contact(self, accepted: bool) -> None:
         if not self._first_contact.done():
@@ -358,11 +398,8 @@ class Log:
     async def _use(self, link: Link) -> None:
         """Offer a new link to requests until it ends, or stops answering pings."""
         try:
-            async with asyncio.timeout(_HANDSHAKE_S):
-                accepted = await link.ready
-            if accepted or link.unauthorized:
-                self._note_first_contact(accepted)
-            if accepted and await self._leads_to_own_cluster(link):
+            self._note_first_contact(accepted=True)
+            if await self._leads_to_own_cluster(link):
                 self._inboxes[link] = f"_INBOX.{secrets.token_hex(8)}"
                 link.subscribe(f"{self._inboxes[link]}.*", self._on_answer)
                 link.subscribe(ADVICE_SUBJECT, functools.partial(self._take_advice, link))
@@ -375,6 +412,27 @@ class Log:
             for request in self._requests.values():
                 if request.link is link:
                     request.finish(link.error or "the link was lost")
+
+    async def _hear_referrals(self, link: Link) -> None:
+        try:
+            link.subscribe(PROXIES_SUBJECT, self._follow_referral)
+            await _until_dead(link)
+        finally:
+            link.abort()
+
+    def _follow_referral(self, message: Message) -> None:
+        """Keep a link to that node's proxy, in place of any to its former address."""
+        referral = msgspec.msgpack.decode(message.body, type=Referral)
+        address, reconnector = self._referred.get(referral.node, (None, None))
+        if address == referral.address:
+            return
+        if reconnector:
+            reconnector.cancel()
+        endpoint = Endpoint(*referral.address, client_context(self._token))
+        reconnector = asyncio.create_task(self._keep_linked(endpoint))
+        self._referred[referral.node] = referral.address, reconnector
+        self._reconnectors = [each for each in self._reconnectors if not each.done()]
+        self._reconnectors.append(reconnector)
 
 
 async def connect(urls: Sequence[str], token: str, user: str | None = None) -> Log:
@@ -412,9 +470,10 @@ async def _until_dead(link: Link) -> None:
         link.ping(loop.call_later(_PONG_TIMEOUT_S, link.abort).cancel)
 
 
-def _context(url: str, token: str) -> ssl.SSLContext | None:
+def endpoint_of(url: str, token: str) -> Endpoint:
     """A `tls://` server is someone else's, and shows a certificate that this machine trusts."""
-    return ssl.create_default_context() if url.startswith("tls://") else client_context(token)
+    context = ssl.create_default_context() if url.startswith("tls://") else client_context(token)
+    return Endpoint(*address_of(url), context)
 
 
 def address_of(url: str) -> Address:

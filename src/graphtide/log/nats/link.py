@@ -10,15 +10,18 @@ import itertools
 import math
 import re
 import socket
+import ssl
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, cast
 
 import msgspec
 
+from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.forks import hide_from_children
 
 MAX_UNSENT_BYTES = 64 << 20
+HANDSHAKE_S = 2.0
 
 _END = b"\r\n"
 _HEADER_START = b"NATS/1.0"
@@ -27,6 +30,7 @@ _DELIVERY = re.compile(rb"(H)?MSG ([^ ]+) (\d{1,18}) +(?:([^ ]+) +)?(?(1)(\d{1,8
 _MAX_LINE_BYTES = 1 << 16
 _SERVER_NAME = re.compile(rb'"server_name":"([^"]+)"')
 _MAX_PAYLOAD = re.compile(rb'"max_payload": ?(\d{1,18})')
+_PROXY_PORTS = re.compile(rb'"proxy_port":(\d{1,5}),"server_port":(\d{1,5})')
 _STATUS = re.compile(rb"NATS/1\.0 (\d{3})")
 
 
@@ -53,6 +57,14 @@ class Message(NamedTuple):
 Handler = Callable[[Message], None]
 
 
+class Endpoint(NamedTuple):
+    """Where a server or a proxy listens."""
+
+    host: str
+    port: int
+    context: ssl.SSLContext | None
+
+
 class Link(asyncio.Protocol):
     """`ready` tells whether the server accepted us, and `closed` when the link has ended."""
 
@@ -66,17 +78,32 @@ class Link(asyncio.Protocol):
         self.closed = asyncio.Event()
         self.unauthorized = False
         self.server_name = b""
+        self.proxy_port = 0  # if a proxy has answered, the port that it listens on
+        self.server_port = 0  # and that of the server behind it, if they share a host
         self.error = ""  # why the server is hanging up, if it has said
         self.round_trip_s = 0.0  # of the last ping that was answered
         self._max_payload_bytes = math.inf
         self._login = {"user": user, "pass": password}
-        self._transport: asyncio.Transport
+        self._transport: asyncio.Transport | None = None
         self._handlers: dict[int, Handler] = {}
         self._subscription_ids = itertools.count(1)
         self._pong_callbacks: deque[tuple[Callable[[], None], float]] = deque()
         self._unsent: list[bytes] = []
         self._chunks: list[bytes] = []
         self._missing_bytes = 0  # of the message that `_chunks` begins
+
+    async def open(self, endpoint: Endpoint) -> None:
+        """Connect and log in. Raises `Unauthorized`, or `OSError`, which timeouts are too."""
+        host, port, context = endpoint
+        async with asyncio.timeout(HANDSHAKE_S):
+            await self._loop.create_connection(lambda: self, host, port, ssl=context)
+        try:
+            async with asyncio.timeout(HANDSHAKE_S):
+                if not await self.ready:
+                    raise (Unauthorized if self.unauthorized else ConnectionError)(self.error)
+        except BaseException:
+            self.abort()
+            raise
 
     def publish(
         self, subject: str, body: bytes, reply: str = "", headers: dict[str, str] | None = None
@@ -119,11 +146,18 @@ class Link(asyncio.Protocol):
     @property
     def socket(self) -> socket.socket | None:
         """While the link is open, for reading its options."""
-        return None if self._transport.is_closing() else self._transport.get_extra_info("socket")
+        transport = self._open_transport()
+        return transport.get_extra_info("socket") if transport else None
+
+    @property
+    def unsent_bytes(self) -> int:
+        transport = self._open_transport()
+        return transport.get_write_buffer_size() if transport else 0
 
     def abort(self) -> None:
         """End the link, and drop what is unsent."""
-        self._transport.abort()
+        if self._transport:
+            self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -185,6 +219,8 @@ class Link(asyncio.Protocol):
                 self.server_name = named[1]
             if limit := _MAX_PAYLOAD.search(line):
                 self._max_payload_bytes = int(limit[1])
+            if ports := _PROXY_PORTS.search(line):
+                self.proxy_port, self.server_port = int(ports[1]), int(ports[2])
         else:
             self.abort()
 
@@ -200,8 +236,10 @@ class Link(asyncio.Protocol):
     def _flush(self) -> None:
         """One system call for all that one turn of the loop has sent."""
         parts, self._unsent = self._unsent, []
-        if not parts or self._transport.is_closing():
-            return
-        self._transport.writelines(parts)
-        if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-            self.abort()
+        if parts and (transport := self._open_transport()):
+            transport.writelines(parts)
+            if self.unsent_bytes > MAX_UNSENT_BYTES:
+                self.abort()
+
+    def _open_transport(self) -> asyncio.Transport | None:
+        return self._transport if self._transport and not self._transport.is_closing() else None

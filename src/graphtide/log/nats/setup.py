@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from graphtide.log.nats.accounts import accounts
+from graphtide.log.nats.accounts import ACCOUNT, streams_account
 from graphtide.log.nats.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS, Stream, StreamHealth
 from graphtide.log.rpc import if_answered
@@ -17,8 +17,8 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.tokens import password
 
 SYSTEM_ACCOUNT = "SYSTEM"
+MAX_PAYLOAD_BYTES = 8 << 20
 
-_MAX_PAYLOAD_BYTES = 8 << 20
 _NO_QUOTA_BYTES = 1 << 50  # the default is a share of what was free at the server's start
 _CATCH_UP_S = 0.2
 
@@ -33,7 +33,7 @@ class ServerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     folder: str  # made if it is missing; holds nothing but this server's copy of the log
     snapshot_folder: str | None = None  # of the store that shares its disk, if one does
     host: str = "127.0.0.1"
-    port: int  # for clients, at nats://host:port
+    port: int  # for the admin: guests have no login here
     route_port: int  # for the other servers
     peers: tuple[Address, ...]  # host and route port of the other servers
 
@@ -68,11 +68,11 @@ def server_settings(config: ServerConfig, tls_files: TlsFiles | None) -> bytes:
         "host": config.host,
         "port": config.port,
         "logtime": False,  # its parent adds the time
-        "max_payload": _MAX_PAYLOAD_BYTES,
+        "max_payload": MAX_PAYLOAD_BYTES,
         "no_fast_producer_stall": True,  # a paused peer must not slow the others down
         "system_account": SYSTEM_ACCOUNT,
         "accounts": {
-            **accounts(config.token),
+            ACCOUNT: streams_account(config.token),
             SYSTEM_ACCOUNT: {"users": [{"user": SYSTEM_USER, "password": secret}]},
         },
         "cluster": {

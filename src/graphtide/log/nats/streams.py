@@ -31,6 +31,21 @@ class Conflict(Exception):
     """A conditional append found something other than it expected, and did nothing."""
 
 
+class Refused(Exception):
+    """A proxy did not pass an append on. Sending the same bytes again at once will not help."""
+
+    def __init__(self, refusal: "ProxyRefusal") -> None:
+        super().__init__(refusal.reason)
+        self.refusal = refusal
+
+
+class ProxyRefusal(msgspec.Struct, frozen=True):
+    """What a proxy answers in place of a stream."""
+
+    reason: str
+    invalid_checksum: int | None = None  # of the bytes that it got, if they are at fault
+
+
 class Record(NamedTuple):
     """A message as a stream holds it."""
 
@@ -60,6 +75,7 @@ class _Refusal(msgspec.Struct):
 class _Confirmation(msgspec.Struct):
     seq: int = 0
     error: _Refusal | None = None
+    refused: ProxyRefusal | None = None
 
 
 @dataclass(frozen=True)
@@ -81,9 +97,11 @@ class Stream:
         headers: dict[str, str] | None = None,
         timeout_s: float = PATIENCE_S,
     ) -> int:
-        """Make one attempt, and return the record's sequence. Raises `NoAnswer` or `Conflict`."""
+        """Make one attempt, and return the sequence. Raises `NoAnswer`, `Conflict` or `Refused`."""
         answer = await log.request(f"{self.name}.{key}", body, timeout_s, headers)
         confirmation = msgspec.json.decode(answer.body, type=_Confirmation)
+        if confirmation.refused:
+            raise Refused(confirmation.refused)
         if confirmation.error is None:
             return confirmation.seq
         if confirmation.error.err_code in _WRONG_LAST_SEQUENCE:

@@ -118,13 +118,16 @@ class Admission:
         """A worker has told where it is."""
         self._reports[progress.replica][progress.partition] = progress, now_s
 
-    def is_open(self, stored_bytes: int, now_s: float) -> bool:
-        """Whether to accept writes now. `stored_bytes` counts all that were ever stored."""
+    def why_full(self, stored_bytes: int) -> str | None:
+        """Why nothing more may be stored, if so. `stored_bytes` counts all that ever were."""
         trimmed = stored_bytes if self.trimmed_bytes is None else self.trimmed_bytes
         if stored_bytes - trimmed > self._max_log_bytes:
-            self.reason = "the log is full of batches that no snapshot covers"
-            return False
-        if refusal := self._health.refusal:
+            return "the log is full of batches that no snapshot covers"
+        return self._health.refusal
+
+    def is_open(self, stored_bytes: int, now_s: float) -> bool:
+        """Whether to accept writes now."""
+        if refusal := self.why_full(stored_bytes):
             self.reason = refusal
             return False
         position = self._best_position(now_s)

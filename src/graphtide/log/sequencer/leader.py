@@ -261,6 +261,7 @@ class Leader:
             reason=self._admission.reason,
             crash_looping=self._admission.crash_looping,
             writers=self._census.count(now_s),
+            is_full=self._admission.why_full(self._stored_bytes) is not None,
         )
         answers = [
             (reply, answer(outcomes, usage=usage if enquires else None))

@@ -51,7 +51,6 @@ TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldo
 
 _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
-_REPLY_PREFIXES = "_INBOX.", "_R_."  # the second leads to another account
 _APPEND_PATIENCE_S = 0.2
 
 logger = logging.getLogger(__name__)
@@ -164,7 +163,7 @@ class Sequencer:
 
     def _on_request(self, leader: Leader, message: Message) -> None:
         request = decode_request(message.subject, message.body)
-        if request is None or not message.reply.startswith(_REPLY_PREFIXES):
+        if request is None or not message.reply.startswith("_INBOX."):
             logger.debug("ignoring %d bytes that are not a request", len(message.body))
             return
         due_s = leader.due_s()

@@ -1,0 +1,83 @@
+"""Which record batches a proxy stores: sound ones, while the log has room.
+
+The sequencer refuses commits while the log is full, but a record batch is stored before it is
+committed. So a writer that ignored refusals could fill the disks, if nothing stopped its appends.
+A proxy therefore stores only `GRANT_BYTES` for each time that the sequencer says there is room.
+"""
+
+import asyncio
+import logging
+
+from graphtide.log.messages import Enquiry, checksum
+from graphtide.log.nats.connection import Log
+from graphtide.log.nats.streams import PATIENCE_S, ProxyRefusal
+from graphtide.log.record_batches import check_record_batch
+from graphtide.log.registry import Registry
+from graphtide.log.sequencer_client import ask_until_answered
+from graphtide.metadata.description import wait_for_description
+from graphtide.protocol.errors import Error, InvalidInput
+from graphtide.protocol.schema import Schema
+
+GRANT_BYTES = 4 << 20  # three of these, each overdrawn by a record, fit in the room that disks keep
+
+_RECORD_OVERHEAD_BYTES = 1 << 10
+_SCHEMA_INTERVAL_S = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+class Appends:
+    """Keep `run` running."""
+
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._schema: Schema
+        self._is_described = asyncio.Event()
+        self._left_bytes = GRANT_BYTES
+        self._reason = ""
+        self._queue = asyncio.Lock()
+        self._wants_grant = asyncio.Event()
+        self._is_answered = asyncio.Event()
+
+    async def refusal(self, record: bytes) -> ProxyRefusal | None:
+        """Why it must not be stored, if so. It may have to wait for the sequencer, in turn."""
+        await self._is_described.wait()
+        try:
+            check_record_batch(record, self._schema)
+        except InvalidInput as error:
+            return ProxyRefusal(str(error), checksum(record))
+        async with self._queue:
+            if self._left_bytes <= 0:
+                self._is_answered.clear()
+                self._wants_grant.set()
+                await self._is_answered.wait()
+            if self._left_bytes <= 0:
+                return ProxyRefusal(self._reason)
+            self._left_bytes -= len(record) + _RECORD_OVERHEAD_BYTES
+            if self._left_bytes < GRANT_BYTES // 2:  # early, so that as a rule nobody waits
+                self._wants_grant.set()
+        return None
+
+    async def run(self) -> None:
+        """Never returns."""
+        await asyncio.gather(self._keep_schema(), self._keep_granting())
+
+    async def _keep_schema(self) -> None:
+        """A log that was emptied may be given to another cluster while this process lives."""
+        while True:
+            try:
+                self._schema = (await wait_for_description(Registry(self._log))).schema
+            except Error as error:  # callers must still get through, to be told the same
+                logger.warning("taking no batches: %s", error)
+                self._is_described.clear()
+            else:
+                self._is_described.set()
+            await asyncio.sleep(_SCHEMA_INTERVAL_S)
+
+    async def _keep_granting(self) -> None:
+        while True:
+            await self._wants_grant.wait()
+            answer = await ask_until_answered(self._log, Enquiry(), PATIENCE_S)
+            self._left_bytes, self._reason = 0 if answer.is_full else GRANT_BYTES, answer.reason
+            self._wants_grant.clear()
+            self._is_answered.set()

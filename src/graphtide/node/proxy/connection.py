@@ -1,0 +1,97 @@
+"""A caller's connection to a proxy, as lines and bodies."""
+
+import asyncio
+import contextlib
+import ssl
+from typing import Self
+
+from graphtide.node.listener import Caller
+from graphtide.node.proxy import wire
+
+_LAST_WORDS_S = 0.1
+_PIECE_BYTES = 1 << 20
+
+
+class _CountingReader(asyncio.StreamReader):
+    arrived_bytes = 0
+
+    def feed_data(self, data: bytes) -> None:  # type: ignore[override]
+        self.arrived_bytes += len(data)
+        super().feed_data(data)
+
+
+class Connection:
+    """Reading raises `Violation`, `EOFError` or `OSError`."""
+
+    def __init__(self, reader: _CountingReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+        self._read_bytes = self._finished_bytes = 0
+
+    @classmethod
+    async def accept(cls, caller: Caller, tls: ssl.SSLContext | None) -> Self | None:
+        """None if the handshake fails."""
+        reader, writers = _CountingReader(), list[asyncio.StreamWriter]()
+        protocol = asyncio.StreamReaderProtocol(reader, lambda _, writer: writers.append(writer))
+        await caller.attach(protocol, tls)
+        return cls(reader, writers[0]) if writers else None
+
+    @property
+    def held_bytes(self) -> int:
+        """All that has arrived since the present command began, and all that is yet to leave."""
+        transport = self._writer.transport
+        unsent_bytes = 0 if transport.is_closing() else transport.get_write_buffer_size()
+        return self._reader.arrived_bytes - self._finished_bytes + unsent_bytes
+
+    async def read_line(self) -> bytes:
+        """The next command's, with its end."""
+        self._finished_bytes = self._read_bytes
+        with contextlib.suppress(asyncio.LimitOverrunError):
+            if len(line := await self._reader.readuntil(wire.END)) <= wire.MAX_LINE_BYTES:
+                self._read_bytes += len(line)
+                return line
+        raise wire.Violation("Maximum Control Line Exceeded")
+
+    async def read_body(self, command: wire.Publish) -> bytes:
+        """Without its headers."""
+        content = await self._reader.readexactly(command.size_bytes)
+        if await self._reader.readexactly(len(wire.END)) != wire.END:
+            raise wire.Violation("Unknown Protocol Operation")
+        self._read_bytes += command.size_bytes + len(wire.END)
+        return content[command.header_bytes :]
+
+    def send(self, *parts: bytes) -> None:
+        """Unless the caller has gone."""
+        _send(self._writer, *parts)
+
+    async def splice(
+        self, first: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """Send `first` to another connection, and then copy both ways until either ends."""
+        try:
+            _send(writer, first)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(_copy(self._reader, writer))
+                tasks.create_task(_copy(reader, self._writer))
+        finally:
+            _hang_up(writer)
+
+    def close(self) -> None:
+        _hang_up(self._writer)
+
+
+def _send(writer: asyncio.StreamWriter, *parts: bytes) -> None:
+    if not writer.is_closing():
+        writer.writelines(parts)
+
+
+async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    while piece := await reader.read(_PIECE_BYTES):
+        _send(writer, piece)
+        await writer.drain()
+    raise EOFError
+
+
+def _hang_up(writer: asyncio.StreamWriter) -> None:
+    """Closing alone would wait for ever for a peer that does not read."""
+    writer.close()
+    asyncio.get_running_loop().call_later(_LAST_WORDS_S, writer.transport.abort)

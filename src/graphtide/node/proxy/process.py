@@ -1,0 +1,139 @@
+"""The proxy process: it listens where guests expect a NATS server, and speaks as one.
+
+nats-server cannot be trusted with a guest's bytes, so a guest has no login there. An admin is told
+the server's own port, and is passed through if it stays. The proxy keeps nothing that matters: a
+client has a link to each node's, and leaves a dead one as it would a dead server.
+"""
+
+import asyncio
+import logging
+import random
+
+import msgspec
+import uvloop
+
+from graphtide.log.nats.accounts import PROXY_USER
+from graphtide.log.nats.connection import (
+    PROXIES_SUBJECT,
+    SYSTEM_USER,
+    USERS,
+    Log,
+    Referral,
+    endpoint_of,
+)
+from graphtide.log.nats.link import HANDSHAKE_S, Endpoint, Link
+from graphtide.node.listener import Caller, Listener, descriptor_limit
+from graphtide.node.logs import log_as_json
+from graphtide.node.proxy import wire
+from graphtide.node.proxy.appends import Appends
+from graphtide.node.proxy.config import ProxyConfig
+from graphtide.node.proxy.connection import Connection
+from graphtide.node.proxy.guest import Guest
+from graphtide.node.proxy.parties import Parties
+from graphtide.node.startup import crash_on_failed_callbacks, read_config
+from graphtide.node.tuning import keep_freed_memory
+from graphtide.protocol.errors import Unauthorized
+from graphtide.protocol.tls import server_context
+from graphtide.protocol.tokens import Role, password, role_granted
+
+MAX_GUESTS = 16_384  # or a third of the descriptors that the process may have, since each takes two
+
+_SHEDDING_INTERVAL_S = 0.05
+_REFERRAL_INTERVAL_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class Proxy:
+    """Listens from when it is made."""
+
+    def __init__(self, config: ProxyConfig) -> None:
+        self._config = config
+        self._servers = [endpoint_of(url, config.token) for url in config.server_urls]
+        self._appends = Appends(Log(config.server_urls, config.token))
+        self._tls = server_context(config.token)
+        self._listener = Listener.at("log", config.host, config.port)
+        self._parties = Parties(min(MAX_GUESTS, descriptor_limit() // 3))
+        self._port = self._listener.address[1]
+        self._info = wire.info(config.node, self._port, config.server_port)
+        self._listener.greeting = b"" if self._tls else self._info
+
+    async def run(self) -> None:
+        """Never returns."""
+        self._listener.start(self._attend)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._appends.run())
+            if self._config.log_urls:
+                tasks.create_task(self._keep_referring())
+            while True:
+                await asyncio.sleep(_SHEDDING_INTERVAL_S)
+                self._parties.shed()
+
+    async def _keep_referring(self) -> None:
+        config = self._config
+        lobby = Log(config.log_urls, config.token, PROXY_USER)
+        referral = msgspec.msgpack.encode(Referral(config.node, (config.host, self._port)))
+        while True:
+            lobby.publish(PROXIES_SUBJECT, referral)
+            await asyncio.sleep(_REFERRAL_INTERVAL_S)
+
+    async def _attend(self, caller: Caller) -> None:
+        """Nothing that a caller sends is logged."""
+        if (connection := await Connection.accept(caller, self._tls)) is None:
+            return
+        try:
+            await self._converse(caller, connection)
+        except* wire.Violation as violations:
+            connection.send(wire.error(str(violations.exceptions[0])))
+        except* (EOFError, OSError, Unauthorized) as errors:
+            logger.debug("a connection has ended: %s", type(errors.exceptions[0]).__name__)
+        finally:
+            caller.release()
+            connection.close()
+
+    async def _converse(self, caller: Caller, connection: Connection) -> None:
+        if self._tls:
+            connection.send(self._info)
+        line = await connection.read_line()
+        role = self._role_of(wire.parse_login(line))
+        caller.release()  # `Parties` bounds the guests, who must not take the nodes' places
+        server = random.choice(self._servers)
+        if role is Role.ADMIN:
+            async with asyncio.timeout(HANDSHAKE_S):
+                ends = await asyncio.open_connection(server.host, server.port, ssl=server.context)
+            await connection.splice(line, *ends)
+        else:
+            await self._serve_guest(role, caller.host, connection, server)
+
+    def _role_of(self, login: wire.Login) -> Role:
+        role = role_granted(login.password, self._config.token)
+        is_system = role is Role.ADMIN and login.user == SYSTEM_USER
+        if role is None or not (is_system or login.user == USERS[role]):
+            raise wire.Violation("Authorization Violation")
+        return role
+
+    async def _serve_guest(
+        self, role: Role, host: str, connection: Connection, server: Endpoint
+    ) -> None:
+        login = USERS[Role.ADMIN], password(self._config.token)
+        link = Link(*login, lambda _, reason: connection.send(wire.error(reason)))
+        guest = Guest(role, connection, link, self._appends)
+        with self._parties.joined(role, host, guest) as party:
+            await link.open(server)
+            try:
+                await guest.serve(party)
+            finally:
+                link.abort()
+
+
+async def _run(config: ProxyConfig) -> None:
+    crash_on_failed_callbacks()
+    await Proxy(config).run()
+
+
+def main() -> None:
+    """Run the proxy that the file named on the command line describes."""
+    config = read_config(ProxyConfig)
+    log_as_json(config.node, "proxy")
+    keep_freed_memory()  # every record batch passes through, and would be given new pages each time
+    uvloop.run(_run(config))

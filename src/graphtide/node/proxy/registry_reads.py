@@ -1,0 +1,54 @@
+"""The reads of the registry that a guest may make. No I/O."""
+
+import re
+from typing import Annotated
+
+import msgspec
+
+from graphtide.log.messages import Count
+from graphtide.log.nats.streams import REGISTRY, SCAN_BYTES
+from graphtide.protocol.errors import InvalidInput
+
+_MAX_KEYS = 1000
+_KEY = rf"{REGISTRY.name}(\.[A-Za-z0-9_-]+)*"
+_PATTERN = rf"{_KEY}(\.>)?"
+_ANNOUNCEMENTS = re.compile(rf"stored\.{_PATTERN}")
+
+_Key = Annotated[str, msgspec.Meta(pattern=rf"\A{_KEY}\Z", max_length=256)]
+_Pattern = Annotated[str, msgspec.Meta(pattern=rf"\A{_PATTERN}\Z", max_length=256)]
+_Bytes = Annotated[int, msgspec.Meta(ge=1, le=SCAN_BYTES)]
+
+
+class _Get(msgspec.Struct, forbid_unknown_fields=True):
+    seq: Count
+
+
+class _Scan(msgspec.Struct, forbid_unknown_fields=True):
+    seq: Count
+    batch: Annotated[int, msgspec.Meta(ge=1, le=_MAX_KEYS)]
+    next_by_subj: _Pattern = f"{REGISTRY.name}.>"
+    max_bytes: _Bytes = SCAN_BYTES
+
+
+class _Latest(msgspec.Struct, forbid_unknown_fields=True):
+    multi_last: Annotated[list[_Key], msgspec.Meta(min_length=1, max_length=_MAX_KEYS)]
+    max_bytes: _Bytes = SCAN_BYTES
+
+
+_DECODERS = [msgspec.json.Decoder(kind) for kind in (_Scan, _Latest, _Get)]
+
+
+def rewrite(query: bytes) -> tuple[bytes, bool]:
+    """The same query in our own words, and whether it has one answer. Raises `InvalidInput`."""
+    for decoder in _DECODERS:
+        try:
+            decoded = decoder.decode(query)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            continue
+        return msgspec.json.encode(decoded), isinstance(decoded, _Get)
+    raise InvalidInput("that is not a read of the registry")
+
+
+def is_announcements(pattern: str) -> bool:
+    """Whether a subscription hears of changes to the registry, and of nothing else."""
+    return _ANNOUNCEMENTS.fullmatch(pattern) is not None
