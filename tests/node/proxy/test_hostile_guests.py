@@ -1,0 +1,123 @@
+"""A sweep of hostile guests over a real log: nothing may be lost, changed or stopped."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import AsyncIterator, Iterator
+
+import pytest
+
+from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
+from graphtide.log.nats.connection import Log, address_of, connect
+from graphtide.log.nats.link import Message
+from graphtide.log.registry import Registry
+from graphtide.log.writer import LogWriter
+from graphtide.protocol.access import Address
+from graphtide.protocol.tokens import Role, narrow
+from tests.log.helpers import SCHEMA, found_cluster, read_labels, record
+from tests.log.rig import LogCluster
+from tests.node.proxy import intruders
+from tests.node.proxy.intruders import MARK
+
+ROLES = pytest.mark.parametrize("role", [None, Role.READ, Role.WRITE], ids=["none", "read", "write"])
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LogCluster]:
+    async def found() -> None:
+        async with cluster.connected() as admin:
+            await found_cluster(admin, SCHEMA)
+
+    with LogCluster(tmp_path_factory.mktemp("log")) as cluster:
+        asyncio.run(found())
+        yield cluster
+
+
+def addresses(cluster: LogCluster, offset: int = 0) -> list[Address]:
+    return [(host, port + offset) for host, port in map(address_of, cluster.urls)]
+
+
+def output(cluster: LogCluster) -> str:
+    return "".join(path.read_text() for path in cluster.folder.glob("*.log"))
+
+
+async def overhear(admin: Log, heard: list[Message]) -> None:
+    """Wait until `heard` has had all that was sent so far."""
+    subject = f"echo.{secrets.token_hex(4)}"
+    while not any(each.subject == subject for each in heard):
+        admin.publish(subject, b"")
+        await asyncio.sleep(0.1)
+
+
+@contextlib.asynccontextmanager
+async def unharmed(cluster: LogCluster) -> AsyncIterator[None]:
+    """Check that nothing in the block reaches the streams' account, or disturbs the log."""
+    heard: list[Message] = []
+    async with cluster.connected() as admin, contextlib.AsyncExitStack() as stack:
+        guest = await connect(cluster.urls, narrow(cluster.token, Role.WRITE))
+        stack.push_async_callback(guest.close)
+        stack.enter_context(admin.subscription(">", heard.append))
+        first = await LogWriter(guest).write(record(1), None, None, 60)
+        description = await Registry(admin).get("description")
+        await overhear(admin, heard)
+        yield
+        await overhear(admin, heard)
+        assert [each for each in heard if MARK in repr(each)][:1] == []
+        assert await Registry(admin).get("description") == description
+        last = await LogWriter(guest).write(record(2), None, None, 60)
+        assert await read_labels(admin, first - 1, last) == {first: 1, last: 2}
+    assert "restarting the server" not in output(cluster)
+    assert all(process.poll() is None for process in cluster.processes.values())
+
+
+async def sweep(cluster: LogCluster, role: Role | None, targets: list[Address]) -> list[bytes]:
+    """What came back for each attack. They go to the targets by turns."""
+    async with unharmed(cluster):
+        sending = (
+            asyncio.to_thread(intruders.send, targets[number % len(targets)], attack)
+            for number, attack in enumerate(intruders.attacks(cluster.token, role))
+        )
+        answers = await asyncio.gather(*sending)
+    return answers
+
+
+@ROLES
+def test_no_byte_of_an_attack_reaches_a_server(cluster: LogCluster, role: Role | None) -> None:
+    before = output(cluster).count(MARK)
+    answers = asyncio.run(sweep(cluster, role, addresses(cluster)))
+    assert output(cluster).count(MARK) == before
+    let_in = sum(b"PONG" in each for each in answers)
+    assert let_in == 0 if role is None else let_in > len(answers) / 2
+
+
+@ROLES
+@pytest.mark.parametrize("offset", [SERVER_OFFSET, ROUTE_OFFSET], ids=["server", "route"])
+def test_a_servers_own_ports_let_no_guest_in(
+    cluster: LogCluster, role: Role | None, offset: int
+) -> None:
+    answers = asyncio.run(sweep(cluster, role, addresses(cluster, offset)))
+    assert not any(b"PONG" in each for each in answers)
+
+
+def test_a_guest_neither_hears_nor_answers_another(cluster: LogCluster) -> None:
+    async def spy() -> None:
+        token, url = narrow(cluster.token, Role.WRITE), cluster.urls[:1]
+        async with contextlib.AsyncExitStack() as stack:
+            honest, hostile = await connect(url, token), await connect(url, token)
+            by_honest, by_hostile = list[Message](), list[Message]()
+            for log, heard in [(honest, by_honest), (hostile, by_hostile)]:
+                stack.push_async_callback(log.close)
+                stack.enter_context(log.subscription("_INBOX.>", heard.append))
+                await Registry(log).constant("description")  # by when it has subscribed
+            by_honest.clear()
+            by_hostile.clear()
+            for subject, body in intruders.LAWFUL.items():
+                hostile.publish(subject, body, "_INBOX.forged")
+                honest.publish(subject, body, "_INBOX.private")
+            for log in (honest, hostile):
+                await LogWriter(log).write(record(3), None, None, 60)
+            assert "_INBOX.private" in {each.subject for each in by_honest}
+            assert "_INBOX.forged" not in {each.subject for each in by_honest}
+            assert "_INBOX.private" not in {each.subject for each in by_hostile}
+
+    asyncio.run(spy())
