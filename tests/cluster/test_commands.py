@@ -245,7 +245,7 @@ def test_a_first_up_that_fails_or_is_interrupted_can_be_repeated(
 def test_a_bare_up_is_small_says_that_it_is_untrained_and_loses_nothing(folder: Path) -> None:
     assert "untrained" in succeed(start("up", "--dir", folder))
     before = nodes(folder)
-    assert sum(len(node["pids"]) for node in before.values()) == 14
+    assert sum(len(node["pids"]) for node in before.values()) == 17
     expected = Expected()
     with graphtide.connect(folder) as client:
         for updates in expected.applied:

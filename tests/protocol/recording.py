@@ -27,6 +27,7 @@ from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log import cuts, health, messages, registry
 from graphtide.log.nats import streams
+from graphtide.log.nats.connection import Referral
 from graphtide.log.nats.pings import Echo, Ping
 from graphtide.log.nats.quorum import Presence
 from graphtide.log.sequencer import checkpoints, state
@@ -162,6 +163,8 @@ def _log() -> Format:
         "request": messages.Request,
         "answer": messages.Answer,
         "health": health.HealthReport,
+        "proxy refusal": streams.ProxyRefusal,
+        "referral": Referral,
         "worker-status": WorkerStatus,
         "relay-status": RelayStatus,
         "store-status": StoreStatus,

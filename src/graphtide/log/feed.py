@@ -234,8 +234,8 @@ class LogFeed:
             for (first, placement), reach in zip(own, reaches[1:], strict=True):
                 await stretch.holding.acquire(_cost_bytes(placement) * len(placement.slots))
                 await stretch.fetching.acquire(_fetch_bytes(placement.location))
-                fetching = tasks.create_task(self._fetch(stretch, placement, first, patience_s))
-                await steps.put(_Step(reach, cut.clock_ms, fetching))
+                fetching = self._fetch(stretch, placement, first, patience_s, cut.has_size_limits)
+                await steps.put(_Step(reach, cut.clock_ms, tasks.create_task(fetching)))
             position = max(position, cut.end)
 
     def _own_placements(self, cut: Cut, after: int) -> Iterator[tuple[int, Placement]]:
@@ -250,20 +250,25 @@ class LogFeed:
             first += len(placement.slots)
 
     async def _fetch(
-        self, stretch: _Stretch, placement: Placement, first: int, patience_s: float
+        self,
+        stretch: _Stretch,
+        placement: Placement,
+        first: int,
+        patience_s: float,
+        is_limited: bool,
     ) -> list[_Held]:
         queued_bytes = stretch.fetching.used_bytes
         record = await fetch(self._log, placement.location, first, queued_bytes, patience_s)
         stretch.fetching.release(_fetch_bytes(placement.location))
         batches, cost_bytes = dict(enumerate(unpack(record))), _cost_bytes(placement)
         return [
-            self._decode(batches.get(slot, b""), position, cost_bytes)
+            self._decode(batches.get(slot, b""), position, cost_bytes, is_limited)
             for position, slot in enumerate(placement.slots, first)
         ]
 
-    def _decode(self, encoded: bytes, position: int, cost_bytes: int) -> _Held:
+    def _decode(self, encoded: bytes, position: int, cost_bytes: int, is_limited: bool) -> _Held:
         try:
-            batch = decode(encoded, self._schema)
+            batch = decode(encoded, self._schema, has_size_limits=is_limited)
         except InvalidInput as error:
             logger.warning("position %d holds no valid batch, and is skipped: %s", position, error)
             return _Held(position, None, cost_bytes, 0)

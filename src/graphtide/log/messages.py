@@ -224,6 +224,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     sessions_from_ms: int = 0  # after the runs, sessions last used before this expire early
     room: int = ANY_ROOM  # for additions after `end`
     bookmarks: dict[str, bytes] = {}  # by writer; before any is forgotten
+    has_size_limits: bool = False  # before format 5, larger batches were acknowledged and applied
 
     @property
     def first_batch(self) -> int:

@@ -172,12 +172,7 @@ def check_ids(ids: ArrayLike, schema: Schema, type_number: int = 0) -> Int64s:
 def encode(batch: Batch) -> bytes:
     """The batch as a record of the log. Raises `InvalidInput` if it is too large for one."""
     op, src, dst, kind, features, attributes = batch
-    size = encoded_size(len(op), features.size + len(attributes))
-    if size > MAX_BATCH_BYTES:
-        raise InvalidInput(
-            f"a batch of {len(op):,} updates takes {size:,} bytes, "
-            f"and the limit is {MAX_BATCH_BYTES:,}: split it"
-        )
+    _require_few_bytes(len(op), encoded_size(len(op), features.size + len(attributes)))
     if features.ndim == 2 and not len(attributes):
         header = _HEADER.pack(_PLAIN, len(op), *features.shape)
     else:
@@ -191,9 +186,15 @@ def encoded_size(updates: int, numbers: int) -> int:
     return _HEADER.size + updates * _UPDATE_BYTES + numbers * 4
 
 
-def decode(record: bytes, schema: Schema) -> Batch:
-    """Read-only views of a record of the log. Raises `InvalidInput` if it is not a valid batch."""
+def decode(record: bytes, schema: Schema, *, has_size_limits: bool = True) -> Batch:
+    """Read-only views of a record of the log. Raises `InvalidInput` if it is not a valid batch.
+
+    It allocates no more than a few times the record's size, whatever the header claims.
+    """
     batch = _unpack(record, schema)
+    if has_size_limits:
+        _require_few_bytes(len(batch.op), len(record))
+        require_little_padding(batch, schema)
     require_range("op", batch.op, _REMOVE_VERTEX)
     require_range("src", batch.src, MAX_ID)
     require_range("dst", batch.dst, MAX_ID)
@@ -256,6 +257,14 @@ def most_updates(schema: Schema) -> int:
     """How many updates fit in a batch, whatever their ops and types."""
     widest = max(schema.width, schema.attribute_width)
     return (MAX_BATCH_BYTES - _HEADER.size) // (_UPDATE_BYTES + 4 * widest)
+
+
+def _require_few_bytes(updates: int, size_bytes: int) -> None:
+    if size_bytes > MAX_BATCH_BYTES:
+        raise InvalidInput(
+            f"a batch of {updates:,} updates takes {size_bytes:,} bytes, "
+            f"and the limit is {MAX_BATCH_BYTES:,}: split it"
+        )
 
 
 def _unpack(record: bytes, schema: Schema) -> Batch:

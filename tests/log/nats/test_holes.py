@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 import psutil
 
+from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.nats.connection import SYSTEM_USER, NoAnswer, connect
 from graphtide.log.nats.inspection import HOLE_CHECK_S
 from graphtide.log.nats.raft import holdings
@@ -137,7 +138,7 @@ def test_a_stranger_cannot_talk_a_node_into_discarding_its_disk(tmp_path):
 
     async def scenario(cluster, history):
         address = urlsplit(cluster.urls[0])
-        with socket.create_connection((address.hostname, address.port)) as stranger:
+        with socket.create_connection((address.hostname, address.port + SERVER_OFFSET)) as stranger:
             stranger.sendall(b'CONNECT {"user": "[ERR] corrupt"}\r\n')
             while "corrupt" not in output.read_text():  # noqa: ASYNC110
                 await asyncio.sleep(0.05)

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.nats.connection import ADVICE_SUBJECT, NoAnswer, address_of, connect
 from graphtide.log.nats.hedging import ATTEMPTS
 from graphtide.log.nats.lateness import LONGEST_S, MEMORY_S, Lateness
@@ -62,7 +63,9 @@ async def test_a_request_whose_answers_are_always_late_is_answered_in_the_end(cl
 @on_loop
 async def test_every_kind_of_client_moves_where_it_is_advised_and_stays_in_doubt(cluster, role):
     def server():
-        return NODES[[address_of(url) for url in cluster.urls].index(log.socket.getpeername())]
+        host, port = log.socket.getpeername()
+        proxy = host, port - SERVER_OFFSET if role is Role.ADMIN else port
+        return NODES[[address_of(url) for url in cluster.urls].index(proxy)]
 
     async def advise(node):
         admin.publish(ADVICE_SUBJECT, node.encode())

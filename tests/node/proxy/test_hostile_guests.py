@@ -19,7 +19,9 @@ from tests.log.rig import LogCluster
 from tests.node.proxy import intruders
 from tests.node.proxy.intruders import MARK
 
-ROLES = pytest.mark.parametrize("role", [None, Role.READ, Role.WRITE], ids=["none", "read", "write"])
+ROLES = pytest.mark.parametrize(
+    "role", [None, Role.READ, Role.WRITE], ids=["none", "read", "write"]
+)
 
 
 @pytest.fixture(scope="module")
@@ -77,8 +79,7 @@ async def sweep(cluster: LogCluster, role: Role | None, targets: list[Address]) 
             asyncio.to_thread(intruders.send, targets[number % len(targets)], attack)
             for number, attack in enumerate(intruders.attacks(cluster.token, role))
         )
-        answers = await asyncio.gather(*sending)
-    return answers
+        return await asyncio.gather(*sending)
 
 
 @ROLES

@@ -248,6 +248,7 @@ class Leader:
             sessions_from_ms=state.early_expiry_ms(),
             room=self._admission.last_room - draft.additions,
             bookmarks=draft.bookmarks,
+            has_size_limits=True,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))

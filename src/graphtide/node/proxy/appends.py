@@ -15,13 +15,13 @@ from graphtide.log.record_batches import check_record_batch
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.metadata.description import wait_for_description
-from graphtide.protocol.errors import Error, InvalidInput
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.schema import Schema
 
 GRANT_BYTES = 4 << 20  # three of these, each overdrawn by a record, fit in the room that disks keep
 
 _RECORD_OVERHEAD_BYTES = 1 << 10
-_SCHEMA_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -60,21 +60,12 @@ class Appends:
 
     async def run(self) -> None:
         """Never returns."""
-        await asyncio.gather(self._keep_schema(), self._keep_granting())
-
-    async def _keep_schema(self) -> None:
-        """A log that was emptied may be given to another cluster while this process lives."""
-        while True:
-            try:
-                self._schema = (await wait_for_description(Registry(self._log))).schema
-            except Error as error:  # callers must still get through, to be told the same
-                logger.warning("taking no batches: %s", error)
-                self._is_described.clear()
-            else:
-                self._is_described.set()
-            await asyncio.sleep(_SCHEMA_INTERVAL_S)
-
-    async def _keep_granting(self) -> None:
+        try:
+            self._schema = (await wait_for_description(Registry(self._log))).schema
+        except UnknownFormat as error:  # callers must still get through, to be told the same
+            logger.warning("taking no batches: %s", error)
+        else:
+            self._is_described.set()
         while True:
             await self._wants_grant.wait()
             answer = await ask_until_answered(self._log, Enquiry(), PATIENCE_S)

@@ -32,7 +32,7 @@ from graphtide.node.proxy.guest import Guest
 from graphtide.node.proxy.parties import Parties
 from graphtide.node.startup import crash_on_failed_callbacks, read_config
 from graphtide.node.tuning import keep_freed_memory
-from graphtide.protocol.errors import Unauthorized
+from graphtide.protocol.errors import AnotherCluster, Unauthorized
 from graphtide.protocol.tls import server_context
 from graphtide.protocol.tokens import Role, password, role_granted
 
@@ -50,7 +50,8 @@ class Proxy:
     def __init__(self, config: ProxyConfig) -> None:
         self._config = config
         self._servers = [endpoint_of(url, config.token) for url in config.server_urls]
-        self._appends = Appends(Log(config.server_urls, config.token))
+        self._log = Log(config.server_urls, config.token)
+        self._appends = Appends(self._log)
         self._tls = server_context(config.token)
         self._listener = Listener.at("log", config.host, config.port)
         self._parties = Parties(min(MAX_GUESTS, descriptor_limit() // 3))
@@ -59,15 +60,16 @@ class Proxy:
         self._listener.greeting = b"" if self._tls else self._info
 
     async def run(self) -> None:
-        """Never returns."""
+        """Raises `AnotherCluster`, whose batches it would judge by the wrong schema."""
         self._listener.start(self._attend)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._appends.run())
             if self._config.log_urls:
                 tasks.create_task(self._keep_referring())
-            while True:
+            while not self._log.is_replaced.is_set():
                 await asyncio.sleep(_SHEDDING_INTERVAL_S)
                 self._parties.shed()
+            raise AnotherCluster
 
     async def _keep_referring(self) -> None:
         config = self._config
