@@ -6,6 +6,7 @@ import pytest
 
 from graphtide.cli.display import _headline
 from graphtide.cluster import status
+from graphtide.cluster.settings import LOG_NAMES
 from graphtide.dataflow.counters import Counters
 from graphtide.log.nats.streams import StreamHealth
 from graphtide.metadata.membership import Member
@@ -14,6 +15,7 @@ from graphtide.model.files import stand_in
 from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.status import WorkerStatus
 from graphtide.protocol.access import Access
+from graphtide.snapshots.copies import SnapshotStatus
 
 TOPOLOGY = Topology().with_load_begun().with_first_replicas(Design(2, 2, "model", 4), 0)
 
@@ -103,3 +105,53 @@ def test_a_log_node_that_its_leader_gets_no_answer_from_is_named():
     )
     amiss = status._amiss(status.Answers(streams={"order": order}), status.NO_ROSTER)
     assert amiss == "current copies of the stream order, on log-1"
+
+
+def sound_log(*snapshots, **fields):
+    """The answers of a cluster whose log lacks nothing, with one fresh worker."""
+    order = StreamHealth("order", "log-0", 3, 1, 9, 99, dict.fromkeys(LOG_NAMES, True))
+    worker = WorkerStatus(
+        node="w", pid=1, incarnation="x", assignment=Assignment(0, 0), serving=True, stale=False
+    )
+    return status.Answers(
+        topology=Topology().with_load_begun().with_first_replicas(Design(1, 1, "model", 4), 0),
+        sequencer=SimpleNamespace(crash_looping=()),
+        streams={"order": order},
+        caught_up=set(LOG_NAMES),
+        verified=set(LOG_NAMES),
+        workers=[worker],
+        snapshots=list(snapshots),
+        **fields,
+    )
+
+
+def ready_nodes(answers):
+    return {name for name in (*LOG_NAMES, "w") if status._is_ready(answers, name)}
+
+
+@pytest.mark.parametrize(
+    ("snapshot", "ready", "log_has_copies", "amiss"),
+    [
+        (SnapshotStatus(5, 3, LOG_NAMES), {*LOG_NAMES, "w"}, True, None),
+        (SnapshotStatus(5, 2, LOG_NAMES, ("log-0",)), {"log-1", "log-2", "w"}, False, "copies of"),
+        (SnapshotStatus(5, 1, LOG_NAMES, ("log-0", "log-1")), set(), False, "copies of"),
+        (SnapshotStatus(5, 2, ("log-0", "log-1")), {*LOG_NAMES, "w"}, False, "copies of"),
+        (SnapshotStatus(5, 2, ("a", "b", "w"), ("w",)), set(LOG_NAMES), True, "copies of"),
+        (SnapshotStatus(5, None, ()), {*LOG_NAMES, "w"}, True, None),
+        (SnapshotStatus(5, 0, ()), set(LOG_NAMES), True, "in the bucket"),
+        (None, set(), False, "copies of"),
+    ],
+)
+def test_no_signal_says_go_ahead_while_a_snapshot_lacks_copies(
+    snapshot, ready, log_has_copies, amiss
+):
+    answers = sound_log(snapshot)
+    assert ready_nodes(answers) == ready
+    assert status._log_has_copies(answers) == log_has_copies
+    found = status._amiss(answers, status.NO_ROSTER)
+    assert amiss in found if amiss else found is None
+
+
+def test_snapshots_that_could_not_be_looked_up_are_not_taken_for_safe():
+    assert not ready_nodes(sound_log(may_be_loaded=True))
+    assert not status._log_has_copies(sound_log(may_be_loaded=True))

@@ -81,6 +81,7 @@ class Pod:
         [line] = re.findall("^ENV (.*)", DOCKERFILE, re.MULTILINE)
         values = dict(each.split("=") for each in line.split())
         fields = {"metadata.name": self.name, "status.podIP": self.address}
+        fields["spec.nodeName"] = f"machine-of-{self.name}"
         for each in self.container["env"]:
             source = each.get("valueFrom")
             if source is None:

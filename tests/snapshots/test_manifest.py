@@ -20,7 +20,7 @@ def test_no_manifest_however_stale_condemns_what_is_saved_then_or_later(steps):
         manifest = history[-1]
         if is_commit and uploaded:
             history.append(manifest.with_snapshot(uploaded[number % len(uploaded)]))
-        elif manifest.wants(number):
+        elif manifest.wants(number, uploaded[-1].blob if uploaded else None):
             manifest, snapshot = begin(manifest, number)
             history.append(manifest)
             uploaded.append(snapshot)

@@ -16,6 +16,8 @@ from graphtide.metadata.storage import Bucket
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.metadata.topology import Layout
 from graphtide.node.store import upkeep
+from graphtide.node.store.config import StoreConfig
+from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.protocol.formats import PEER_FORMAT, UnknownFormat
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
@@ -27,6 +29,7 @@ from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores import client, wire
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.folder import Folder
+from tests.cluster.waiting import eventually as eventually_found
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster, free_ports
@@ -40,7 +43,7 @@ from tests.snapshots.stores.servers import (
     same,
 )
 
-PARTITIONS = 24
+PARTITIONS = 32
 LAYOUT = Layout(0, PARTITIONS)
 NO_LOG = ("nats://127.0.0.1:1",)  # a store that never sees the catalogue repairs nothing
 _partitions = itertools.count()
@@ -317,35 +320,83 @@ def test_a_store_that_misses_a_question_about_its_copies_is_asked_again(rig, par
     assert rig.connected(copies) >= 2  # so many had it when it was saved
 
 
-def test_a_long_repair_is_followed_by_a_sweep_and_not_by_repairs_of_garbage(
-    rig, tmp_path, monkeypatch
-):
+def test_a_copy_that_is_deleted_or_changed_behind_its_stores_back_stops_counting(rig, partition):
+    def copies():
+        return rig.connected(lambda keys: survey_snapshots(keys.log, LAYOUT, 10))[partition].copies
+
+    assert rig.save(partition, 1)
+    rig.settles_on(partition, 1)
+    eventually(lambda: copies() == 3)
+    for store in STORES:  # or they would repair each other
+        rig.stores.pause(store)
+    paths = [rig.stores.files(store, partition)[0] for store in STORES]
+    paths[0].unlink()
+    paths[1].write_bytes(b"")
+    flip_a_bit(paths[2])
+    for store in STORES:
+        rig.stores.resume(store)
+    assert copies() == 0
+
+
+def test_garbage_is_swept_during_a_long_repair_which_is_then_given_up(rig, tmp_path, monkeypatch):
+    """The store under test has two snapshots, and a peer that takes the first chunk of one."""
     pair, folder = [next(_partitions), next(_partitions)], Folder(tmp_path, 0)
     for partition in pair:
         assert rig.save(partition, 1)
         rig.settles_on(partition, 1)
         shutil.copy(rig.stores.files(0, partition)[0], tmp_path)
-    repaired = []
-    monkeypatch.setattr(upkeep, "time", SimpleNamespace(monotonic=lambda: 90.0 * len(repaired)))
+    sent, rounds = [], asyncio.Queue()
 
-    async def outlast_both(snapshot, *_):
-        repaired.append(snapshot)
-        for partition in pair:
-            assert await asyncio.to_thread(rig.save, partition, 1 + len(repaired))
+    def outlast_both(_store, request, chunks, _pause):
+        for _ in chunks:
+            sent.append(request.blob)
+            if len(sent) == 1:
+                assert all(rig.save(partition, 2) for partition in pair)
+                eventually(lambda: not folder.blobs() and not chores._held, 30)
 
-    async def one_round(registry):
-        async def up_to_date(keys):  # a peek may lag, and then leaves garbage for the next round
-            return {key: entry for key in keys if (entry := await registry.get(key))}
+    async def repair_all():
+        await upkeep.Upkeep._repair_all(chores)
+        rounds.put_nowait(list(sent))
 
-        monkeypatch.setattr(registry, "peek_all", up_to_date)
+    async def until_a_round_has_sent(registry):
+        nonlocal chores
         [store] = await StoreDirectory(registry).find({"store-0"})
-        chores = upkeep.Upkeep(store, folder, None, registry)
-        chores._repair = outlast_both
-        await chores._round()
+        config = StoreConfig(node=store.name, log_urls=(), token=TOKEN, folder="")
+        chores = upkeep.Upkeep(store, folder, config, registry)
+        chores._repair_all = repair_all
+        async with asyncio.TaskGroup() as tasks:
+            running = tasks.create_task(chores.run())
+            while not await rounds.get():
+                pass
+            running.cancel()
 
-    rig.connected(one_round)
-    assert len(repaired) == 1
+    chores = None
+    monkeypatch.setattr(
+        upkeep, "client", SimpleNamespace(has=lambda *_: False, upload=outlast_both)
+    )
+    rig.connected(until_a_round_has_sent)
+    assert len(sent) == 1
     assert not folder.blobs()
+
+
+def test_a_snapshot_without_copies_is_replaced_at_the_same_position(rig, partition):
+    def replace(snapshots, _):
+        return snapshots.save(partition, random_image(1), endangered=lost.blob)
+
+    def endangered():
+        return rig.run(lambda snapshots, _: snapshots.find_endangered(partition))
+
+    assert rig.save(partition, 1)
+    rig.settles_on(partition, 1)
+    assert endangered() is None
+    rig.stores.kill(*STORES)
+    for store in STORES:
+        rig.stores.files(store, partition)[0].unlink()
+    rig.stores.start(*STORES)
+    lost = eventually_found(endangered)
+    assert [rig.run(replace), rig.run(replace)] == [True, False]
+    rig.settles_on(partition, 1)
+    assert endangered() is None
 
 
 def test_an_upload_that_is_cut_short_or_wrong_leaves_nothing(rig, partition):
@@ -440,3 +491,25 @@ def test_patience_with_a_first_snapshot_begins_when_an_upload_fails(monkeypatch)
     with pytest.raises(StorageError, match="stalled"):
         asyncio.run(Snapshots.save_first(snapshots, 0, None))
     assert ended_s == [0, 500, 550, 600]
+
+
+def test_a_snapshot_in_s3_counts_only_while_a_worker_sees_it_there(s3_rig, bucket, partition):
+    async def scenario(registry):
+        storage = open_storage(registry, bucket, TOKEN)
+        snapshots = Snapshots(registry, LAYOUT, storage, PARTITIONER)
+        watch = CopyWatch(registry.log, snapshots, partition)
+
+        async def until_safe(is_safe):
+            while (await survey_snapshots(registry.log, LAYOUT, 1))[partition].is_safe != is_safe:
+                pass
+
+        await until_safe(False)
+        watching = asyncio.create_task(watch.run(has_bucket=True))
+        await until_safe(True)
+        assert watch.take_endangered(1) is None
+        objects_of(bucket).delete(max(paths(bucket, partition)))
+        await until_safe(False)
+        watching.cancel()
+
+    assert s3_rig.save(partition, 1)
+    s3_rig.connected(scenario)

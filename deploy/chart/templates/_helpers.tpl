@@ -38,6 +38,8 @@ env:
     valueFrom: {fieldRef: {fieldPath: metadata.name}}
   - name: POD_IP
     valueFrom: {fieldRef: {fieldPath: status.podIP}}
+  - name: GRAPHTIDE_MACHINE
+    valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
   - name: GRAPHTIDE_TOKEN
     valueFrom:
       secretKeyRef:

@@ -61,6 +61,9 @@ def node(
     host: Host = LOOPBACK,
     port: Port = 0,
     name: Name = None,
+    machine: Annotated[
+        str, setting("machine", "One name for all nodes that share a disk or a computer.")
+    ] = "",
     assignment: Annotated[
         str | None,
         setting(
@@ -94,6 +97,7 @@ def node(
         name=name or _default_name(role, host, port),
         access=access,
         host=host,
+        machine=machine,
         port=port,
         cores=cores or fleet.default_cores(access, host),
         assignment=parsing.assignment(assignment),

@@ -17,6 +17,7 @@ from typing import TypeVar
 
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.processes import server_environment
+from graphtide.cluster.settings import LOG_NAMES
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.nats.connection import connected
 from graphtide.log.nats.setup import create_streams
@@ -168,13 +169,20 @@ def initialise(
 
 
 def await_stores(access: Access, workers: int, patience: Patience) -> None:
-    """Wait for enough stores that a layout of this size will not fill the first few to start."""
+    """Wait for the stores that the snapshots belong on, and not just for the first few to start."""
     needed, found = COPIES if workers <= FEW_WORKERS else workers, 0
+
+    async def count(directory: StoreDirectory) -> int:
+        ring = await directory.ring(workers)
+        beside_log = {store.name for store in ring if store.is_beside_log}
+        # Beside someone else's NATS servers, there may never be three.
+        is_ours = beside_log <= set(LOG_NAMES)
+        return len(beside_log if is_ours and workers <= FEW_WORKERS else ring)
 
     async def watch() -> None:
         nonlocal found
         async with connected(access) as log:
-            while (found := len(await StoreDirectory(Registry(log)).ring(workers))) < needed:  # noqa: ASYNC110
+            while (found := await count(StoreDirectory(Registry(log)))) < needed:  # noqa: ASYNC110
                 await asyncio.sleep(CHECK_INTERVAL_S)
 
     patience.wait(watch(), lambda: f"waiting for {needed} stores, of which {found} have started")

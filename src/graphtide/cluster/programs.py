@@ -74,6 +74,8 @@ def _programs(node: NodeSettings, data: Path) -> dict[str, msgspec.Struct]:
         return {"gateway": _gateway(node)}
     if node.role is NodeRole.RELAY:
         return {f"relay-{number}": _relay(node, number) for number in range(node.relays)}
+    if node.is_store_only:
+        return {"store": _store(node, data)}
     programs: dict[str, msgspec.Struct] = {}
     if node.role is NodeRole.WORKER:
         programs["worker"] = _worker(node)
@@ -145,6 +147,7 @@ def _store(node: NodeSettings, data: Path) -> StoreConfig:
         token=node.access.token,
         folder=str(data / _SNAPSHOTS),
         host=node.host,
+        machine=node.machine,
         port=node.port_at(STORE_OFFSET),
         is_beside_log=node.role is not NodeRole.WORKER,
     )

@@ -34,8 +34,7 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
 from graphtide.protocol.errors import ClusterError
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.copies import survey_snapshots
-from graphtide.snapshots.manifest import Manifest
+from graphtide.snapshots.copies import count_unsafe
 from graphtide.snapshots.saving import open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 
@@ -198,6 +197,7 @@ class _Replacement:
         await self._vacate(retiring, topology)
         self._tell("letting clients move over")
         await farewell
+        await _await_copies(self._log, topology.serving[0].layout, set(), self._tell)
         topology = await self._change(lambda old: old.without("retiring"))
         description = await read_description(self._registry)
         storage = open_storage(self._registry, description.storage, self._token)
@@ -205,8 +205,16 @@ class _Replacement:
         return topology
 
     async def _vacate(self, replicas: list[Replica], topology: Topology) -> None:
-        """Move the serving replicas' snapshots off the nodes that will go with these."""
-        leaving = await self._holders(replicas) - await self._holders(topology.serving)
+        """Move the serving replicas' snapshots off the nodes that may go with these.
+
+        Nothing says which spares will be switched off with them, so only nodes that serve stay.
+        """
+        if not replicas:
+            return
+        stores = await StoreDirectory(self._registry).list_all()
+        leaving = {store.name for store in stores if not store.is_beside_log}
+        leaving |= await self._holders(replicas)
+        leaving -= await self._holders(topology.serving)
         leaving |= await asyncio.to_thread(self._nodes.of, [each.number for each in replicas])
         await empty_stores(self._log, leaving, topology.serving[0].layout, self._tell)
 
@@ -246,19 +254,13 @@ async def empty_stores(log: Log, leaving: set[str], layout: Layout, tell: Tell) 
     if len(stores - leaving - await directory.retired()) < COPIES:
         raise ClusterError(f"the old nodes cannot go until {COPIES} others run a store")
     await directory.set_retired(leaving & stores, retired=True)
-    catalogue = Catalogue(Registry(log), layout)
-    for partition in range(layout.workers):  # a save in progress chose its stores before that
-        await catalogue.change(partition, Manifest.without_uploads)
+    await Catalogue(Registry(log), layout).close_uploads()  # they chose their stores before that
     await _await_copies(log, layout, leaving, tell)
 
 
 async def _await_copies(log: Log, layout: Layout, leaving: set[str], tell: Tell) -> None:
     while True:
-        snapshots = await survey_snapshots(log, layout, _ANSWER_TIMEOUT_S)
-        lacking = sum(
-            each is None or not each.is_safe or bool(leaving & set(each.stores))
-            for each in snapshots
-        )
+        lacking = await count_unsafe(log, layout, leaving, _ANSWER_TIMEOUT_S)
         if not lacking:
             return
         tell(f"waiting for copies of {lacking} snapshots")

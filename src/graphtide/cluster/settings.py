@@ -40,6 +40,7 @@ class NodeSettings:
     name: str  # unique in the cluster, and the same across restarts
     access: Access
     host: str = LOOPBACK  # bound, and advertised
+    machine: str = ""  # that it shares with other nodes, where their kernels would not show it
     port: int = 0  # the first of its ports; a worker may leave the choice to the kernel
     cores: int = 1  # that a worker uses
     assignment: tuple[int, int] | None = None  # a worker's first (replica, partition)
@@ -47,6 +48,7 @@ class NodeSettings:
     is_spare: bool = False  # every assignment is meant for some other node
     relays: int = 1  # how many processes a relay node runs
     has_store: bool = True
+    is_store_only: bool = False  # a former worker's node, whose copies are still needed
     is_compact: bool = False  # a log node's programs share one process
     snapshot_interval_s: float | None = None  # by default, what suits where it runs
     memory_limit_bytes: int | None = None  # of a worker; by default, what it finds

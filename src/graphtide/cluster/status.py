@@ -5,7 +5,7 @@ dead, paused or without a quorum.
 """
 
 import asyncio
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from typing import NamedTuple
 
 import msgspec
@@ -24,7 +24,7 @@ from graphtide.metadata.description import Description, read_description
 from graphtide.metadata.membership import Member, read_membership
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.summary import ModelSummary, summarise_model
-from graphtide.metadata.topology import Topology, read_topology
+from graphtide.metadata.topology import Topology, current_topology, read_topology
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.worker.status import (
     WorkerStatus,
@@ -58,7 +58,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     position: int  # the newest that any node reported; 0 if none answered
     amiss: str | None  # the first thing that the cluster lacks to serve, and to survive a fault
     warnings: list[str] = []  # as from `warnings_of`, and replicas in transition
-    log_has_copies: bool  # all three of every stream: only then may another log node be lost
+    log_has_copies: bool  # three of every stream and of its snapshots: another log node may be lost
     shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     model: ModelSummary | None = None
     urls: list[str]
@@ -103,6 +103,7 @@ class Answers(msgspec.Struct):
     workers: list[WorkerStatus] = []
     relays: list[RelayStatus] = []
     snapshots: list[SnapshotStatus | None] = []
+    may_be_loaded: bool = False  # unless the log has said that it has no graph yet
 
 
 def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
@@ -115,7 +116,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
         position=max(positions),
         amiss=next(iter(answers.health.problems().values()), None) or _amiss(answers, roster),
         warnings=warnings_of(answers.sequencer, answers.workers) + _replacements(answers.topology),
-        log_has_copies=_amiss_in_log(answers, excused=frozenset()) is None,
+        log_has_copies=_log_has_copies(answers),
         shared_machines=_shared_machines(answers),
         model=summarise_model(answers.topology, description.schema if description else None),
         urls=access.urls,
@@ -146,7 +147,34 @@ def is_ready(access: Access, name: str) -> bool:
     return _is_ready(asyncio.run(_connect_and_ask(access, NO_ROSTER)), name)
 
 
+def _log_has_copies(answers: Answers) -> bool:
+    return _amiss_in_log(answers, excused=frozenset()) is None and _all_snapshots(
+        answers, lambda each: each.is_whole() or not _may_be_beside_log(each, answers)
+    )
+
+
+def _may_be_beside_log(snapshot: SnapshotStatus, answers: Answers) -> bool:
+    """Beside someone else's NATS servers, the names of the sequencers' nodes are not known."""
+    return bool(set(snapshot.stores) & set(answers.log_nodes or snapshot.stores))
+
+
+def _all_snapshots(answers: Answers, condition: Callable[[SnapshotStatus], bool]) -> bool:
+    """False too if nothing is known of them."""
+    if not answers.snapshots:
+        return not answers.may_be_loaded
+    return all(each is not None and condition(each) for each in answers.snapshots)
+
+
 def _is_ready(answers: Answers, name: str) -> bool:
+    def lets_another_stop(snapshot: SnapshotStatus) -> bool:
+        if name in answers.log_nodes and not snapshot.stores:
+            return True  # it is in a bucket, which only workers look at
+        return snapshot.is_safe and name not in snapshot.lacking
+
+    return _all_snapshots(answers, lets_another_stop) and _has_caught_up(answers, name)
+
+
+def _has_caught_up(answers: Answers, name: str) -> bool:
     if name in answers.log_nodes:
         copies = (each and each.is_current.get(name) for each in answers.streams.values())
         return name in answers.caught_up & answers.verified and all(copies)
@@ -169,12 +197,23 @@ def _amiss(answers: Answers, roster: Roster) -> str | None:
     if answers.topology is None:
         return "a loaded graph"
     for partition, snapshot in enumerate(answers.snapshots):
-        if snapshot is None or (snapshot.copies or 0) < len(set(snapshot.stores) - roster.excused):
+        if snapshot is None or (snapshot.stores and not snapshot.is_whole(roster.excused)):
             return f"copies of the snapshot of partition {partition}"
     answered = {relay.node for relay in answers.relays if relay.counters}
     if silent := set(roster.relays) - answered - roster.excused:
         return f"an answer from {min(silent)}"
-    return _amiss_among_workers(answers.topology, answers, roster)
+    return _amiss_among_workers(answers.topology, answers, roster) or _amiss_in_bucket(
+        answers, roster
+    )
+
+
+def _amiss_in_bucket(answers: Answers, roster: Roster) -> str | None:
+    """Only a partition's workers can vouch for its snapshot, so an excused one excuses that."""
+    excused = {key[1] for name, key in roster.assignments.items() if key and name in roster.excused}
+    for partition, snapshot in enumerate(answers.snapshots):
+        if snapshot and not (snapshot.stores or snapshot.is_whole() or partition in excused):
+            return f"the snapshot of partition {partition} to be seen in the bucket"
+    return None
 
 
 def _amiss_in_log(answers: Answers, excused: Set[str]) -> str | None:
@@ -302,6 +341,7 @@ async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
                 _ask_workers(log, roster, answers),
                 _ask_relays(log, answers),
                 _ask_stores(log, answers),
+                _ask_whether_loaded(log, answers),
             )
         return answers
     finally:
@@ -335,6 +375,11 @@ async def _ask_workers(log: Log, roster: Roster, answers: Answers) -> None:
 
 async def _ask_relays(log: Log, answers: Answers) -> None:
     answers.relays = await if_answered(gather_relay_status(log, ANSWER_TIMEOUT_S / 2)) or []
+
+
+async def _ask_whether_loaded(log: Log, answers: Answers) -> None:
+    topology = await if_answered(current_topology(Registry(log)))
+    answers.may_be_loaded = topology is None or bool(topology.replicas)
 
 
 async def _ask_stores(log: Log, answers: Answers) -> None:

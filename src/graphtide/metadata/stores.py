@@ -4,12 +4,13 @@ Stores stand in a ring, in order of name. A snapshot goes to `COPIES` of them on
 spaced evenly around it, since neighbours by name tend to fail together. That is only a choice: the
 catalogue names the stores that were chosen, so nothing has to move when the ring changes. A retired
 store is never chosen, and its snapshots are copied to others. Small graphs on few workers use only
-the stores beside the log, so that any number of their workers' machines may be lost.
+the stores beside the log, so that any number of their workers' machines may be lost. A copy counts
+only on a store of its snapshot's ring, and only once for each machine.
 """
 
 import math
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +35,8 @@ class Store(NamedTuple):
     address: Address
     is_beside_log: bool
     is_lost: bool = False  # said by another store, until this one registers again
+    machine: str = ""  # as the operator named it, if at all
+    kernel: str = ""  # its boot id, which the containers of one machine share
 
 
 class StoreDirectory:
@@ -41,7 +44,7 @@ class StoreDirectory:
 
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
-        self._ring: list[Store] = []
+        self._recent: list[Store] = []
         self._listed_s = 0.0
         self._retired: set[str] = set()
 
@@ -63,6 +66,13 @@ class StoreDirectory:
         """Every store that has registered and was not dropped, in order of name."""
         return _stores(await self._registry.entries(_PREFIX))
 
+    async def list_recent(self) -> list[Store]:
+        """As `list_all`, but the more stores there are, the older the list may be."""
+        is_old = time.monotonic() - self._listed_s > _RING_LIFE_S_PER_STORE * len(self._recent)
+        if is_old or len(self._recent) < COPIES:
+            self._recent, self._listed_s = await self.list_all(), time.monotonic()
+        return self._recent
+
     async def drop_unused(self, retired: set[str], revision: int) -> set[str]:
         """Delete the retired and the lost, unless registered since `revision`. Returns the rest."""
         entries = await self._registry.entries(_PREFIX)
@@ -78,14 +88,9 @@ class StoreDirectory:
         New ones may be missing, but none had been retired.
         """
         retired = await self.retired()
-        is_old = time.monotonic() - self._listed_s > _RING_LIFE_S_PER_STORE * len(self._ring)
-        if is_old or len(self._ring) < COPIES or retired != self._retired:
-            self._ring, self._listed_s = await self.list_all(), time.monotonic()
-        self._retired = retired
-        in_use = [store for store in self._ring if not (store.is_lost or store.name in retired)]
-        beside_log = [store for store in in_use if store.is_beside_log]
-        is_small = workers <= FEW_WORKERS and workers * size_bytes <= SMALL_GRAPH_BYTES
-        return beside_log if is_small and len(beside_log) >= COPIES else in_use
+        if retired != self._retired:
+            self._recent, self._retired = [], retired
+        return ring_among(await self.list_recent(), retired, workers, size_bytes)
 
     async def retired(self) -> set[str]:
         return as_retired(await self._registry.get(RETIRED_KEY))
@@ -101,20 +106,46 @@ def as_retired(entry: Entry | None) -> set[str]:
     return set() if entry is None else msgspec.json.decode(entry.value, type=set[str])
 
 
+def ring_among(
+    stores: list[Store], retired: Set[str], workers: int, size_bytes: int
+) -> list[Store]:
+    """Those that may keep a snapshot of this size, in a layout of so many workers."""
+    in_use = [store for store in stores if not (store.is_lost or store.name in retired)]
+    beside_log = [store for store in in_use if store.is_beside_log]
+    is_small = workers <= FEW_WORKERS and workers * size_bytes <= SMALL_GRAPH_BYTES
+    return beside_log if is_small and len(beside_log) >= COPIES else in_use
+
+
+def machines_of(ring: Sequence[Store]) -> dict[str, str]:
+    """Each store's machine, by its name.
+
+    Where there are too few machines, as on one computer, addresses or else names stand for them.
+    """
+    by_kernel = {store.name: store.machine or store.kernel or store.address[0] for store in ring}
+    by_address = {store.name: store.machine or store.address[0] for store in ring}
+    by_name = {store.name: store.name for store in ring}
+    enough = (each for each in (by_kernel, by_address) if len(set(each.values())) >= COPIES)
+    return next(enough, by_name)
+
+
+def well_placed(ring: Sequence[Store], names: Iterable[str]) -> list[str]:
+    """Of the stores named, those whose copies count: the first in the ring for each machine."""
+    machines, first = machines_of(ring), dict[str, str]()
+    for name in names:
+        if name in machines:
+            first.setdefault(machines[name], name)
+    return list(first.values())
+
+
 def choose(
     ring: list[Store], first: int, chosen: list[Store], is_willing: Callable[[Store], bool]
 ) -> list[Store]:
     """`chosen`, and as many more as it lacks and can be found, from the ring's `first` store on."""
-    has_machines = len({store.address[0] for store in ring}) >= COPIES
-
-    def machine(store: Store) -> str:
-        return store.address[0] if has_machines else store.name
-
-    chosen, asked = list(chosen), 0
+    machines, chosen, asked = machines_of([*chosen, *ring]), list(chosen), 0
     for store in _by_strides(ring[first:] + ring[:first]):
         if len(chosen) >= COPIES or asked == _MOST_ASKED:
             break
-        if machine(store) not in map(machine, chosen):
+        if all(machines[store.name] != machines[each.name] for each in chosen):
             asked += 1
             if is_willing(store):
                 chosen.append(store)

@@ -55,3 +55,11 @@ def bound_to_this_process() -> Callable[[], None]:
             os._exit(1)
 
     return bind
+
+
+def boot_id() -> str:
+    """What all processes under this kernel share, in whichever container. Empty if it is hidden."""
+    try:
+        return (PROC / "sys/kernel/random/boot_id").read_text().strip()
+    except OSError:
+        return ""

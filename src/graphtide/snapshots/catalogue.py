@@ -1,7 +1,7 @@
 """Which snapshots count: one manifest in the registry for each partition of each layout.
 
 Only layouts that the topology names are ever looked at, so a load that was interrupted counts for
-nothing. Every read here may be stale without harm: it can only make a caller wait, replay more of
+nothing. Reads here may be stale without harm: they can only make a caller wait, replay more of
 the log, or keep more than it needs.
 """
 
@@ -12,6 +12,7 @@ import msgspec
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.metadata.topology import Layout, current_topology
 from graphtide.snapshots.manifest import Manifest, Snapshot
+from graphtide.snapshots.stores.blobs import Blob
 
 _PREFIX = "snapshots."
 
@@ -29,24 +30,34 @@ class Catalogue:
             await self._registry.peek(manifest_key(self.layout.number, partition))
         ).saved
 
+    async def is_current(self, snapshot: Snapshot) -> bool:
+        """Whether it is still its partition's snapshot. This read is never stale."""
+        key = manifest_key(self.layout.number, snapshot.blob.partition)
+        return as_manifest(await self._registry.get(key)).saved == snapshot
+
     async def snapshots(self) -> list[Snapshot | None]:
         """Each partition's snapshot now."""
         return _saved(await self._registry.entries(f"{_PREFIX}{self.layout.number}."), self.layout)
 
-    async def begin(self, partition: int, position: int) -> Manifest | None:
-        """The manifest with a new last upload id, or None if it has a snapshot that new already."""
+    async def begin(
+        self, partition: int, position: int, endangered: Blob | None = None
+    ) -> Manifest | None:
+        """The manifest with a new last upload id, or None if it does not want such a snapshot."""
         manifest = await self.change(
             partition,
-            lambda manifest: (
-                manifest.with_upload(position) if manifest.wants(position) else manifest
-            ),
+            lambda old: old.with_upload(position) if old.wants(position, endangered) else old,
         )
-        return manifest if manifest.wants(position) else None
+        return manifest if manifest.wants(position, endangered) else None
 
     async def commit(self, snapshot: Snapshot) -> Manifest:
         """The manifest afterwards. It has saved the snapshot, unless its upload id was closed."""
         partition = snapshot.blob.partition
         return await self.change(partition, lambda manifest: manifest.with_snapshot(snapshot))
+
+    async def close_uploads(self) -> None:
+        """Make every upload in progress count for nothing."""
+        for partition in range(self.layout.workers):
+            await self.change(partition, Manifest.without_uploads)
 
     async def change(self, partition: int, change: Callable[[Manifest], Manifest]) -> Manifest:
         """Apply a change to the partition's current manifest, and return the result."""

@@ -1,12 +1,23 @@
-"""How many sound copies each snapshot has, by asking every store at once, through the log."""
+"""The one rule on whether snapshots have their copies, and the survey that it is applied to.
 
+A copy counts if its store has verified it, is staying, is one that the snapshot belongs on, and
+shares its machine with no other that counts. A snapshot in a bucket counts while a worker sees it
+there: whoever asks may have no keys. Whatever says healthy, ready or done, or lets a store go, asks
+here.
+"""
+
+import asyncio
 import logging
+from collections import defaultdict
+from collections.abc import Callable, Set
+from contextlib import AbstractContextManager
 
 import msgspec
 
 from graphtide.log.nats.connection import Log
 from graphtide.log.registry import Registry
-from graphtide.log.rpc import canvass
+from graphtide.log.rpc import answering, canvass
+from graphtide.metadata.stores import COPIES, StoreDirectory, ring_among, well_placed
 from graphtide.metadata.topology import Layout
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.manifest import Snapshot
@@ -14,6 +25,7 @@ from graphtide.snapshots.stores.blobs import Blob
 from graphtide.snapshots.stores.client import SAFE_COPIES
 
 HOLDINGS_SUBJECT = "stores.holdings"
+BUCKET = ""  # in place of a store's name
 
 _REPEAT_AFTER_S = 0.35  # so a store that is down costs `status` one more question
 
@@ -21,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 
 class Holdings(msgspec.Struct, frozen=True):
-    """A store's answer: the copies that have matched their checksums since it started."""
+    """The copies that a store has verified, or that a worker has seen in the bucket."""
 
     store: str
     verified: frozenset[Blob]
@@ -29,37 +41,65 @@ class Holdings(msgspec.Struct, frozen=True):
 
 class SnapshotStatus(msgspec.Struct, frozen=True):
     position: int
-    copies: int | None  # None in a bucket
+    copies: int | None  # that count; None if it is in a bucket, and 0 if it was not seen there
     stores: tuple[str, ...]  # that should have one
+    lacking: tuple[str, ...] = ()  # those of them that have none that counts
 
     @property
     def is_safe(self) -> bool:
         """Whether it is known to survive the loss of a machine."""
         return self.copies is None or self.copies >= SAFE_COPIES
 
+    def is_whole(self, excused: Set[str] = frozenset()) -> bool:
+        """Whether it has all its copies, but for those on these stores."""
+        return self.copies is None or self.copies + len(excused & set(self.lacking)) >= COPIES
+
+
+def reporting_holdings(
+    log: Log, store: str, verified: Callable[[], frozenset[Blob]]
+) -> AbstractContextManager[None]:
+    """Answer surveys for a store, or for the `BUCKET`, for as long as the block runs."""
+    return answering(
+        log, HOLDINGS_SUBJECT, lambda: msgspec.msgpack.encode(Holdings(store, verified()))
+    )
+
 
 async def survey_snapshots(
     log: Log, layout: Layout, timeout_s: float
 ) -> list[SnapshotStatus | None]:
     """By partition. Waits for the registry, and then at most `timeout_s` for the stores."""
-    snapshots = await Catalogue(Registry(log), layout).snapshots()
-    expected = {store for snapshot in snapshots if snapshot for store in snapshot.stores}
-    verified = await _gather_holdings(log, expected, timeout_s) if expected else {}
+    directory = StoreDirectory(Registry(log))
+    stores, retired, snapshots = await asyncio.gather(
+        directory.list_all(), directory.retired(), Catalogue(Registry(log), layout).snapshots()
+    )
+    verified = await _gather_holdings(log, [each for each in snapshots if each], timeout_s)
 
     def status(snapshot: Snapshot) -> SnapshotStatus:
-        copies = sum(snapshot.blob in verified.get(store, ()) for store in snapshot.stores)
-        return SnapshotStatus(
-            snapshot.position, copies if snapshot.stores else None, snapshot.stores
-        )
+        blob, named = snapshot.blob, snapshot.stores
+        if not named:
+            return SnapshotStatus(snapshot.position, None if blob in verified[BUCKET] else 0, ())
+        ring = ring_among(stores, retired, layout.workers, blob.size_bytes)
+        counted = well_placed(ring, [name for name in named if blob in verified[name]])
+        lacking = tuple(name for name in named if name not in counted)
+        return SnapshotStatus(snapshot.position, len(counted), named, lacking)
 
     return [status(snapshot) if snapshot else None for snapshot in snapshots]
 
 
+async def count_unsafe(log: Log, layout: Layout, leaving: Set[str], timeout_s: float) -> int:
+    """How many partitions lack a snapshot that is safe, and expects nothing of these stores."""
+    snapshots = await survey_snapshots(log, layout, timeout_s)
+    return sum(
+        not (each and each.is_safe and leaving.isdisjoint(each.stores)) for each in snapshots
+    )
+
+
 async def _gather_holdings(
-    log: Log, expected: set[str], timeout_s: float
-) -> dict[str, frozenset[Blob]]:
-    verified: dict[str, frozenset[Blob]] = {}
-    silent = set(expected)
+    log: Log, snapshots: list[Snapshot], timeout_s: float
+) -> defaultdict[str, set[Blob]]:
+    verified = defaultdict[str, set[Blob]](set)
+    silent = {store for snapshot in snapshots for store in snapshot.stores}
+    unseen = {snapshot.blob for snapshot in snapshots if not snapshot.stores}
 
     def take(answer: bytes) -> bool:
         try:
@@ -67,9 +107,10 @@ async def _gather_holdings(
         except msgspec.DecodeError as error:
             logger.warning("ignoring a store's malformed answer: %s", error)
             return False
-        verified[holdings.store] = holdings.verified
+        verified[holdings.store] |= holdings.verified
         silent.discard(holdings.store)
-        return not silent
+        return not silent and unseen <= verified[BUCKET]
 
-    await canvass(log, [HOLDINGS_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
+    if snapshots:
+        await canvass(log, [HOLDINGS_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
     return verified

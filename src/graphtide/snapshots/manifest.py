@@ -35,14 +35,17 @@ class Upload(msgspec.Struct, frozen=True):
 
 
 class Manifest(msgspec.Struct, frozen=True):
-    """The position of `saved` only rises, and every open upload id is for a position above it."""
+    """The position of `saved` never falls, and no open upload id is for a position below it."""
 
     saved: Snapshot | None = None
     open_uploads: tuple[Upload, ...] = msgspec.field(default=(), name="open_tickets")
     next_upload_id: int = msgspec.field(default=0, name="next_ticket")
 
-    def wants(self, position: int) -> bool:
-        return self.saved is None or position > self.saved.position
+    def wants(self, position: int, endangered: Blob | None = None) -> bool:
+        """A snapshot is replaced by a later one or, if it lacks copies, by one that is as late."""
+        if self.saved is None or position > self.saved.position:
+            return True
+        return (position, endangered) == (self.saved.position, self.saved.blob)
 
     def with_upload(self, position: int) -> Self:
         """Give out `next_upload_id`, for a wanted position.

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import deque
 
 from graphtide.graph.image import Image
 from graphtide.log.registry import Registry
@@ -25,6 +26,7 @@ from graphtide.snapshots.stores.client import StoreClient
 
 _RETRY_PAUSE_S = 0.2
 _FIRST_SAVE_PATIENCE_S = 60.0
+_SIGHTINGS_KEPT = 8
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +51,7 @@ class Snapshots:
         self._storage = storage
         self._node = node
         self._log = registry.log
+        self._sightings: deque[tuple[Blob, float]] = deque(maxlen=_SIGHTINGS_KEPT)
 
     async def newest(self, partition: int) -> Snapshot | None:
         """The catalogue's record of the partition's snapshot, or None if there is none yet."""
@@ -58,6 +61,27 @@ class Snapshots:
         """A snapshot at this position or below is not worth making. None if there is none yet."""
         snapshot = await self._catalogue.newest(partition)
         return None if snapshot is None else snapshot.position
+
+    def seen_within(self, seconds: float) -> frozenset[Blob]:
+        """The blobs that this process has lately stored, or found to be safe."""
+        since_s = time.monotonic() - seconds
+        return frozenset(blob for blob, at_s in self._sightings if at_s > since_s)
+
+    async def find_endangered(self, partition: int) -> Snapshot | None:
+        """Look for the snapshot's copies, and return it if it has too few to survive a fault.
+
+        Raises `StorageError` if the bucket cannot be asked.
+        """
+        snapshot, asked_s = await self._catalogue.newest(partition), time.monotonic()
+        if snapshot is None:
+            return None
+        if await self._storage.is_safe(snapshot.blob, snapshot.stores):
+            self._sightings.append((snapshot.blob, asked_s))
+            return None
+        if not await self._catalogue.is_current(snapshot):
+            return None
+        self._sightings.clear()
+        return snapshot
 
     async def fetch(self, partition: int) -> Image:
         """The newest snapshot. Raises `StorageError`, perhaps only because it was just replaced.
@@ -82,12 +106,19 @@ class Snapshots:
                 logger.warning("cannot load partition %d yet: %s", partition, error)
             await asyncio.sleep(_RETRY_PAUSE_S)
 
-    async def save(self, partition: int, image: Image, bytes_per_s: float = math.inf) -> bool:
+    async def save(
+        self,
+        partition: int,
+        image: Image,
+        bytes_per_s: float = math.inf,
+        endangered: Blob | None = None,
+    ) -> bool:
         """Whether the image became the partition's snapshot. If not, another worker's did.
 
+        It replaces an `endangered` snapshot even if it is no later.
         Raises `StorageError` if storage is out of reach or full, which loses nothing.
         """
-        manifest = await self._catalogue.begin(partition, image.position)
+        manifest = await self._catalogue.begin(partition, image.position, endangered)
         if manifest is None:
             return False
         under = self.layout.number, partition
@@ -125,6 +156,7 @@ class Snapshots:
         blob = Blob(layout.number, partition, upload_id, size_bytes, digest, self._log.identity)
         delivery = Delivery(bytes_per_s, self._node, layout.workers)
         stores = await self._storage.put(blob, pieces, delivery)
+        self._sightings.append((blob, time.monotonic()))
         return Snapshot(image.position, blob, stores, self.partitioner.fingerprint)
 
 

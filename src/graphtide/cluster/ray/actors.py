@@ -96,15 +96,15 @@ class RayCluster:
         return list({machine.host: machine for machine in found}.values())
 
     def actors(self) -> dict[str, str]:
-        """The name of each node that has an actor, with the id of the machine that it is on."""
+        """Each `actor_name` in use, with the id of the machine that the actor is on."""
         return dict(name.split("@") for name in ray.util.list_named_actors())
 
     def start(self, node: NodeSettings, machine: Machine) -> None:
         """Does not wait. Ray restarts the actor if it dies, but never moves it."""
         self._actor_class.options(
-            name=f"{node.name}@{machine.ray_id}",
+            name=f"{actor_name(node)}@{machine.ray_id}",
             lifetime="detached",
-            num_cpus=0 if node.role is NodeRole.RELAY else node.cores,
+            num_cpus=0 if node.role is NodeRole.RELAY or node.is_store_only else node.cores,
             max_restarts=-1,
             scheduling_strategy=NodeAffinitySchedulingStrategy(machine.ray_id, soft=False),
         ).remote(msgspec.json.encode(node), str(self._folder.path), self._name)
@@ -125,6 +125,11 @@ class RayCluster:
             logger.warning("%d nodes did not stop in time; Ray is told to kill them", len(late))
         for name, ray_id in actors.items():
             self.kill(name, ray_id)
+
+
+def actor_name(node: NodeSettings) -> str:
+    """A worker's actor gives way to another when only its store is to run."""
+    return f"{node.name}-store" if node.is_store_only else node.name
 
 
 @contextmanager

@@ -2,7 +2,8 @@
 
 A machine holds at most one copy of the log and workers of at most one replica. A log node takes
 one of its CPUs, and a worker as many as it has cores. A worker's name is used once, so one that was
-given up on and comes back is never taken for its replacement.
+given up on and comes back is never taken for its replacement. Its store may have the last copy of a
+snapshot, so that runs on, in the same folder, for as long as it is needed.
 Log nodes never move: two servers with one name could both vote.
 Relays keep nothing, so they move freely, and take no CPU away from the spares.
 """
@@ -50,6 +51,12 @@ class WorkerPool(msgspec.Struct):
 
     workers: list[PlacedWorker] = []
     ever_placed: int = 0
+    dismissed: list[PlacedWorker] = []  # whose stores should still be running
+
+    def keep_only(self, names: Collection[str]) -> None:
+        """Give up on all other workers."""
+        self.dismissed += [each for each in self.workers if each.name not in names]
+        self.workers = [each for each in self.workers if each.name in names]
 
     def fill(
         self, sizes: Mapping[int, Size], machines: Sequence[Machine], log_hosts: Collection[str]

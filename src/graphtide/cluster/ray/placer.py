@@ -3,6 +3,7 @@
 It runs where `up` did, and the cluster serves without it. It gives each replica of the topology its
 workers, and replaces those that stop answering over the log. While all answer, it asks nothing of
 Ray. Workers find their assignments by themselves, so a mistake here costs a recovery and no more.
+It stops a worker's store only once no snapshot needs it.
 """
 
 import asyncio
@@ -13,8 +14,8 @@ from dataclasses import replace
 
 from graphtide.cluster.config import ClusterConfig, Node, Placement, load_config
 from graphtide.cluster.layout import PLACER, ClusterFolder
-from graphtide.cluster.ray.actors import RayCluster, joined
-from graphtide.cluster.ray.placement import Absences, Machine, Size, place_relays
+from graphtide.cluster.ray.actors import RayCluster, actor_name, joined
+from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Size, place_relays
 from graphtide.cluster.ray.pool_file import load_pool, save_pool
 from graphtide.cluster.settings import NodeSettings
 from graphtide.log.nats.connection import SYSTEM_USER, Log
@@ -25,8 +26,10 @@ from graphtide.metadata.topology import Topology, current_topology
 from graphtide.node.logs import log_as_json
 from graphtide.node.relay.status import gather_relay_status
 from graphtide.node.worker.status import gather_status
+from graphtide.snapshots.retirement import try_to_release
 
 HEARTBEAT_S = 2.0
+RELEASE_PATIENCE_S = 5 * HEARTBEAT_S
 SHUN_S = 120.0  # for which a machine that has lost a worker is used only if no other has room
 
 logger = logging.getLogger("graphtide.cluster.ray.placer")
@@ -62,9 +65,13 @@ class Placer:
             # so the log's majority is in reach, and silence means something
             if topology is not None:
                 self._dismiss(topology, answered)
+            has_dismissed = bool(self._pool.dismissed)
+            if topology is not None and has_dismissed:
+                await self._release_stores(log, topology)
             is_whole = (
                 len(log_nodes) == len(config.log_nodes)
                 and relaying >= set(config.shape.relay_names())
+                and not has_dismissed
                 and self._pool.workers == before
                 and len(answered & {each.name for each in before})
                 == sum(size.workers for size in self._sizes.values())
@@ -86,7 +93,15 @@ class Placer:
             if worker.name in lost:
                 logger.warning("%s on %s is lost", worker.name, worker.host)
                 self._shunned_until[worker.host] = time.monotonic() + SHUN_S
-        self._pool.workers = [each for each in workers if each.name not in lost]
+        self._pool.keep_only({each.name for each in workers} - lost)
+
+    async def _release_stores(self, log: Log, topology: Topology) -> None:
+        """Forget the workers that were given up on, unless their stores are needed."""
+        names = {each.name for each in self._pool.dismissed}
+        if self._config.bucket is not None or await if_answered(
+            try_to_release(log, names, topology, HEARTBEAT_S / 2), RELEASE_PATIENCE_S
+        ):
+            self._pool.dismissed = []
 
     def _place(self) -> None:
         """Make Ray's actors match the pool. The pool is saved first, so none is ever forgotten."""
@@ -96,7 +111,8 @@ class Placer:
         actors, nodes = self._ray.actors(), self._nodes()
         if self._pool.workers:  # they go first, so that relays can keep away from them
             nodes += self._relays(list(machines.values()), actors, [node.host for node in nodes])
-        wanted = {node.name: node for node in nodes}
+        nodes += [replace(self._worker(each), is_store_only=True) for each in self._pool.dismissed]
+        wanted = {actor_name(node): node for node in nodes}
         for name in actors.keys() - wanted.keys():
             self._ray.kill(name, actors[name])
         for name, node in wanted.items():
@@ -117,15 +133,13 @@ class Placer:
             logger.warning("Ray has no room for %d workers", without_room)
 
     def _nodes(self) -> list[NodeSettings]:
-        settings_of = self._config.settings_of
-        return [settings_of(node) for node in self._config.log_nodes] + [
-            replace(
-                settings_of(Node(each.name, Placement(each.host), 0), each.cores),
-                replica=each.replica,
-                is_spare=False,
-            )
-            for each in self._pool.workers
-        ]
+        log_nodes = map(self._config.settings_of, self._config.log_nodes)
+        return [*log_nodes, *map(self._worker, self._pool.workers)]
+
+    def _worker(self, worker: PlacedWorker) -> NodeSettings:
+        node = Node(worker.name, Placement(worker.host), 0)
+        settings = self._config.settings_of(node, worker.cores)
+        return replace(settings, replica=worker.replica, is_spare=False)
 
     def _relays(
         self, machines: list[Machine], actors: dict[str, str], taken: list[str]

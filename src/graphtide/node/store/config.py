@@ -13,6 +13,7 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     token: str
     folder: str  # made if it is missing; holds nothing but snapshots
     host: str = "127.0.0.1"
+    machine: str = ""  # a name that it shares with the stores that would be lost with it
     port: int = 0  # 0: any free port, which is then advertised in the registry
     is_beside_log: bool = True  # and not beside a worker
     lost_after_s: float = 30.0  # of failing to keep a copy, before another store takes its place

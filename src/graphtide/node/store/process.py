@@ -19,6 +19,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata.description import check_format
 from graphtide.metadata.stores import Store
+from graphtide.node.linux import boot_id
 from graphtide.node.listener import CONNECTIONS, Listener
 from graphtide.node.logs import log_as_json
 from graphtide.node.startup import crash, read_config
@@ -26,7 +27,7 @@ from graphtide.node.store.config import StoreConfig
 from graphtide.node.store.server import StoreServer
 from graphtide.node.store.status import STATUS_SUBJECT, StoreStatus
 from graphtide.node.store.upkeep import Upkeep, scrub
-from graphtide.snapshots.copies import HOLDINGS_SUBJECT, Holdings
+from graphtide.snapshots.copies import reporting_holdings
 from graphtide.snapshots.stores.folder import Folder
 
 logger = logging.getLogger(__name__)
@@ -44,7 +45,8 @@ def run(config: StoreConfig) -> None:
     threading.excepthook = lambda failure: crash("a thread failed", failure.exc_value)
     folder = Folder(Path(config.folder), config.reserve_bytes)
     listener = Listener.at("store", config.host, config.port)
-    store = Store(config.node, (config.host, listener.address[1]), config.is_beside_log)
+    address, kernel = (config.host, listener.address[1]), boot_id()
+    store = Store(config.node, address, config.is_beside_log, machine=config.machine, kernel=kernel)
     server = StoreServer(folder, config.token)
     threading.Thread(target=server.serve, args=(listener,), daemon=True).start()
     threading.Thread(target=scrub, args=(folder, config.scrub_bytes_per_s), daemon=True).start()
@@ -55,9 +57,6 @@ def run(config: StoreConfig) -> None:
 async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
     log = await connect(config.log_urls, config.token)
 
-    def encoded_holdings() -> bytes:
-        return msgspec.msgpack.encode(Holdings(store.name, folder.verified()))
-
     def encoded_status() -> bytes:
         output_bytes = os.fstat(sys.stderr.fileno()).st_size
         return msgspec.msgpack.encode(
@@ -65,7 +64,7 @@ async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
         )
 
     with (
-        answering(log, HOLDINGS_SUBJECT, encoded_holdings),
+        reporting_holdings(log, store.name, folder.verified),
         answering(log, STATUS_SUBJECT, encoded_status),
     ):
         await check_format(Registry(log))  # before anything is taken for garbage

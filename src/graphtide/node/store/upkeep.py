@@ -9,13 +9,22 @@ stale: see `graphtide.snapshots.manifest` for why that is safe.
 import asyncio
 import logging
 import time
-from collections.abc import Set
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn
 
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import DESCRIPTION_KEY, identity_in
-from graphtide.metadata.stores import COPIES, RETIRED_KEY, Store, StoreDirectory, as_retired, choose
+from graphtide.metadata.stores import (
+    COPIES,
+    RETIRED_KEY,
+    Store,
+    StoreDirectory,
+    as_retired,
+    choose,
+    ring_among,
+    well_placed,
+)
 from graphtide.metadata.topology import TOPOLOGY_KEY, Layout, as_topology
 from graphtide.node.store.config import StoreConfig
 from graphtide.protocol.access import is_loopback
@@ -23,11 +32,10 @@ from graphtide.snapshots.catalogue import Catalogue, as_manifest, manifest_key
 from graphtide.snapshots.manifest import Snapshot
 from graphtide.snapshots.stores import client
 from graphtide.snapshots.stores.blobs import Blob, StorageError
-from graphtide.snapshots.stores.folder import Folder
-from graphtide.snapshots.stores.wire import CHUNK_BYTES, Request, Verb
+from graphtide.snapshots.stores.folder import Folder, read_while_kept
+from graphtide.snapshots.stores.wire import Request, Verb
 
 _LEAST_ROUND_S = 1.0
-_MOST_UNSWEPT_S = 30.0  # within a round, but for the copy that is being sent
 _ROUNDS_PER_S = 50  # of all the stores of a large cluster together
 _LOCAL_REPAIR_BYTES_PER_S = 400e6
 _REPAIR_BYTES_PER_S = 16e6  # between machines, where it may take a worker's core
@@ -50,35 +58,43 @@ class Upkeep:
         self._directory = StoreDirectory(registry)
         self._failing_since_s: dict[str, float] = {}  # by store
         self._failed: set[str] = set()  # in this round, so that a silent one costs one timeout
+        # As of the last sweep:
+        self._held: list[Snapshot] = []
+        self._layouts: dict[int, Layout] = {}
+        self._retired: set[str] = set()
 
     async def run(self) -> NoReturn:
+        """A copy may take minutes, in which newer snapshots arrive and need the room."""
+        await self._sweep()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._repeat(self._sweep))
+            await self._repeat(self._repair_all)
+
+    async def _repeat(self, chore: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:
-            workers = await self._round()
+            await chore()
+            workers = sum(layout.workers for layout in self._layouts.values())
             await asyncio.sleep(max(_LEAST_ROUND_S, workers / _ROUNDS_PER_S))
 
-    async def _round(self) -> int:
-        """Returns how many partitions the cluster has."""
-        swept_s, (held, layouts, retired) = time.monotonic(), await self._sweep()
+    async def _repair_all(self) -> None:
+        held = self._held
         names = {self._store.name, *(name for each in held for name in each.stores)}
         named = await self._directory.find(names)
         if self._store not in named:  # it is new, has moved, or was taken for lost
             await self._directory.register(self._store)
-        self._failed, still_held = set(), held
+        self._failed = set()
         for snapshot in held:
-            # A large copy takes minutes, in which newer snapshots arrive and need the room.
-            if time.monotonic() - swept_s > _MOST_UNSWEPT_S:
-                swept_s, (still_held, _, _) = time.monotonic(), await self._sweep()
-            if snapshot in still_held:
-                holders = [each for each in named if each.name in set(snapshot.stores) - retired]
-                await self._repair(snapshot, layouts[snapshot.blob.layout], holders)
+            if snapshot in self._held:
+                staying = set(snapshot.stores) - self._retired
+                holders = [each for each in named if each.name in staying]
+                await self._repair(snapshot, self._layouts[snapshot.blob.layout], holders)
         now_s = time.monotonic()
         self._failing_since_s = {
             name: self._failing_since_s.get(name, now_s) for name in self._failed
         }
-        return sum(layout.workers for layout in layouts.values())
 
-    async def _sweep(self) -> tuple[list[Snapshot], dict[int, Layout], Set[str]]:
-        """Delete garbage. Returns the snapshots that count, the layouts, and the retired stores."""
+    async def _sweep(self) -> None:
+        """Delete garbage, and note the snapshots that count."""
         keys = {blob: manifest_key(blob.layout, blob.partition) for blob in self._folder.blobs()}
         wanted = [DESCRIPTION_KEY, TOPOLOGY_KEY, RETIRED_KEY, *set(keys.values())]
         found = await self._registry.peek_all(wanted)
@@ -94,16 +110,17 @@ class Upkeep:
                 await asyncio.to_thread(self._folder.delete, blob)
             elif manifest.saved and manifest.saved.blob == blob and blob.layout in layouts:
                 held.append(manifest.saved)
-        return held, layouts, as_retired(found.get(RETIRED_KEY))
+        self._held, self._layouts, self._retired = held, layouts, as_retired(found.get(RETIRED_KEY))
 
     async def _repair(self, snapshot: Snapshot, layout: Layout, holders: list[Store]) -> None:
-        """Give each holder its copy, and find others in place of those that are lost."""
+        """Give each holder its copy, and find others in place of those that do not count."""
         supply = partial(self._supply, snapshot.blob)
-        kept = [
+        lost = [
             store
             for store in holders
-            if await asyncio.to_thread(supply, store) or not self._is_lost(store)
+            if not await asyncio.to_thread(supply, store) and self._is_lost(store)
         ]
+        kept = await self._well_placed(snapshot, layout, [s for s in holders if s not in lost])
         if len(kept) >= COPIES:
             return
         ring = await self._directory.ring(layout.workers, snapshot.blob.size_bytes)
@@ -116,8 +133,21 @@ class Upkeep:
                 snapshot.blob.partition, lambda manifest: manifest.with_stores(snapshot, names)
             )
             logger.info("%s is now kept by %s", snapshot.blob.name, ", ".join(names))
-            for store in set(holders) - set(chosen):
+            for store in lost:
                 await self._directory.report_lost(store)
+
+    async def _well_placed(
+        self, snapshot: Snapshot, layout: Layout, holders: list[Store]
+    ) -> list[Store]:
+        """Holders may have come to share a machine, or were chosen before the right stores ran."""
+        if all(store.is_beside_log for store in holders):
+            return holders
+        known = await self._directory.list_recent()
+        known = [store for store in known if store.name not in {each.name for each in holders}]
+        stores = [*known, *(store._replace(is_lost=False) for store in holders)]
+        ring = ring_among(stores, self._retired, layout.workers, snapshot.blob.size_bytes)
+        names = well_placed(ring, (store.name for store in holders))
+        return [store for store in holders if store.name in names]
 
     def _is_lost(self, store: Store) -> bool:
         now_s = time.monotonic()
@@ -139,7 +169,7 @@ class Upkeep:
     def _send(self, blob: Blob, store: Store) -> None:
         rate = _LOCAL_REPAIR_BYTES_PER_S if is_loopback(store.address[0]) else _REPAIR_BYTES_PER_S
         with self._folder.open(blob) as file:
-            chunks = iter(partial(file.read, CHUNK_BYTES), b"")
+            chunks = read_while_kept(file)
             client.upload(
                 store, self._ask("put", blob), chunks, lambda size: time.sleep(size / rate)
             )

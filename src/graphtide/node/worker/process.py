@@ -28,6 +28,7 @@ from graphtide.log.rpc import answering
 from graphtide.log.sequencer_client import probe
 from graphtide.metadata.description import Description, join_cluster, read_description
 from graphtide.metadata.membership import Member, Membership
+from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Replica, current_topology, read_model, watch_topology
 from graphtide.model.compiling import count_cached_versions
 from graphtide.model.files import load_model
@@ -45,6 +46,7 @@ from graphtide.node.worker.assignments.search import answering_heartbeats, find_
 from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.capacity import Capacity, keep_measuring
 from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.epochs import Epochs
@@ -152,7 +154,11 @@ class WorkerProcess:
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
         epochs = Epochs(ownership, rendezvous, driver, self._log)
         schedule = Schedule(Pace.of(config), assignment, workers, time_of_day_s())
-        snapshotter = Snapshotter(driver, self._registry, snapshots, schedule, self._view.lag_s)
+        copies = CopyWatch(self._log, snapshots, assignment.partition)
+        tasks.create_task(copies.run(has_bucket=isinstance(self._description.storage, Bucket)))
+        snapshotter = Snapshotter(
+            driver, self._registry, snapshots, schedule, copies, self._view.lag_s
+        )
         audits = AuditWatch(self._log, replica, assignment, worker.audits)
         capacity = Capacity(config.node, model, workers, config.cores)
         meter = UsageMeter(

@@ -5,7 +5,8 @@ replaying them would make a recovery slow. The log is trimmed behind the oldest 
 snapshot, so this bounds its size too. But records never bring snapshots so close together that
 saving takes more than its share of the disks and cores: beyond that rate, a replay gets longer.
 Saving takes time from the windows, so a worker that is short of time puts it off, within limits.
-Any replica's snapshot of a partition counts for all of them.
+Any replica's snapshot of a partition counts for all of them. One that has too few copies is
+replaced at once, even if nothing has been written since.
 """
 
 import asyncio
@@ -18,15 +19,17 @@ from typing import NamedTuple, Self
 from graphtide.log.registry import Registry
 from graphtide.metadata.split_list import read_split_list
 from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
 from graphtide.protocol.access import is_loopback
 from graphtide.snapshots.codec import encode
 from graphtide.snapshots.saving import Snapshots
-from graphtide.snapshots.stores.blobs import StorageError
+from graphtide.snapshots.stores.blobs import Blob, StorageError
 
 TURNS = 8
 REPLAY_RECORDS = 1_500_000  # about a second's work for one core
 SAVED_BYTES_PER_S = 8e6  # for each core, on average; three copies of 1 GB take about 4 s of CPU
+URGENT_BYTES_PER_S = 50e6  # at least, of each copy, in place of a snapshot that has too few
 GRACE_PERIODS_OF_TIME = 0.5
 GRACE_PERIODS_OF_RECORDS = 2.0
 SHORT_OF_TIME_LAG_S = 1.2
@@ -117,6 +120,7 @@ class Snapshotter:
         registry: Registry,
         snapshots: Snapshots,
         schedule: Schedule,
+        copies: CopyWatch,
         lag_s: Callable[[], float],
     ) -> None:
         self.saved = 0
@@ -124,6 +128,7 @@ class Snapshotter:
         self._registry = registry
         self._snapshots = snapshots
         self._schedule = schedule
+        self._copies = copies
         self._lag_s = lag_s
         self._newest_known = driver.worker.position
 
@@ -142,7 +147,12 @@ class Snapshotter:
             lags_s.append(self._lag_s())
             now_s = time_of_day_s()
             is_due = self._schedule.is_due(now_s, worker.counters.records, max(lags_s))
-            if is_due and not worker.recovering:
+            if worker.recovering:
+                continue
+            if endangered := self._copies.take_endangered(worker.position):
+                logger.warning("saving a snapshot, since %s has too few copies", endangered.name)
+                await self._save(endangered)
+            elif is_due:
                 self._schedule.restart(now_s, worker.counters.records)
                 if worker.position > self._newest_known:
                     await self._save_unless_another_has()
@@ -154,7 +164,7 @@ class Snapshotter:
         else:
             await self._save()
 
-    async def _save(self) -> None:
+    async def _save(self, endangered: Blob | None = None) -> None:
         partition, image = self._driver.worker.index, await self._driver.image()
         # Read only now: `take_off_leaving` counts on that.
         listed = await read_split_list(self._registry)
@@ -163,8 +173,10 @@ class Snapshotter:
             return
         size_bytes = self._schedule.size_bytes = sum(map(len, encode(image)))
         bytes_per_s = self._schedule.pace.bytes_per_s(size_bytes)
+        if endangered:
+            bytes_per_s = max(bytes_per_s, URGENT_BYTES_PER_S)
         try:
-            if await self._snapshots.save(partition, image, bytes_per_s):
+            if await self._snapshots.save(partition, image, bytes_per_s, endangered):
                 self.saved += 1
                 self._newest_known = image.position
                 logger.info("saved a snapshot at position %d", image.position)

@@ -69,6 +69,9 @@ class Storage(Protocol):
     async def get(self, blob: Blob, stores: Sequence[str]) -> memoryview:
         """The blob's bytes: checked, writable and aligned to 8. Or raise `StorageError`."""
 
+    async def is_safe(self, blob: Blob, stores: Sequence[str]) -> bool:
+        """Whether the blob is still where `put` left it. Or raise `StorageError`."""
+
     async def sweep(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
         """See to it that garbage is deleted, or raise `StorageError`.
 

@@ -60,6 +60,11 @@ class BucketClient:
             raise StorageError(f"the bucket's copy of {blob.name} is incomplete or corrupt")
         return content
 
+    async def is_safe(self, blob: Blob, stores: Sequence[str]) -> bool:
+        with talking_to_bucket():
+            parts = await self._objects.list_async(_prefix(blob)).collect_async()
+        return sum(part["size"] for part in parts) == blob.size_bytes
+
     async def sweep(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
         def is_of_garbage(path: str) -> bool:
             folder = PurePosixPath(path).parent

@@ -85,6 +85,11 @@ class StoreClient:
             _cancel(probes)
         raise StorageError(f"no store that answers has a sound copy of {blob.name}")
 
+    async def is_safe(self, blob: Blob, stores: Sequence[str]) -> bool:
+        asking = partial(_is_known_to_have, Request(self._token, "has", blob))
+        answers = _on_each(await self._directory.find(stores), asking)
+        return sum(await asyncio.gather(*answers)) >= SAFE_COPIES
+
     async def sweep(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
         """Each store follows the catalogue and sweeps itself, also after it has been away."""
 
@@ -168,6 +173,13 @@ def _cancel(futures: list[asyncio.Future[_Result]]) -> None:
 def _probe(store: Store, request: Request) -> Store:
     with _talking_to(store), wire.ask(store.address, request, _ASK_PATIENCE_S):
         return store
+
+
+def _is_known_to_have(request: Request, store: Store) -> bool:
+    try:
+        return has(store, request)
+    except StorageError:
+        return False
 
 
 def _agrees(request: Request, store: Store) -> bool:

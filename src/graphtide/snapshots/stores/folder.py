@@ -14,7 +14,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple, Self
 
 import xxhash
 
@@ -32,13 +32,25 @@ Fill = Callable[[memoryview], None]
 """Fills a buffer with the next bytes of a blob."""
 
 
+class _Stamp(NamedTuple):
+    """What changes when a file is written to or replaced."""
+
+    inode: int
+    size_bytes: int
+    modified_ns: int
+
+    @classmethod
+    def of(cls, found: os.stat_result) -> Self:
+        return cls(found.st_ino, found.st_size, found.st_mtime_ns)
+
+
 class Folder:
     """The blobs under `path`, which leave `reserve_bytes` of its disk free."""
 
     def __init__(self, path: Path, reserve_bytes: int) -> None:
         self._path = path
         self._reserve_bytes = reserve_bytes
-        self._verified: set[Blob] = set()  # written, or read in full, since the folder was opened
+        self._verified: dict[Blob, _Stamp] = {}  # written, or read in full, since it was opened
         self._allocating = threading.Lock()
         self._turn_at_disk = threading.Lock()
         path.mkdir(parents=True, exist_ok=True)
@@ -76,12 +88,16 @@ class Folder:
         return file
 
     def verified(self) -> frozenset[Blob]:
-        """The copies that have matched their checksums since the folder was opened."""
-        return frozenset(self._verified)
+        """The copies that have matched their checksums since the folder was opened.
+
+        Not those whose files have since been deleted or changed, by anyone.
+        """
+        stamps = self._verified.copy().items()
+        return frozenset(blob for blob, stamp in stamps if self._stamp(blob) == stamp)
 
     def delete(self, blob: Blob) -> None:
         """The name goes at once, and the room in steps, unless a reader or a link needs it."""
-        self._verified.discard(blob)
+        self._verified.pop(blob, None)
         path = self._path / blob.name
         try:
             file = path.open("r+b", buffering=0)
@@ -123,14 +139,15 @@ class Folder:
         self._sync(file, urgent)
         self._partial(blob).rename(self._path / blob.name)
         sync(self._path)
-        self._verified.add(blob)
+        self._verified[blob] = _Stamp.of(os.fstat(file.fileno()))
 
     def find_damage(self, blob: Blob, bytes_per_s: int) -> str | None:
         """Read the copy slowly, and say what is wrong with it, if it is there and is not sound."""
         digest = xxhash.xxh3_64()
         try:
             with self.open(blob) as file:
-                while chunk := file.read(CHUNK_BYTES):
+                stamp = _Stamp.of(os.fstat(file.fileno()))
+                for chunk in read_while_kept(file):
                     digest.update(chunk)
                     time.sleep(len(chunk) / bytes_per_s)
                 _drop_from_cache(file)
@@ -144,7 +161,7 @@ class Folder:
             return str(error)
         if digest.intdigest() != blob.checksum:
             return "its checksum is wrong"
-        self._verified.add(blob)
+        self._verified[blob] = stamp
         return None
 
     def check_room(self, size_bytes: int) -> None:
@@ -155,6 +172,12 @@ class Folder:
                 f"the disk has no room for {size_bytes:,} bytes: {free_bytes:,} are free, "
                 f"and snapshots leave {self._reserve_bytes:,} for the log"
             )
+
+    def _stamp(self, blob: Blob) -> _Stamp | None:
+        try:
+            return _Stamp.of((self._path / blob.name).stat())
+        except OSError:
+            return None
 
     def _partial(self, blob: Blob) -> Path:
         return self._path / (blob.name + _PARTIAL)
@@ -168,6 +191,14 @@ class Folder:
             if not urgent:
                 time.sleep(min(time.monotonic() - started, _MAX_REST_S))
         _drop_from_cache(file)
+
+
+def read_while_kept(file: BinaryIO) -> Iterator[bytes]:
+    """A copy in chunks. Raises `FileNotFoundError` once it is deleted, so as to free its room."""
+    while chunk := file.read(CHUNK_BYTES):
+        if os.fstat(file.fileno()).st_nlink == 0:
+            raise FileNotFoundError(errno.ENOENT, "it has been deleted", file.name)
+        yield chunk
 
 
 def _lock(file: BinaryIO, kind: int) -> bool:

@@ -1,0 +1,64 @@
+"""A worker's watch over the copies of its partition's snapshot.
+
+Stores make up for a lost copy from those that are left. But only a worker can replace a snapshot
+that has none, and only workers are sure to have the keys to a bucket.
+"""
+
+import asyncio
+import logging
+import time
+from contextlib import nullcontext
+from typing import NoReturn
+
+from graphtide.log.nats.connection import Log
+from graphtide.snapshots.copies import BUCKET, reporting_holdings
+from graphtide.snapshots.manifest import Snapshot
+from graphtide.snapshots.saving import Snapshots
+from graphtide.snapshots.stores.blobs import Blob, StorageError
+
+LEAST_LOOK_INTERVAL_S = 2.0
+
+_LOOKS_PER_S = 25  # of all the workers of a large replica together
+_SIGHTING_LIFE_LOOKS = 4
+_LONGEST_PAUSE_S = 30.0  # between tries to replace one snapshot, each of which copies the graph
+
+logger = logging.getLogger(__name__)
+
+
+class CopyWatch:
+    """Looks now and then, and tells surveys what it has seen in the bucket."""
+
+    def __init__(self, log: Log, snapshots: Snapshots, partition: int) -> None:
+        self._log = log
+        self._snapshots = snapshots
+        self._partition = partition
+        self._interval_s = max(LEAST_LOOK_INTERVAL_S, snapshots.layout.workers / _LOOKS_PER_S)
+        self._endangered: Snapshot | None = None
+        self._pause_s = self._next_try_s = 0.0
+
+    async def run(self, has_bucket: bool) -> NoReturn:
+        with reporting_holdings(self._log, BUCKET, self._seen) if has_bucket else nullcontext():
+            while True:
+                await self._look()
+                await asyncio.sleep(self._interval_s)
+
+    def take_endangered(self, position: int) -> Blob | None:
+        """The snapshot that a worker at this position should try to replace now, if any."""
+        snapshot, now_s = self._endangered, time.monotonic()
+        if snapshot is None or snapshot.position > position or now_s < self._next_try_s:
+            return None
+        self._pause_s = min(2 * self._pause_s + self._interval_s, _LONGEST_PAUSE_S)
+        self._endangered, self._next_try_s = None, now_s + self._pause_s
+        return snapshot.blob
+
+    async def _look(self) -> None:
+        try:
+            self._endangered = await self._snapshots.find_endangered(self._partition)
+        except StorageError as error:
+            logger.warning("cannot tell whether the snapshot is still there: %s", error)
+        else:
+            if self._endangered is None:
+                self._pause_s = self._next_try_s = 0.0
+
+    def _seen(self) -> frozenset[Blob]:
+        return self._snapshots.seen_within(_SIGHTING_LIFE_LOOKS * self._interval_s)

@@ -1,0 +1,180 @@
+"""Copies count only on stores that are staying, apart, and right for their snapshot."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from graphtide.cluster.bootstrap import Patience, await_stores, report_nothing
+from graphtide.cluster.layout import ClusterFolder
+from graphtide.cluster.local.options import Options
+from graphtide.cluster.ray.actors import actor_name
+from graphtide.cluster.ray.placement import Machine, PlacedWorker
+from graphtide.cluster.ray.placer import Placer
+from graphtide.cluster.replacement import Spares, Wish, replace_replicas
+from graphtide.log.registry import Registry
+from graphtide.metadata.stores import Store, StoreDirectory, choose
+from graphtide.metadata.topology import Design, Layout, change_topology, current_topology
+from graphtide.protocol.access import Access
+from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.schema import Schema
+from graphtide.snapshots.copies import survey_snapshots
+from graphtide.snapshots.saving import Snapshots, open_storage
+from tests.keys import PARTITIONER
+from tests.log.helpers import found_cluster
+from tests.log.rig import TOKEN, LogCluster
+from tests.snapshots.stores.servers import StoreCluster, eventually, random_image, same
+
+FIRST, OTHERS = (0, 1, 2), (3, 4, 5)
+MANY = 17  # workers, so that their stores are used
+
+
+class Rig:
+    """Six stores, and no workers."""
+
+    def __init__(self, log: LogCluster, stores: StoreCluster) -> None:
+        self.log, self.stores = log, stores
+        self.access = Access(list(log.urls), TOKEN)
+        self.layout = Layout(0, MANY)
+
+    def run(self, scenario):
+        async def main():
+            async with asyncio.timeout(120), self.log.connected() as log:
+                return await scenario(Registry(log))
+
+        return asyncio.run(main())
+
+    def load_onto_three_workers(self, workers: int, **options) -> None:
+        """The other stores start only afterwards."""
+
+        async def load(registry):
+            for partition in range(workers):
+                await self._snapshots(registry).save_first(partition, random_image(partition, 9))
+            await found_cluster(registry.log, Schema(3), workers)
+
+        self.layout = Layout(0, workers)
+        self.stores.start(*FIRST, is_beside_log=False, **options)
+        self.stores.await_registered(len(FIRST))
+        self.run(load)
+
+    def start_others(self, **options) -> None:
+        self.stores.start(*OTHERS, **options)
+        self.stores.await_registered(len(FIRST + OTHERS))
+
+    def survey(self):
+        return self.run(lambda registry: survey_snapshots(registry.log, self.layout, 2))
+
+    def can_load_all(self) -> bool:
+        async def fetch_all(registry):
+            snapshots = self._snapshots(registry)
+            return [await snapshots.fetch(each) for each in range(self.layout.workers)]
+
+        return all(same(image, random_image(at, 9)) for at, image in enumerate(self.run(fetch_all)))
+
+    def _snapshots(self, registry) -> Snapshots:
+        storage = open_storage(registry, self.stores.storage, TOKEN)
+        return Snapshots(registry, self.layout, storage, PARTITIONER)
+
+
+@pytest.fixture
+def rig(tmp_path):
+    with LogCluster(tmp_path, sequencers=False) as log:
+        stores = StoreCluster(tmp_path, log, len(FIRST + OTHERS))
+        try:
+            yield Rig(log, stores)
+        finally:
+            stores.kill(*stores.processes)
+
+
+@pytest.mark.parametrize("sign", ["machine", "kernel"])
+def test_containers_with_addresses_of_their_own_are_known_to_share_a_machine(sign):
+    ring = [Store(f"{n:02}", (f"pod-{n}", 0), False, **{sign: str(n % 3)}) for n in range(18)]
+    for first in range(len(ring)):
+        chosen = choose(ring, first, [], lambda _: True)
+        assert len({getattr(store, sign) for store in chosen}) == 3
+
+
+def test_on_one_computer_addresses_stand_for_machines():
+    ring = [Store(f"{n:02}", (f"host-{n % 3}", n), False, kernel="one") for n in range(18)]
+    assert len({store.address[0] for store in choose(ring, 0, [], lambda _: True)}) == 3
+
+
+@pytest.mark.parametrize(
+    ("workers", "options", "copies"),
+    [(MANY, {"machine": "shared"}, 1), (4, {}, 0)],
+    ids=["on one machine", "not beside the log"],
+)
+def test_misplaced_copies_do_not_count_and_are_made_again_elsewhere(rig, workers, options, copies):
+    async def register_others(registry):
+        for store in OTHERS:
+            address = rig.stores.addresses[store]
+            known = Store(f"store-{store}", address, True, machine=f"machine-{store}")
+            await StoreDirectory(registry).register(known)
+
+    rig.load_onto_three_workers(workers, **options)
+    eventually(lambda: all(each.is_whole() for each in rig.survey()))
+    rig.run(register_others)
+    assert {each.copies for each in rig.survey()} == {copies}
+    for store in OTHERS:
+        rig.stores.start(store, machine=f"machine-{store}")
+    eventually(lambda: all(each.is_whole() for each in rig.survey()))
+    rig.stores.kill(*FIRST)
+    assert rig.can_load_all()
+
+
+def test_a_small_graph_is_not_loaded_until_every_log_node_has_its_store(rig):
+    def register(*names):
+        async def scenario(registry):
+            for name in names:
+                await StoreDirectory(registry).register(Store(name, (name, 1), "log" in name))
+
+        rig.run(scenario)
+
+    register("log-0", "log-1", "worker-0", "worker-1")
+    with pytest.raises(ClusterError, match="gave up"):
+        await_stores(rig.access, 4, Patience(2, report_nothing))
+    register("log-2")
+    await_stores(rig.access, 4, Patience(60, report_nothing))
+
+
+def test_no_snapshot_is_left_on_the_spares_that_may_go_with_the_old_machines(rig):
+    def hand_over(old):
+        joined = old.with_successors(Design(1, MANY, "another-model", 4))
+        return joined.handed_over(joined.in_state("joining"))
+
+    rig.load_onto_three_workers(MANY)
+    rig.start_others()
+    rig.run(lambda registry: change_topology(registry, hand_over))
+    replace_replicas(rig.access, Wish(), Spares(), Patience(120, report_nothing))
+    rig.stores.kill(*FIRST)
+    assert rig.can_load_all()
+
+
+def test_the_placer_runs_a_lost_workers_store_until_no_snapshot_needs_it(rig, tmp_path):
+    running = {}
+    ray = SimpleNamespace(
+        machines=lambda: [Machine("back", "id", cpus=0)],
+        actors=lambda: dict.fromkeys(running, "id"),
+        start=lambda node, _: running.update({actor_name(node): node}),
+        kill=lambda name, _: running.pop(name),
+    )
+    options = Options(workers=1, cores=1)
+    placer = Placer(ClusterFolder.at(tmp_path), options.lay_out(range(options.node_count)), ray)
+    placer._pool.workers = [PlacedWorker(f"store-{store}", "back", 0) for store in FIRST]
+    placer._absences.lost = lambda names, _: set(names)
+
+    async def heartbeat(registry):
+        topology = await current_topology(registry)
+        placer._dismiss(topology, set())
+        await placer._release_stores(registry.log, topology)
+        placer._place()
+        return {node.name for node in running.values() if node.is_store_only}
+
+    rig.load_onto_three_workers(MANY)
+    rig.stores.kill(*FIRST)
+    rig.start_others()
+    assert rig.run(heartbeat) == {f"store-{store}" for store in FIRST}
+    rig.stores.start(*FIRST, is_beside_log=False)
+    eventually(lambda: not rig.run(heartbeat))
+    rig.stores.kill(*FIRST)
+    assert rig.can_load_all()
