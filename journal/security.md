@@ -22,6 +22,8 @@ A writer may store bookmarks in the registry, so it could have had any bytes app
 cut, or a forged member. Across accounts the server replaces the address of the answer with one of its
 own. `tests/log/nats/test_accounts.py` makes this attack on each internal subject.
 
+Accounts were not enough either: guests now [talk to a proxy](nats-server-flaws.md).
+
 It costs a little. At 400 batches a second (`benchmarks/log_alone.py`, two runs each), the three servers
 took 1.08-1.14 cores with the write token and 0.94-0.96 with the admin token. The p99 was 98-99 ms with both.
 

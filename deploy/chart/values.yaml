@@ -11,7 +11,7 @@ topologyKey: kubernetes.io/hostname
 env: {}
 envFrom: []
 
-port: 7400  # the first of the three that each log node and each worker listens on
+port: 7400  # the first of the four that each log node listens on, and of the three of each worker
 storageClass: ""  # the cluster's default
 
 log:

@@ -19,13 +19,7 @@ from graphtide.protocol.tokens import Role, narrow
 from graphtide.protocol.updates import MAX_PADDING_BYTES, Op, Updates, check, encode
 from tests.log.helpers import found_cluster
 from tests.log.rig import LogCluster
-
-WIDE = Schema(4, attribute_width=1000)
-MOST_REMOVALS = MAX_PADDING_BYTES // (4 * WIDE.attribute_width)
-
-
-def removals(count: int) -> bytes:
-    return encode(check(Updates(Op.REMOVE_VERTEX, np.arange(count)), WIDE))
+from tests.log.test_size_limits import MOST_REMOVALS, WIDE, removals
 
 
 @contextlib.asynccontextmanager

@@ -1,0 +1,63 @@
+# Flaws in nats-server 2.15.1, and why guests no longer talk to it
+
+The first part is written so that a maintainer can send it upstream. It has not been sent.
+
+## A report for the NATS maintainers
+
+Each was seen on a cluster of three servers with JetStream, from a client that may publish to one
+subject. That subject is a service import from the account that holds the streams. `\r\n` ends each header line.
+
+**1. A trace can be sent to any subject of another account.** Publish with these headers:
+
+```
+NATS/1.0
+A
+Nats-Request-Info: x
+Nats-Trace-Dest: trace disabled
+Nats-Trace-Dest: SUBJECT
+```
+
+The first server takes tracing for disabled (`initMsgTrace`), and so checks no permission for `SUBJECT`. The import
+then deletes `Nats-Request-Info` (`processServiceImport`), which joins `A` to the next line and hides it. A
+server that gets the message over a route publishes its trace to `SUBJECT`, in the exporting account. If a stream
+listens there, it stores the trace. *Expected:* headers are parsed once, and the client's permissions apply.
+
+**2. A header can be hidden from JetStream's check, and stop a stream for good.** Publish to a replicated stream:
+
+```
+NATS/1.0 Nats-Request-InfoNats-Request-Info
+Nats-Request-Info: Nats-TTLNats-TTL
+Nats-TTL: bad
+```
+
+`getHeaderKeyIndex` gives up at a name that occurs twice in a row, so the leader sees no TTL and proposes the
+message. When it is applied, the first two lines are gone. Every replica fails with `critical write error: invalid per-message TTL`,
+and again at each start. *Expected:* it is refused before it is proposed, and no client's message is a critical error.
+
+**3. `Nats-Expected-Last-Msg-Id` is checked only when the entry is applied.** A value that does not match is a
+critical write error on every replica, as in 2. It needs no disguise.
+
+**4. A client's name is used as a format string in the log.** Connect with `"name": "%[1]s"`, and publish with a
+`Nats-Trace-Dest` that is not a valid subject and holds bare `\n`. The complaint prints that value unquoted, so the client
+writes whole lines of its own. *Expected:* the name is an argument, and never part of the format.
+
+## What we did about them
+
+Nobody has searched all of the server for more, so the design does not depend on which headers are harmful.
+
+| option | |
+|---|---|
+| forbid some headers | The server cannot, and the list is not known. |
+| guests in accounts with no imports, and a process of ours that relays between accounts | Guests still reach the server's parser and its output, and can subscribe to each other's inboxes. |
+| **a proxy of ours on the log's port, and no login for guests on the server** | Chosen. |
+
+The proxy speaks enough of the NATS protocol for our client, so URLs are as they were. It opens one link to the server
+for each guest, and sends on it only what it has decoded and checked. It is a process of its own, so it takes no turn
+from the heartbeats. Nodes and other admins would pay for it in vain, so they are told the server's own port and go there.
+
+With [someone else's servers](../docs/deployment.md#an-existing-nats-cluster) a guest has only their address. It may log in there, to an account that
+imports and exports nothing, in which it can send nothing, and hears where the proxies are. So flaw 4 still
+reaches those servers' output, which Graphtide does not read.
+
+**What is left.** Anyone who can reach a server's own ports can send it a login, which it parses and refuses.
+Only nodes need those ports, so a firewall can close them to everyone else.
