@@ -16,16 +16,23 @@ from graphtide.metadata.description import Description, describe
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.topology import Design, change_topology
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Updates, check, encode
+from graphtide.protocol.updates import MAX_PADDING_BYTES, Op, Updates, check, encode
 from tests.keys import PARTITIONER
 
 SCHEMA = Schema(4)
+WIDE = Schema(4, attribute_width=1000)
+MOST_REMOVALS = MAX_PADDING_BYTES // (4 * WIDE.attribute_width)  # in a batch of that schema
 
 
 def record(label: int, updates: int = 1) -> bytes:
     """A batch whose edges all start at `label`."""
     zeros = np.zeros(updates, np.int64)
     return encode(check(Updates(zeros, zeros + label, np.arange(updates)), SCHEMA))
+
+
+def removals(count: int) -> bytes:
+    """A batch of the schema `WIDE`."""
+    return encode(check(Updates(Op.REMOVE_VERTEX, np.arange(count)), WIDE))
 
 
 @contextlib.asynccontextmanager

@@ -3,23 +3,14 @@
 import asyncio
 
 import msgspec
-import numpy as np
 import pytest
 
 from graphtide.log import feed
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import MAX_PADDING_BYTES, Op, Updates, check, decode, encode
-from tests.log.helpers import drain, running_feed
+from graphtide.protocol.updates import decode
+from tests.log.helpers import MOST_REMOVALS, WIDE, drain, removals, running_feed
 from tests.log.rig import LogCluster
-
-WIDE = Schema(4, attribute_width=1000)
-MOST_REMOVALS = MAX_PADDING_BYTES // (4 * WIDE.attribute_width)
-
-
-def removals(count: int) -> bytes:
-    return encode(check(Updates(Op.REMOVE_VERTEX, np.arange(count)), WIDE))
 
 
 def test_the_decoder_has_the_clients_limit_on_padding() -> None:

@@ -38,6 +38,7 @@ OTHER_STRUCTS = {
     *("ServerConfig", "RelayConfig", "SequencerConfig", "StoreConfig", "WorkerConfig"),
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),
     *("ProxyConfig", "Login", "_Get", "_Scan", "_Latest"),
+    *("_Settings", "_JetStream", "_SettingsReport"),
     *("_Segment", "Rates", "LogLocation", "DebeziumEnvelope"),
     *("ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
 }

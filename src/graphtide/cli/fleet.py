@@ -1,6 +1,5 @@
 """The commands for a cluster whose machines each start their own node."""
 
-import json
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated, Literal
@@ -37,7 +36,7 @@ def token(
     config: shared.ConfigFile = None,
 ) -> None:
     """Print the admin token of a new cluster, or a weaker token of an existing one."""
-    from graphtide.log.nats.accounts import accounts
+    from graphtide.log.nats.accounts import accounts_file
     from graphtide.protocol.certificates import new_admin_token
 
     if role is None and not nats_accounts:
@@ -49,8 +48,7 @@ def token(
     if role is not None:
         typer.echo(narrow(token, Role[role.upper()]))
     else:
-        for name, account in accounts(token).items():
-            typer.echo(f"{name}: {json.dumps(account, indent=2)}")
+        typer.echo(accounts_file(token))
 
 
 def node(

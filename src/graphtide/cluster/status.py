@@ -192,6 +192,8 @@ def _amiss(answers: Answers, roster: Roster) -> str | None:
         return amiss
     if answers.sequencer is None:
         return "an active sequencer"
+    if answers.sequencer.lacking:
+        return answers.sequencer.lacking
     if looping := set(answers.sequencer.crash_looping) - roster.excused:
         return f"{min(looping)}, which is in a crash loop"
     if answers.topology is None:

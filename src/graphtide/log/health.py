@@ -81,6 +81,7 @@ class LogHealth:
     def __init__(self) -> None:
         self.is_known = False  # whether there has been a verdict
         self.refusal: str | None = None  # why writes must be refused, if they must
+        self.lacking = ""  # what someone else's servers need before a write is safe
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
 
     def note(self, report: HealthReport, now_s: float) -> None:

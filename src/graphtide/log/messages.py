@@ -187,6 +187,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     crash_looping: tuple[str, ...] = ()  # nodes
     writers: int = 0  # that have lately tried to commit, and so share the log
     is_full: bool = False  # the log has no room, even for record batches that are never committed
+    lacking: str = ""  # what someone else's servers need before a write is safe
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):

@@ -77,6 +77,7 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     room: int = ANY_ROOM  # for additions
     reason: str = ""  # what holds writes back, or else what limits the room
     crash_looping: tuple[str, ...] = ()  # nodes
+    lacking: str = ""  # as in `Answer`
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -93,4 +94,5 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         answer.room,
         answer.reason,
         answer.crash_looping,
+        answer.lacking,
     )

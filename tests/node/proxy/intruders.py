@@ -3,16 +3,19 @@
 The headers and the fields of a login are all that the source of nats-server 2.15 names.
 """
 
+import asyncio
 import contextlib
 import itertools
 import json
+import secrets
 import socket
 from collections.abc import Iterator
 
 import msgspec
 
 from graphtide.log.messages import WRITERS_SUBJECT, Enquiry, encode_request
-from graphtide.log.nats.connection import USERS
+from graphtide.log.nats.connection import USERS, Log
+from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import REGISTRY, SHARDS
 from graphtide.protocol.access import Address
 from graphtide.protocol.tokens import Role, narrow, password
@@ -126,3 +129,11 @@ def send(address: Address, attack: bytes) -> bytes:
         while b"PONG\r\n" not in heard and (piece := server.recv(1 << 16)):
             heard += piece
     return heard
+
+
+async def overhear(admin: Log, heard: list[Message]) -> None:
+    """Wait until `heard` has had all that was sent so far."""
+    subject = f"echo.{secrets.token_hex(4)}"
+    while not any(each.subject == subject for each in heard):
+        admin.publish(subject, b"")
+        await asyncio.sleep(0.1)

@@ -6,7 +6,6 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import pytest
 
 from graphtide.log.nats.connection import Log, NoAnswer, connect
@@ -14,12 +13,9 @@ from graphtide.log.nats.streams import SHARDS, Refused
 from graphtide.log.writer import LogWriter
 from graphtide.node.proxy.appends import GRANT_BYTES
 from graphtide.protocol.errors import InvalidInput, Overloaded
-from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
-from graphtide.protocol.updates import MAX_PADDING_BYTES, Op, Updates, check, encode
-from tests.log.helpers import found_cluster
+from tests.log.helpers import MOST_REMOVALS, WIDE, found_cluster, removals
 from tests.log.rig import LogCluster
-from tests.log.test_size_limits import MOST_REMOVALS, WIDE, removals
 
 
 @contextlib.asynccontextmanager

@@ -2,13 +2,12 @@
 
 import asyncio
 import contextlib
-import secrets
 from collections.abc import AsyncIterator, Iterator
 
 import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
-from graphtide.log.nats.connection import Log, address_of, connect
+from graphtide.log.nats.connection import address_of, connect
 from graphtide.log.nats.link import Message
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
@@ -17,7 +16,7 @@ from graphtide.protocol.tokens import Role, narrow
 from tests.log.helpers import SCHEMA, found_cluster, read_labels, record
 from tests.log.rig import LogCluster
 from tests.node.proxy import intruders
-from tests.node.proxy.intruders import MARK
+from tests.node.proxy.intruders import MARK, overhear
 
 ROLES = pytest.mark.parametrize(
     "role", [None, Role.READ, Role.WRITE], ids=["none", "read", "write"]
@@ -41,14 +40,6 @@ def addresses(cluster: LogCluster, offset: int = 0) -> list[Address]:
 
 def output(cluster: LogCluster) -> str:
     return "".join(path.read_text() for path in cluster.folder.glob("*.log"))
-
-
-async def overhear(admin: Log, heard: list[Message]) -> None:
-    """Wait until `heard` has had all that was sent so far."""
-    subject = f"echo.{secrets.token_hex(4)}"
-    while not any(each.subject == subject for each in heard):
-        admin.publish(subject, b"")
-        await asyncio.sleep(0.1)
 
 
 @contextlib.asynccontextmanager

@@ -85,6 +85,11 @@ class Admission:
         ]
         return tuple(nodes[:_MOST_NAMED])
 
+    @property
+    def lacking(self) -> str:
+        """As in `LogHealth`."""
+        return self._health.lacking
+
     def inherit(self, position: int, backlog_bytes: int, room: int, now_s: float) -> None:
         """Go on from what the last sequencer's last cut said."""
         if backlog_bytes:
@@ -123,7 +128,7 @@ class Admission:
         trimmed = stored_bytes if self.trimmed_bytes is None else self.trimmed_bytes
         if stored_bytes - trimmed > self._max_log_bytes:
             return "the log is full of batches that no snapshot covers"
-        return self._health.refusal
+        return f"the log needs {self.lacking}" if self.lacking else self._health.refusal
 
     def is_open(self, stored_bytes: int, now_s: float) -> bool:
         """Whether to accept writes now."""

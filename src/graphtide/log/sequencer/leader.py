@@ -263,6 +263,7 @@ class Leader:
             crash_looping=self._admission.crash_looping,
             writers=self._census.count(now_s),
             is_full=self._admission.why_full(self._stored_bytes) is not None,
+            lacking=self._admission.lacking,
         )
         answers = [
             (reply, answer(outcomes, usage=usage if enquires else None))

@@ -27,9 +27,11 @@ from graphtide.log.messages import (
     nonce_of,
 )
 from graphtide.log.named_writers import import_bookmarks
+from graphtide.log.nats.accounts import SYNC_USER
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import ORDER, SHARDS, Conflict
+from graphtide.log.nats.syncing import SyncCheck
 from graphtide.log.record_batches import additions_in, announced_location
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.admission import Admission
@@ -45,12 +47,14 @@ from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
+from graphtide.protocol.errors import Unauthorized
 from graphtide.snapshots.catalogue import safe_position
 
 TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldom collide
 
 _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
+_SYNC_CHECK_INTERVAL_S = 1.0
 _APPEND_PATIENCE_S = 0.2
 
 logger = logging.getLogger(__name__)
@@ -72,8 +76,7 @@ class Sequencer:
     async def run(self) -> None:
         """Never returns."""
         with watching_reports(self._log, self._on_report):
-            if self._config.has_disk_reports:
-                await self._knows_disks.wait()  # or it might admit writes to full disks
+            await self._knows_disks.wait()  # or it might admit writes that are not safe
             while True:
                 try:
                     await self._stand_by()
@@ -81,6 +84,18 @@ class Sequencer:
                 except Trimmed as error:
                     logger.info("%s: loading a checkpoint", error)
                     self._state = await load_state(self._log)
+
+    async def keep_checking_syncs(self) -> None:
+        """Beside someone else's servers, which send no reports, `run` needs this."""
+        config = self._config
+        system = Log(config.log_urls, config.token, SYNC_USER)
+        with contextlib.suppress(Unauthorized):  # the check then says what to do
+            await system.opened()
+        check = SyncCheck(self._log, system)
+        while True:
+            self._health.lacking = await check.lacking()
+            self._knows_disks.set()
+            await asyncio.sleep(_SYNC_CHECK_INTERVAL_S)
 
     async def _stand_by(self) -> None:
         """Keep the state up to date, until cuts stop coming, or come from an unfit node."""
@@ -245,7 +260,10 @@ async def _run(config: SequencerConfig) -> None:
     async with asyncio.TaskGroup() as tasks:
         if not config.has_disk_reports:  # with no server of its own, it can outlive the log
             tasks.create_task(end_with_cluster(log))
-        await Sequencer(log, config, await load_state(log)).run()
+        sequencer = Sequencer(log, config, await load_state(log))
+        if not config.has_disk_reports:
+            tasks.create_task(sequencer.keep_checking_syncs())
+        await sequencer.run()
 
 
 def main() -> None:
