@@ -38,7 +38,7 @@ class _JumpingSelector(selectors.SelectSelector):
         return []
 
 
-class _JumpingLoop(asyncio.SelectorEventLoop):
+class JumpingLoop(asyncio.SelectorEventLoop):
     def __init__(self) -> None:
         self._clock = _JumpingSelector()
         super().__init__(self._clock)
@@ -66,7 +66,7 @@ class Crowd:
         state = random.getstate()
         random.seed(self.seed)  # the writers draw from it
         try:
-            with asyncio.Runner(loop_factory=_JumpingLoop) as runner:
+            with asyncio.Runner(loop_factory=JumpingLoop) as runner:
                 return runner.run(self._write())
         finally:
             random.setstate(state)

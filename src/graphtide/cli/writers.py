@@ -1,13 +1,14 @@
 """The commands that list and forget the names of writers."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from typing import Annotated, TypeVar
 
 import typer
 
 from graphtide.cli import options as shared
-from graphtide.log.named_writers import forget_writers, list_writers
+from graphtide.log.named_writers import forget_writers, forgotten_among, list_writers
 from graphtide.log.nats.connection import Log
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import InvalidInput, Unavailable
@@ -64,6 +65,8 @@ def forget(
 
     async def forget_chosen(connection: Log) -> int:
         idle_s = {each.name: each.idle_s for each in await list_writers(connection)}
+        if erase and (gone := set(names or ()) - idle_s.keys()):
+            idle_s |= dict.fromkeys(await forgotten_among(connection, gone), math.inf)
         if unknown := set(names or ()) - idle_s.keys():
             raise InvalidInput(f"there is no writer named {min(unknown)!r}")
         chosen = [name for name in set(names or idle_s) if idle_s[name] >= 3600 * (idle_hours or 0)]

@@ -11,7 +11,7 @@ import asyncio
 import logging
 import time
 
-from graphtide.log.messages import Enquiry, Identity, Verdict, Withdraw
+from graphtide.log.messages import Enquiry, Identity, Verdict
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.nats.connection import Log
 from graphtide.log.sequencer_client import ask_until_answered
@@ -58,6 +58,9 @@ class Sender:
                 return answer.room
             logger.warning("waiting for room: %s", answer.reason)
             await asyncio.sleep(_ROOM_PAUSE_S)
+
+    async def withdraw(self, identity: Identity) -> Verdict:
+        return await self._writer.withdraw(identity)
 
     async def write(
         self, record: bytes, writer: str | None = None, sequence: int | None = None
@@ -126,6 +129,4 @@ class BookmarkedWriter:
         self._bookmark = bookmark
 
     async def _withdraw(self, sequence: int) -> Verdict:
-        request = Withdraw(Identity(self._name, sequence))
-        [outcome] = (await ask_until_answered(self._sender.log, request)).outcomes
-        return outcome.verdict
+        return await self._sender.withdraw(Identity(self._name, sequence))

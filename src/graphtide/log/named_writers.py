@@ -6,7 +6,7 @@ forgotten with the name. In format 1 bookmarks were registry keys, which a new l
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from graphtide.log.messages import (
@@ -20,6 +20,7 @@ from graphtide.log.messages import (
 from graphtide.log.nats.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.checkpoints import read_state
+from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import TOO_MANY_NAMES
@@ -74,12 +75,23 @@ class NamedWriter(NamedTuple):
 
 
 async def list_writers(log: Log) -> list[NamedWriter]:
-    """In order of name. It reads the log, so that a long list does not hold up the sequencer."""
-    state = await read_state(log, (await ask_until_answered(log, Enquiry())).clock_ms)
+    """In order of name."""
+    state = await _current_state(log)
     return sorted(
         NamedWriter(name, writer.highest_sequence, (state.clock_ms - writer.active_ms) / 1000)
         for name, writer in state.named_writers()
     )
+
+
+async def forgotten_among(log: Log, names: Iterable[str]) -> set[str]:
+    """Those that have a tombstone."""
+    tombstones = (await _current_state(log)).tombstones
+    return {name for name in names if tombstones.highest_sequence(name) >= 0}
+
+
+async def _current_state(log: Log) -> SequencerState:
+    """It reads the log, so that a long list of writers does not hold up the sequencer."""
+    return await read_state(log, (await ask_until_answered(log, Enquiry())).clock_ms)
 
 
 async def forget_writers(log: Log, names: Sequence[str], *, erase: bool = False) -> None:

@@ -3,19 +3,19 @@
 Writes that overlap share a record batch and a commit, but each has its own identity, outcome and
 retries. Every step may be repeated, since the sequencer applies an identity at most once.
 `Overloaded` is raised only if nothing was sent under a new identity, or once the sequencer has
-recorded that no commit sent so far, by any process, may apply it.
+recorded that no call begun so far, in any process, may apply it.
 """
 
 import asyncio
 import contextlib
 import functools
-import itertools
 import logging
-import math
 import operator
 import secrets
+from collections.abc import Callable
 from dataclasses import dataclass
 
+from graphtide.log.clock import LogClock
 from graphtide.log.flow_control import Cadence, CongestionWindow, stretched_hold_s
 from graphtide.log.messages import (
     ANY_ROOM,
@@ -35,6 +35,7 @@ from graphtide.log.messages import (
 )
 from graphtide.log.nats.connection import Log, NoAnswer, Patience, happens_within
 from graphtide.log.nats.streams import PATIENCE_S
+from graphtide.log.open_writes import OpenWrites, Turns
 from graphtide.log.record_batches import Uploader
 from graphtide.log.sequencer.state import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.sequencer_client import ask
@@ -50,6 +51,7 @@ TOO_MANY_NAMES = (
     "writes, or make room with `graphtide writers forget`"
 )
 
+_ALREADY_REFUSED = "another attempt of this write was refused; none was applied: try later"
 _ENQUIRY_INTERVAL_S = 0.05
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
@@ -63,8 +65,7 @@ class _Gate:
     """
 
     def __init__(self, log: Log, window: CongestionWindow) -> None:
-        self.clock_ms = 0  # the log's, as last heard
-        self.heard_s = -math.inf  # when that was, by the event loop's
+        self.clock = LogClock()
         self.hold_s = 0.0
         self._window = window
         self._room = ANY_ROOM
@@ -75,6 +76,12 @@ class _Gate:
         self._told_to_wait = False
         self._is_enquiring = False
         self._patience = Patience(PATIENCE_S)
+
+    @property
+    def knows_the_time(self) -> bool:
+        """Whether the log's clock was heard lately enough to name a session after it."""
+        latest_ms = self.clock.latest_ms(asyncio.get_running_loop().time())
+        return latest_ms - self.clock.heard_ms < SESSION_MS / 4
 
     async def ask(self, request: Request) -> Answer | None:
         """One attempt, with None for no answer."""
@@ -95,7 +102,7 @@ class _Gate:
         self._patience.note_answer(loop.time() - asked_s)
         self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s)
         self._window.note_sequencer(loop.time() - asked_s, answer.writers)
-        self.clock_ms, self.heard_s = max(self.clock_ms, answer.clock_ms), loop.time()
+        self.clock.note(answer.clock_ms, asked_s, loop.time())
         self._room, self._reason = answer.room, answer.reason or self._reason
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait = True
@@ -110,7 +117,7 @@ class _Gate:
         group = self._commits.get(location)
         if group is None or not group.is_open:
             commit = functools.partial(
-                Commit, location, seen_ms=self.clock_ms, is_streamed=is_streamed
+                Commit, location, seen_ms=self.clock.heard_ms, is_streamed=is_streamed
             )
             group = self._commits[location] = Group(lambda own: self.ask(commit(own.close())), 0)
             asyncio.get_running_loop().call_soon(self._commits.pop, location, None)
@@ -120,6 +127,8 @@ class _Gate:
     async def opens(self, write: "_Write") -> bool:
         """Wait until writes are accepted. False if `write` has been held back for too long."""
         loop = asyncio.get_running_loop()
+        if not self.knows_the_time:
+            self._open.clear()
         while not self._open.is_set() or self._lacks_room(write):
             if not self._is_enquiring:
                 await self._enquire()
@@ -156,21 +165,33 @@ class _Gate:
 
 
 class _Session:
-    """Gives out automatic identities, under a new name whenever the old one might expire."""
+    """Gives out automatic identities that can be repeated for `SESSION_MS` after their call.
 
-    def __init__(self) -> None:
+    It takes a new name before the old one could expire too soon, or outrun an unsettled write.
+    """
+
+    def __init__(self, new_name: Callable[[int], str]) -> None:
+        self._new_name = new_name
         self._name = ""
-        self._used_ms = 0
-        self._sequences = itertools.count()
+        self._used_ms = 0  # the sequencer counts it as active since then, or later
+        self._writes = OpenWrites()
 
-    def next_identity(self, clock_ms: int) -> Identity:
-        if not self._name or clock_ms - self._used_ms > SESSION_MS // 2:
-            self._name, self._used_ms = session_name(clock_ms), clock_ms
-        return Identity(self._name, next(self._sequences))
+    def next_identity(self, clock_ms: int, latest_ms: float) -> Identity:
+        """The log's time is between the two."""
+        is_old = latest_ms - self._used_ms > SESSION_MS / 2
+        if not self._name or is_old or self._writes.may_outrun(self._writes.next):
+            self._name, self._used_ms = self._new_name(clock_ms), clock_ms
+            self._writes = OpenWrites()
+        return Identity(self._name, self._writes.open())
 
-    def note_applied(self, identity: Identity, clock_ms: int) -> None:
+    def settle(self, identity: Identity) -> None:
+        """Nobody will need to repeat it."""
         if identity.writer == self._name:
-            self._used_ms = clock_ms
+            self._writes.settle(identity.sequence)
+
+    def note_applied(self, identity: Identity, since_ms: int) -> None:
+        if identity.writer == self._name:
+            self._used_ms = max(self._used_ms, since_ms)
 
     def note_forgotten(self, identity: Identity) -> None:
         """A session can expire early, when there are very many."""
@@ -185,7 +206,10 @@ class _Write:
     is_automatic: bool
     identity: Identity | None  # an automatic one is chosen just before the first commit
     refuse_at_s: float  # if it is still being held back
+    began_s: float
+    began_ms: int  # the log's clock was at least this then
     may_be_applied: bool = False  # by this call
+    has_met_a_refusal: bool = False  # of another call, which may have ended before this one began
     reason: str = "the cluster is behind"  # if it is refused
 
     @functools.cached_property
@@ -202,33 +226,51 @@ class LogWriter:
         self._uploader = Uploader(log, window)
         self._cadence = Cadence()
         self._pending_bytes = 0
-        self._session = _Session()
-        self._retry_session = _Session()  # apart, so that later writes do not outdate its sequences
-        name = f"retry-{secrets.token_hex(8)}"
-        self._named_retries = (Identity(name, sequence) for sequence in itertools.count())
+        self._turns = Turns()
+        self._session = _Session(session_name)
+        # For when the log's time is not known. Its names are ordinary ones, which do not expire.
+        self._timeless = _Session(lambda _: f"retry-{secrets.token_hex(8)}")
 
     async def write(
-        self, record: bytes, writer: str | None, sequence: int | None, timeout_s: float
+        self,
+        record: bytes,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        began_s: float | None = None,
     ) -> int:
         """Save an encoded batch, and return its position.
 
+        `began_s`, by the event loop's clock, is for a call that was made elsewhere, and earlier.
         Raises `InvalidInput`, `Overloaded` or `OutcomeUnknown`.
         """
         named = identity_of(writer, sequence)
         now = asyncio.get_running_loop().time
-        deadline_s = now() + timeout_s
-        is_streamed = self._cadence.begin(now(), self._gate.hold_s > 0)
-        write = _Write(record, is_streamed, named is None, named, deadline_s - _WITHDRAWAL_S)
+        deadline_s, began_s = now() + timeout_s, now() if began_s is None else began_s
+        write = _Write(
+            record,
+            is_streamed=self._cadence.begin(now(), self._gate.hold_s > 0),
+            is_automatic=named is None,
+            identity=named,
+            refuse_at_s=deadline_s - _WITHDRAWAL_S,
+            began_s=began_s,
+            began_ms=self._gate.clock.earliest_ms(began_s),
+        )
         self._pending_bytes += len(record)
         try:
             async with asyncio.timeout_at(deadline_s):
-                return await self._save(write)
+                return await self._save_in_turn(write)
         except TimeoutError:
-            identity = write.identity or self._unused_identity(now())
-            raise OutcomeUnknown(identity.writer, identity.sequence) from None
+            raise self._give_up(write) from None
         finally:
+            if write.is_automatic and write.identity:
+                self._session.settle(write.identity)
             self._pending_bytes -= len(record)
             self._cadence.end(now())
+
+    async def withdraw(self, identity: Identity) -> Verdict:
+        """Unless it has been applied, no call begun so far will apply it. Waits without limit."""
+        return (await self._insist(Withdraw(identity))).verdict
 
     async def mark_audit(self, stripe: int, stripes: int, timeout_s: float = 30.0) -> int:
         """Put an audit mark in the log, and return its position. Raises `Unavailable`."""
@@ -237,9 +279,15 @@ class LogWriter:
                 return (await self._insist(Mark(stripe, stripes))).position
         raise Unavailable("the sequencer does not answer")
 
-    async def _save(self, write: _Write) -> int:
+    async def _save_in_turn(self, write: _Write) -> int:
         if self._pending_bytes > MAX_PENDING_BYTES:
-            return await self._withdraw(write)
+            return await self._refuse(write)
+        if write.identity is None:
+            return await self._save(write)
+        async with self._turns.take(write.identity.writer):
+            return await self._save(write)
+
+    async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
         while await self._gate.opens(write):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
@@ -249,24 +297,35 @@ class LogWriter:
                 write.reason = str(refusal)
             if stored is None:
                 break
+            if not self._gate.knows_the_time:  # storing it took that long
+                continue
             location, slot = stored
-            identity = write.identity or self._session.next_identity(self._gate.clock_ms)
-            write.identity = identity
-            outcome = await self._gate.commit(location, Claim(slot, identity), write.is_streamed)
+            claim = self._claim(write, slot)
+            outcome = await self._gate.commit(location, claim, write.is_streamed)
             if outcome is None:
                 write.may_be_applied = True
             elif outcome.verdict is Verdict.MISSING:
                 stored = None
             elif outcome.verdict is Verdict.DONE:
-                self._session.note_applied(identity, self._gate.clock_ms)
+                if write.is_automatic:  # a repeat may have found an old position
+                    self._session.note_applied(claim.identity, write.began_ms)
                 return outcome.position
             elif outcome.verdict is Verdict.FORGOTTEN:
-                self._recover_from_forgetting(write, identity)
+                self._recover_from_forgetting(write, claim.identity)
             elif outcome.verdict is Verdict.NO_ROOM:
-                return await self._withdraw(write, TOO_MANY_NAMES)
-        return await self._withdraw(write)
+                return await self._refuse(write, TOO_MANY_NAMES)
+            elif outcome.verdict is Verdict.WITHDRAWN:
+                if write.has_met_a_refusal:
+                    return await self._refuse(write, _ALREADY_REFUSED)
+                write.has_met_a_refusal = True  # this answer's clock dates the next claim better
+        return await self._refuse(write)
 
-    async def _withdraw(self, write: _Write, reason: str | None = None) -> int:
+    def _claim(self, write: _Write, slot: int) -> Claim:
+        write.began_ms = max(write.began_ms, self._gate.clock.earliest_ms(write.began_s))
+        write.identity = write.identity or self._new_identity()
+        return Claim(slot, write.identity, None if write.is_automatic else write.began_ms)
+
+    async def _refuse(self, write: _Write, reason: str | None = None) -> int:
         """Refuse the write, unless it turns out to have been applied."""
         if write.identity:
             outcome = await self._insist(Withdraw(write.identity))
@@ -281,17 +340,22 @@ class LogWriter:
             if answer := await self._gate.ask(request):
                 return answer.outcomes[0]
 
-    def _unused_identity(self, now_s: float) -> Identity:
-        """To repeat a write with that was never committed. A session needs the log's time."""
-        if now_s - self._gate.heard_s < SESSION_MS / 1000 / 4:
-            return self._retry_session.next_identity(self._gate.clock_ms)
-        return next(self._named_retries)
+    def _new_identity(self) -> Identity:
+        if not self._gate.knows_the_time:
+            return self._timeless.next_identity(0, 0)
+        clock, now_s = self._gate.clock, asyncio.get_running_loop().time()
+        return self._session.next_identity(clock.heard_ms, clock.latest_ms(now_s))
+
+    def _give_up(self, write: _Write) -> OutcomeUnknown:
+        """Hand the write's identity over to the caller. It is never settled, so it is kept."""
+        identity, write.identity = write.identity or self._new_identity(), None
+        return OutcomeUnknown(identity.writer, identity.sequence)
 
     def _recover_from_forgetting(self, write: _Write, identity: Identity) -> None:
         """Go on under a new identity if that is certainly safe, and otherwise raise."""
         self._session.note_forgotten(identity)
         if write.may_be_applied:
-            raise OutcomeUnknown(identity.writer, identity.sequence)
+            raise self._give_up(write)
         if not write.is_automatic:
             raise InvalidInput(
                 f"sequence {identity.sequence} of writer {identity.writer!r} is too old to tell "

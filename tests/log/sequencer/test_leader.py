@@ -250,15 +250,31 @@ def test_a_commit_that_overtakes_its_announcement_waits_for_it_but_not_for_ever(
     assert verdicts(step(leader, ANNOUNCEMENT_WAIT_S)) == [Verdict.MISSING]
 
 
-def test_a_crowd_is_counted_though_nothing_is_saved_and_its_announcements_may_be_later():
-    leader = new_leader([])
+def commit_unannounced_crowd(leader):
     for writer in range(20):
         claims = [Claim(0, Identity(str(writer), 0))]
-        leader.receive("r", Commit(Location(0, 1 + writer, 1, 100), claims, 0), 0)
-    assert verdicts(step(leader, ANNOUNCEMENT_WAIT_S)) == []
+        leader.receive("r", Commit(Location(0, 100 + writer, 1, 100), claims, 0), 0)
+
+
+def test_a_crowd_is_counted_though_nothing_is_saved_and_its_announcements_may_be_later():
+    leader = new_leader([])
+    commit_unannounced_crowd(leader)
+    for tenth in range(int(CROWDED_WAIT_S * 10)):  # in which the shard announces earlier records
+        leader.note_stored(Location(0, 1 + tenth, 1, 100), tenth / 10)
+        assert verdicts(step(leader, tenth / 10)) == []
     proposal = step(leader, CROWDED_WAIT_S)
     assert verdicts(proposal) == [Verdict.MISSING] * 20
     assert {answer.writers for _, answer in proposal.answers} == {20}
+
+
+@pytest.mark.parametrize(("is_new_term", "wait_s"), [(True, ANNOUNCEMENT_WAIT_S), (False, 0.5)])
+def test_a_crowd_does_not_wait_long_for_a_shard_that_announces_nothing(is_new_term, wait_s):
+    leader = new_leader([])
+    if not is_new_term:
+        leader.note_stored(Location(0, 1, 1, 100), 0)
+    commit_unannounced_crowd(leader)
+    assert verdicts(step(leader, wait_s - 0.01)) == []
+    assert verdicts(step(leader, wait_s)) == [Verdict.MISSING] * 20
 
 
 def test_the_backlog_of_an_outage_outlives_its_sequencer_until_it_is_applied():

@@ -188,6 +188,20 @@ def test_a_forgotten_writer_may_go_on_but_not_back_unless_it_was_erased():
     assert state.has_forgotten(Identity("forgotten", 5))
 
 
+def test_erasing_a_name_removes_its_earlier_tombstone_and_no_other():
+    state, names = SequencerState([0]), ["back", "gone", "other"]
+    extend(state, [Identity(name, 5) for name in names])
+    extend(state, forgotten=[Forget(name, erase=False) for name in names])
+    extend(state, [Identity("back", 6)])
+    extend(state, forgotten=[Forget(name, erase=True) for name in ("back", "gone")])
+    assert [state.has_forgotten(Identity(name, 0)) for name in names] == [False, False, True]
+
+
+def test_a_session_that_format_4_dropped_after_an_hour_is_not_taken_for_new():
+    checkpoint = msgspec.msgpack.encode({"floors": [0], "clock_ms": 3 * SESSION_MS // 2})
+    assert decode_state(bytes([4]) + checkpoint).has_forgotten(Identity(session_name(1), 0))
+
+
 def test_a_session_that_could_never_expire_is_not_begun():
     assert SequencerState([0]).has_forgotten(Identity(session_name(10**15), 0))
 
@@ -208,5 +222,5 @@ def test_a_checkpoint_from_before_the_limits_is_read():
     writers = {"late": writer(SESSION_MS), session_name(0): writer(1)}
     state = decode_state(msgspec.msgpack.encode({"floors": [0], "active_writers": writers}))
     assert (state.names, state.sessions, state.runs) == (1, 1, 2)
-    extend(state, after_ms=SESSION_MS + 2)
+    extend(state, after_ms=2 * SESSION_MS + 2)
     assert (state.position_of(Identity("late", 7)), state.sessions) == (1, 0)

@@ -65,6 +65,17 @@ def test_a_name_past_the_limit_is_refused_until_an_admin_forgets_another(cluster
     run(cluster, scenario)
 
 
+def test_a_name_that_was_forgotten_can_still_be_erased(cluster):
+    async def scenario(log):
+        first = await LogWriter(log).write(record(1), "twice", 7, 60)
+        assert "Forgot 1 name." in await command(cluster, "forget", "twice")
+        assert "no writer named 'typo'" in await command(cluster, "forget", "--erase", "typo")
+        assert "Forgot 1 name." in await command(cluster, "forget", "--erase", "twice")
+        assert await LogWriter(log).write(record(2), "twice", 0, 60) > first
+
+    run(cluster, scenario)
+
+
 def test_a_client_whose_session_expired_early_begins_another(cluster, monkeypatch):
     monkeypatch.setattr(state, "MAX_SESSIONS", 2)
 

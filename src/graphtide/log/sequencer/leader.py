@@ -11,6 +11,7 @@ batch at most once. So what workers have to replay is never more than what admis
 """
 
 import functools
+import math
 import secrets
 from collections import deque
 from collections.abc import Sequence
@@ -22,6 +23,7 @@ from graphtide.log.flow_control import FEW_WRITERS, Census, Crowd
 from graphtide.log.messages import (
     HEARTBEAT_S,
     Answer,
+    Claim,
     Commit,
     Cut,
     Enquiry,
@@ -46,7 +48,8 @@ from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 
 STORED_LIFE_S = 15.0  # after which an uncommitted record batch may be trimmed
 ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large record batch
-CROWDED_WAIT_S = 2.0  # instead, among many writers, whose next ones soon show that it was lost
+CROWDED_WAIT_S = 2.0  # instead, among many writers, while it may be queued behind others
+SILENCE_S = 0.5  # a shard that has announced nothing for so long has no such queue
 MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
@@ -73,13 +76,14 @@ class _Uncommitted:
     """The record batches of one shard that may yet be committed."""
 
     def __init__(self, trim_offset: int) -> None:
+        self.announced_s = -math.inf  # when it last did, in this term
         self._next_offset = trim_offset
         self._record_batches: dict[int, _Stored] = {}  # by offset, in rising order
 
     def add(self, location: Location, now_s: float, additions: Sequence[int]) -> None:
         if location.offset >= self._next_offset:
             self._record_batches[location.offset] = _Stored(location, now_s, additions)
-            self._next_offset = location.offset + 1
+            self._next_offset, self.announced_s = location.offset + 1, now_s
 
     def may_yet_come(self, location: Location) -> bool:
         return location.offset >= self._next_offset
@@ -315,11 +319,13 @@ class Leader:
 
     def _is_early(self, queued: _Queued, now_s: float) -> bool:
         request, waited_s = queued.request, now_s - queued.arrived_s
-        wait_s = CROWDED_WAIT_S if self._census.count(now_s) > FEW_WRITERS else ANNOUNCEMENT_WAIT_S
-        if not isinstance(request, Commit) or waited_s >= wait_s:
+        if not isinstance(request, Commit) or request.location.shard >= len(self._shards):
             return False
-        shard = request.location.shard
-        return shard < len(self._shards) and self._shards[shard].may_yet_come(request.location)
+        shard = self._shards[request.location.shard]
+        is_crowded = self._census.count(now_s) > FEW_WRITERS
+        may_be_queued = is_crowded and now_s - shard.announced_s < SILENCE_S
+        wait_s = CROWDED_WAIT_S if may_be_queued else ANNOUNCEMENT_WAIT_S
+        return waited_s < wait_s and shard.may_yet_come(request.location)
 
     def _decide(self, request: _Decidable, draft: _Draft) -> list[Outcome]:
         if isinstance(request, Commit):
@@ -349,6 +355,8 @@ class Leader:
             identity, additions = claim.identity, additions_by_slot.get(claim.slot, 0)
             if outcome := self._recall(identity, draft):
                 outcomes.append(outcome)
+            elif self._may_predate_a_refusal(claim):
+                outcomes.append(Outcome(Verdict.WITHDRAWN))
             elif identity in draft.withdrawn or self._state.is_outdated(identity, commit.seen_ms):
                 outcomes.append(Outcome(Verdict.AGAIN))
             elif not self._has_room_for(identity.writer, draft):
@@ -365,6 +373,11 @@ class Leader:
         if slots:
             draft.placements.append(Placement(commit.location, slots))
         return outcomes
+
+    def _may_predate_a_refusal(self, claim: Claim) -> bool:
+        """Then some caller may have been told that no attempt of this write will be applied."""
+        began_ms = claim.began_ms
+        return began_ms is not None and began_ms < self._state.withdrawn_at_ms(claim.identity)
 
     def _has_room_for(self, writer: str, draft: _Draft) -> bool:
         return writer in draft.new_names or self._state.has_room_for(writer, len(draft.new_names))

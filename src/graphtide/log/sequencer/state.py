@@ -23,6 +23,8 @@ from graphtide.log.sequencer.tombstones import Tombstones
 from graphtide.protocol.formats import with_log_format, without_log_format
 
 SESSION_PREFIX = "~"
+# For so long after its call has ended, an automatic pair can be repeated. A session is kept twice
+# as long after its last write, since a pair is chosen later than that, and its call takes time.
 SESSION_MS = 3_600_000
 COMMIT_LIFE_MS = 10_000
 MAX_NAMES = 100_000  # then new ones are refused
@@ -32,6 +34,7 @@ MAX_WITHDRAWALS = 100_000  # then one time stands for them all, and outdates all
 RECENT_WRITES = 8192  # remembered of each writer, at least
 IDLE_WRITES = 64  # remembered of a named writer that has been idle for `SESSION_MS`
 
+_LAST_FORMAT_OF_SHORT_SESSIONS = 4  # which dropped them after `SESSION_MS`
 _SWEEP_MS = 10_000
 _BYTES_PER_CUT = 200  # in the order stream, roughly
 _BYTES_PER_ENTRY = 60
@@ -132,7 +135,7 @@ class SequencerState(msgspec.Struct):
     sessions: int = 0  # how many of the active writers are automatic
     runs: int = 0  # of all writers
     withdrawals: int = 0  # at least as many as are in `withdrawn_ms`
-    all_withdrawn_ms: int = 0  # when there last were too many to keep
+    all_withdrawn_ms: int = 0  # the time of the newest that was dropped, for its age or for room
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -186,17 +189,20 @@ class SequencerState(msgspec.Struct):
         if start_ms is None:
             return identity.sequence <= self.tombstones.highest_sequence(identity.writer)
         # No client makes a name from the future, and such a session could not be expired.
-        oldest_ms = max(self.clock_ms - SESSION_MS, self.sessions_from_ms)
-        return not oldest_ms <= start_ms <= self.clock_ms
+        return not self._oldest_session_ms() <= start_ms <= self.clock_ms
 
     def bookmark_of(self, name: str) -> bytes:
         writer = self._writer(name)
         return writer.bookmark if writer else b""
 
+    def withdrawn_at_ms(self, identity: Identity) -> int:
+        """The write has not been withdrawn later than this."""
+        withdrawn_ms = self.withdrawn_ms.get(identity.writer, {}).get(identity.sequence, 0)
+        return max(withdrawn_ms, self.all_withdrawn_ms)
+
     def is_outdated(self, identity: Identity, seen_ms: int) -> bool:
         """Whether a commit, sent knowing of the time `seen_ms`, may predate a withdrawal."""
-        withdrawn_ms = self.withdrawn_ms.get(identity.writer, {}).get(identity.sequence, 0)
-        return seen_ms < max(withdrawn_ms, self.all_withdrawn_ms, self.clock_ms - COMMIT_LIFE_MS)
+        return seen_ms < max(self.withdrawn_at_ms(identity), self.clock_ms - COMMIT_LIFE_MS)
 
     def apply(self, cut: Cut | None) -> None:
         """Take in the next record of the order stream: a cut, or None for garbage."""
@@ -226,10 +232,15 @@ class SequencerState(msgspec.Struct):
             self._forget(cut.forgotten)
         if cut.sessions_from_ms:
             self.sessions_from_ms = max(self.sessions_from_ms, cut.sessions_from_ms)
-            self._retire_writers(cut.sessions_from_ms)
+            self._drop_sessions(cut.sessions_from_ms)
         if sweep_is_due:
-            self._retire_writers(self.clock_ms - SESSION_MS)
+            self._drop_sessions(self.clock_ms - 2 * SESSION_MS)
+            self._set_idle_names_aside()
             self._drop_withdrawals()
+
+    def _oldest_session_ms(self) -> int:
+        """A session that began earlier, and is not remembered, may have been dropped."""
+        return max(self.clock_ms - 2 * SESSION_MS, self.sessions_from_ms)
 
     def _writer(self, name: str) -> Writer | None:
         return self.active_writers.get(name) or self.idle_writers.get(name)
@@ -266,23 +277,30 @@ class SequencerState(msgspec.Struct):
         for request in requests:
             if not is_session(request.writer) and (writer := self._pop(request.writer)):
                 self.runs -= len(writer.counts)
-                if not request.erase:
-                    highest[request.writer] = writer.highest_sequence
+                highest[request.writer] = writer.highest_sequence
         if highest:
             self.tombstones.add(highest)
+        if erased := [request.writer for request in requests if request.erase]:
+            self.tombstones.remove(erased)
 
-    def _retire_writers(self, before_ms: int) -> None:
-        """Of those not active since then, drop the sessions, and set aside the long idle names."""
-        unused = takewhile(lambda item: item[1].active_ms < before_ms, self.active_writers.items())
-        for name, writer in list(unused):
-            start_ms = session_start_ms(name)
-            if start_ms is None and writer.active_ms < self.clock_ms - SESSION_MS:
+    def _unused_since(self, since_ms: int) -> list[tuple[str, Writer]]:
+        return list(
+            takewhile(lambda item: item[1].active_ms < since_ms, self.active_writers.items())
+        )
+
+    def _drop_sessions(self, before_ms: int) -> None:
+        """A session goes only once its name alone shows `has_forgotten` that it is over."""
+        for name, writer in self._unused_since(before_ms):
+            if (start_ms := session_start_ms(name)) is not None and start_ms < before_ms:
+                del self.active_writers[name]
+                self.runs -= len(writer.counts)
+                self.sessions -= 1
+
+    def _set_idle_names_aside(self) -> None:
+        for name, writer in self._unused_since(self.clock_ms - SESSION_MS):
+            if not is_session(name):
                 self._shorten(writer, IDLE_WRITES)
                 self.idle_writers[name] = self.active_writers.pop(name)
-            # A session goes only once its name alone shows `has_forgotten` that it is over.
-            elif start_ms is not None and start_ms < before_ms:
-                self.runs -= len(self.active_writers.pop(name).counts)
-                self.sessions -= 1
 
     def _note_withdrawals(self, cut: Cut) -> None:
         for identity in cut.withdrawn:
@@ -292,8 +310,12 @@ class SequencerState(msgspec.Struct):
             self.withdrawn_ms, self.withdrawals, self.all_withdrawn_ms = {}, 0, cut.clock_ms
 
     def _drop_withdrawals(self) -> None:
-        """A commit that these would have stopped is by now too old anyway."""
+        """Few calls last so long. One time then stands for all, and may refuse those needlessly."""
         oldest_ms = self.clock_ms - COMMIT_LIFE_MS
+        all_ms = chain.from_iterable(times.values() for times in self.withdrawn_ms.values())
+        self.all_withdrawn_ms = max(
+            [self.all_withdrawn_ms, *(at for at in all_ms if at <= oldest_ms)]
+        )
         self.withdrawn_ms = {
             writer: recent
             for writer, times in self.withdrawn_ms.items()
@@ -310,4 +332,7 @@ def encode_state(state: SequencerState) -> bytes:
 def decode_state(data: bytes) -> SequencerState:
     """The inverse of `encode_state`. Raises `UnknownFormat`."""
     body = without_log_format("the sequencer's checkpoint", data)
-    return msgspec.msgpack.decode(body, type=SequencerState, dec_hook=lambda _, raw: _numbers(raw))
+    state = msgspec.msgpack.decode(body, type=SequencerState, dec_hook=lambda _, raw: _numbers(raw))
+    if body == data or data[0] <= _LAST_FORMAT_OF_SHORT_SESSIONS:
+        state.sessions_from_ms = max(state.sessions_from_ms, state.clock_ms - SESSION_MS)
+    return state

@@ -2,7 +2,7 @@
 
 A tombstone holds a hash of the name, and the highest sequence that the writer had used. So a repeat
 of an old pair is still an error, and the writer can still go on with higher sequences. Names with
-the same hash share the higher of their sequences, which can refuse a write but never repeat one.
+the same 63-bit hash share one tombstone, with the higher of their sequences.
 """
 
 from bisect import bisect_left
@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from graphtide.log.messages import checksum
+from graphtide.protocol.arrays import Int64s
 
 MAX_TOMBSTONES = 2_000_000
 
@@ -34,12 +35,19 @@ class Tombstones(msgspec.Struct, array_like=True):
     def add(self, highest: dict[str, int]) -> None:
         """Takes each name's highest sequence. It copies both columns, so give it many at once."""
         added = np.array(sorted((checksum(name.encode()), at) for name, at in highest.items()))
-        hashes, sequences = (
-            np.frombuffer(each, np.int64) for each in (self.hashes, self.sequences)
-        )
+        hashes, sequences = self._columns()
         places = np.searchsorted(hashes, added[:, 0])
         hashes = np.insert(hashes, places, added[:, 0])
         sequences = np.insert(sequences, places, added[:, 1])
         firsts = np.flatnonzero(np.diff(hashes, prepend=-1))
         self.hashes = hashes[firsts].tobytes()
         self.sequences = np.maximum.reduceat(sequences, firsts).tobytes()
+
+    def remove(self, names: list[str]) -> None:
+        """Those that have none are ignored. It copies both columns too."""
+        hashes, sequences = self._columns()
+        is_kept = ~np.isin(hashes, [checksum(name.encode()) for name in names], kind="sort")
+        self.hashes, self.sequences = hashes[is_kept].tobytes(), sequences[is_kept].tobytes()
+
+    def _columns(self) -> tuple[Int64s, Int64s]:
+        return np.frombuffer(self.hashes, np.int64), np.frombuffer(self.sequences, np.int64)
