@@ -16,6 +16,7 @@ from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.tokens import password
 from tests.cluster.test_commands import DST, SRC, Expected, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, listening, processes_naming
+from tests.gateway.curl import Curl
 
 
 @pytest.fixture(scope="module")
@@ -71,6 +72,11 @@ def test_every_port_is_on_loopback_and_speaks_only_tls(folder: Path) -> None:
     for address in addresses:
         assert ipaddress.ip_address(address[0]).is_loopback
         assert eventually(lambda: shakes_hands(address))  # noqa: B023
+
+
+def test_the_gateway_speaks_no_older_tls_than_the_other_ports(folder: Path) -> None:
+    for version, status in ("1.3", 200), ("1.2", 0):
+        assert Curl(folder).get("/healthz", "--insecure", "--tls-max", version).status == status
 
 
 def test_no_secret_is_in_a_file_or_a_command_that_others_can_read(folder: Path) -> None:

@@ -1,11 +1,13 @@
 """Writes, reads, errors and promises over HTTP, on a real cluster."""
 
+import asyncio
 import json
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -18,10 +20,14 @@ import pytest
 import graphtide
 from graphtide import ReadResult, Updates
 from graphtide.client.read.min_positions import MinPositions
+from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.gateway import arrow_streams
-from graphtide.gateway.messages import ARROW, MAX_BODY_BYTES, MAX_JSON_IDS
+from graphtide.gateway.messages import ARROW, JSON, MAX_BODY_BYTES, MAX_JSON_IDS
 from graphtide.gateway.requests import LARGE_BODIES, SMALL_BODY_BYTES
+from graphtide.log.messages import Identity, Verdict
+from graphtide.log.nats.connection import connected
+from graphtide.log.writer import LogWriter
 from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually
 from tests.connectors.forms import as_lines, as_table
@@ -147,6 +153,9 @@ def test_every_path_but_the_probes_needs_a_token_that_is_strong_enough(curl: Cur
         ("/v1/write", {"updates": [{"src": 9e18, "dst": 2}]}, "got `float`"),
         ("/v1/write?writer=a", EDGE, "both a writer and a sequence"),
         ("/v1/write?writter=a&sequence=1", EDGE, "unknown field"),
+        ("/v1/write?writer=caf%E9&sequence=1", EDGE, "UTF-8"),
+        ("/v1/write?writer=a&sequence=9007199254740993.0", EDGE, "only the digits"),
+        ("/v1/read?at_least=1e0", {"ids": [1]}, "only the digits"),
         ("/v1/read", {"ids": [1] * (MAX_JSON_IDS + 1)}, "length <= 10000"),
         ("/v1/read?timeout=nan", {"ids": [1]}, "timeout"),
     ],
@@ -168,6 +177,14 @@ def test_bodies_and_headers_are_bounded(curl: Curl) -> None:
         stranger.sendall(b"GET / HTTP/1.1\r\nEndless: ")
         with pytest.raises(ConnectionError):
             stranger.sendall(b"x" * (64 << 20))
+
+
+def test_values_are_counted_before_they_are_decoded_and_a_body_is_not_echoed(curl: Curl) -> None:
+    zeros = b"[" + b"0," * (MAX_BODY_BYTES // 2 - 100) + b"0]"
+    features = b'{"updates": [{"op": 2, "src": 1, "features": %b}]}' % zeros
+    assert "too many" in curl.post("/v1/write", features).json["message"]
+    assert "too many" in curl.post("/v1/read", b'{"ids": %b}' % zeros).json["message"]
+    assert len(curl.post("/v1/read", {"x" * 1_000_000: 1}).body) < 10_000
 
 
 @contextmanager
@@ -236,6 +253,78 @@ def test_large_bodies_take_turns_and_small_ones_pass_them(curl: Curl) -> None:
         eventually(lambda: b"is busy" in curl.post("/v1/read?timeout=0.1", large).body)
         assert "embeddings" in read(curl)
     assert curl.post(f"/v1/read?{PATIENTLY}", large).status == 200
+
+
+def send(curl: Curl, path: str, body: object, over: HTTPConnection | None = None) -> HTTPConnection:
+    """Make a request, and leave its answer unread."""
+    caller = over or HTTPConnection(urlsplit(curl.url).netloc, timeout=PATIENCE_S)
+    headers = {"Authorization": f"Bearer {curl.tokens[Role.WRITE]}", "Content-Type": JSON}
+    caller.request("POST", path, json.dumps(body) if isinstance(body, dict) else body, headers)
+    return caller
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_reads_that_wait_hold_up_no_other_request(curl: Curl, is_chunked: bool) -> None:
+    def post(path: str, message: dict) -> HTTPConnection:
+        body = json.dumps(message).encode()
+        caller = send(curl, path, iter([body]) if is_chunked else body.ljust(SMALL_BODY_BYTES + 1))
+        return callers.enter_context(closing(caller))
+
+    def waiting() -> float:
+        return series(curl.get("/metrics").body)["gateway_reads",]
+
+    with ExitStack() as callers:
+        for _ in range(LARGE_BODIES):
+            post(f"/v1/read?at_least={2**62}&timeout=300", {"ids": [1]})
+        eventually(lambda: waiting() == LARGE_BODIES)
+        assert post("/v1/read", {"ids": [1]}).getresponse().status == 200
+        assert post("/v1/write", {"updates": []}).getresponse().status == 200
+    eventually(lambda: waiting() == 0)  # since their callers have hung up
+
+
+def withdraw(rig: Rig, writer: str) -> Verdict:
+    """What a gateway does before it answers 429. `WITHDRAWN` if sequence 1 has not been applied."""
+
+    async def ask() -> Verdict:
+        async with connected(resolve(rig.folder, None)) as log:
+            return await LogWriter(log).withdraw(Identity(writer, 1))
+
+    return asyncio.run(ask())
+
+
+@pytest.mark.parametrize("is_kept_alive", [False, True])
+def test_a_paused_gateway_does_not_apply_a_write_that_was_refused_meanwhile(
+    rig: Rig, curl: Curl, is_kept_alive: bool
+) -> None:
+    """The caller seems to be still there, as it does behind a proxy, and has time left."""
+    writer = f"paused-{is_kept_alive}"
+    path, nothing = f"/v1/write?writer={writer}&sequence=1&{PATIENTLY}", {"updates": []}
+    with closing(HTTPConnection(urlsplit(curl.url).netloc, timeout=PATIENCE_S)) as caller:
+        if is_kept_alive:
+            send(curl, "/v1/write", nothing, caller).getresponse().read()
+        with rig.paused("gateway"):
+            send(curl, path, nothing, caller)
+            assert withdraw(rig, writer) is Verdict.WITHDRAWN
+            time.sleep(0.5)  # so that the gateway cannot take the refusal for a later one
+        answer = caller.getresponse()
+        assert (answer.status, json.load(answer)["error"]) == (429, "Overloaded")
+        assert send(curl, path, nothing, caller).getresponse().status == 200  # a new attempt
+
+
+@pytest.mark.parametrize("has_hung_up", [False, True])
+def test_a_write_is_dropped_if_its_caller_is_gone_or_out_of_time(
+    rig: Rig, curl: Curl, has_hung_up: bool
+) -> None:
+    writer, timeout_s = f"gone-{has_hung_up}", PATIENCE_S if has_hung_up else 1
+    with ExitStack() as callers:
+        with rig.paused("gateway"):
+            path = f"/v1/write?writer={writer}&sequence=1&timeout={timeout_s}"
+            caller = callers.enter_context(closing(send(curl, path, {"updates": []})))
+            caller.close() if has_hung_up else time.sleep(1.5)
+        assert has_hung_up or caller.getresponse().status == 504
+    for _ in range(3):  # which leaves the first one time to be applied
+        assert curl.post(f"/v1/write?{PATIENTLY}", {"updates": []}).status == 200
+    assert withdraw(rig, writer) is Verdict.WITHDRAWN
 
 
 def test_a_fuzzer_finds_no_breach_of_the_document(rig: Rig, curl: Curl, tmp_path: Path) -> None:

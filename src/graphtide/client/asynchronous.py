@@ -79,13 +79,18 @@ class _Session:
         self._not_writing.set()
 
     async def write(
-        self, record: bytes, writer: str | None, sequence: int | None, timeout_s: float
+        self,
+        record: bytes,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        began_s: float | None,
     ) -> int:
         self.backlog.write_bytes += len(record)  # which is never empty
         self._not_writing.clear()
-        began_s = self.loop.time()
+        began_s = self.loop.time() if began_s is None else began_s
         try:
-            return await self._writer.write(record, writer, sequence, timeout_s)
+            return await self._writer.write(record, writer, sequence, timeout_s, began_s)
         except OutcomeUnknown as error:
             error.reason = self._log.error_since(began_s)
             raise
@@ -166,18 +171,34 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _write(
-        self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
+    def forward(
+        self,
+        batch: Batch,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        began_s: float | None,
     ) -> Call[int]:
+        """For gateways: `write` for a caller who began at `began_s`, by the event loop's clock."""
         if self._role < Role.WRITE:
             raise Unauthorized("a read token cannot write")
         require_little_padding(batch, self.schema)
-        return self._save(encode(batch), writer, sequence, timeout_s)
+        return self._save(encode(batch), writer, sequence, timeout_s, began_s)
+
+    def _write(
+        self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
+    ) -> Call[int]:
+        return self.forward(batch, writer, sequence, timeout_s, None)
 
     async def _save(
-        self, record: bytes, writer: str | None, sequence: int | None, timeout_s: float
+        self,
+        record: bytes,
+        writer: str | None,
+        sequence: int | None,
+        timeout_s: float,
+        began_s: float | None,
     ) -> int:
-        return await self._own_session().write(record, writer, sequence, timeout_s)
+        return await self._own_session().write(record, writer, sequence, timeout_s, began_s)
 
     async def _read(self, query: Query) -> ReadResult:
         session = self._own_session()

@@ -23,6 +23,7 @@ from graphtide.protocol.tokens import Role
 
 Endpoint = Callable[[Request], Awaitable[Response]]
 
+_MAX_MESSAGE_LENGTH = 2000  # one may quote the body, and is kept until the caller reads it
 _ERRORS: dict[type[Exception], tuple[int, ErrorName]] = {
     InvalidInput: (400, "InvalidInput"),
     Overloaded: (429, "Overloaded"),
@@ -112,7 +113,7 @@ def _watching_operations(watch: OperationsEndpoints) -> list[Operation]:
 
 async def _on_error(_: Request, error: Exception) -> Response:
     status, name = next(found for kind, found in _ERRORS.items() if isinstance(error, kind))
-    failure = Failure(name, str(error).encode(errors="replace").decode())
+    failure = Failure(name, str(error)[:_MAX_MESSAGE_LENGTH].encode(errors="replace").decode())
     if isinstance(error, OutcomeUnknown):
         failure.writer, failure.sequence = error.writer, str(error.sequence)
     response = json_response(failure, status)

@@ -1,19 +1,26 @@
 """The requests that write and read. A read is answered in its own form: JSON, or Arrow."""
 
+import asyncio
+from contextlib import AsyncExitStack
+from typing import Any
+
 import msgspec
 import numpy as np
 import pyarrow as pa
-from numpy.typing import ArrayLike
+from numpy.typing import NDArray
 from starlette.requests import Request
 from starlette.responses import Response
 
 from graphtide.client.read.bundle import ReadResult
 from graphtide.gateway import arrow_streams, requests
+from graphtide.gateway.arrivals import DOUBT_S
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.messages import (
     ARROW,
     JSON,
     MAX_ARROW_IDS,
+    MAX_JSON_IDS,
+    MAX_JSON_VALUES,
     ReadQuery,
     ReadRequest,
     Rows,
@@ -22,14 +29,18 @@ from graphtide.gateway.messages import (
     WriteRequest,
     Written,
 )
+from graphtide.gateway.requests import Deadline
+from graphtide.log.record_batches import ByteBudget
 from graphtide.protocol.access import LogLocation
 from graphtide.protocol.arrow import embedding_column, integers, updates_from_table
-from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.json_updates import Decimal, id_column, updates_from_objects
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import MAX_UPDATES, Updates
+from graphtide.protocol.updates import MAX_UPDATES, Updates, check
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
+SMALL_READ_BYTES = 128 << 10  # of ids and `seen`, which any read of `MAX_JSON_IDS` fits in
+LARGE_READS_BYTES = 32 << 20  # of all the others that wait for their rows
 
 
 def json_response(message: object, status: int = 200) -> Response:
@@ -39,25 +50,26 @@ def json_response(message: object, status: int = 200) -> Response:
 class DataEndpoints:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._bodies = requests.Bodies()
+        # Apart, so that writes which wait for the log hold up no read.
+        self._write_bodies, self._read_bodies = requests.Bodies(), requests.Bodies()
+        self._large_reads = ByteBudget(LARGE_READS_BYTES)
 
     async def write(self, request: Request) -> Response:
-        query, is_arrow = requests.query(request, WriteQuery), requests.is_arrow(request)
-        client = await self._backend.client(query.timeout)
-        async with self._bodies.receive(request, query.timeout) as body:
-            position = await client.write(
-                _updates(body, is_arrow, client.schema),
-                writer=None if query.writer is msgspec.UNSET else query.writer,
-                sequence=None if query.sequence is msgspec.UNSET else query.sequence,
-                timeout=query.timeout,
-            )
-        return json_response(Written(str(position)))
+        try:
+            return json_response(Written(str(await self._write(request))))
+        except Overloaded:
+            # Or a prompt repeat might seem to be older than this refusal, and be refused for it.
+            await asyncio.sleep(DOUBT_S)
+            raise
 
     async def read(self, request: Request) -> Response:
-        query = requests.query(request, ReadQuery)
-        answer = self._read_arrow if requests.is_arrow(request) else self._read_json
-        async with self._bodies.receive(request, query.timeout) as body:
-            return await answer(body, query)
+        query, is_arrow = requests.query(request, ReadQuery), requests.is_arrow(request)
+        deadline = Deadline.of(request, query.timeout)
+        async with AsyncExitStack() as held:
+            ids, seen = await self._receive_read(request, is_arrow, deadline, held)
+            reading = self._read(ids, seen, query, deadline)
+            found, seen = await requests.while_connected(request, reading)
+        return _arrow_rows(ids, found, seen) if is_arrow else _json_rows(found, seen)
 
     async def vertex(self, request: Request) -> Response:
         query = requests.query(request, ReadQuery)
@@ -65,7 +77,7 @@ class DataEndpoints:
             ids = id_column([msgspec.convert(request.path_params["id"], Decimal)])
         except msgspec.ValidationError as error:
             raise InvalidInput("an id is a whole number from 0 to 2^63 - 1") from error
-        found, _ = await self._read(ids, None, query)
+        found, _ = await self._read(ids, None, query, Deadline.of(request, query.timeout))
         position, stale = str(found.positions[0]), bool(found.stale[0])
         embedding = found.embeddings[0].tolist()
         return json_response(Vertex(str(ids[0]), position, stale, embedding, found.model))
@@ -73,38 +85,68 @@ class DataEndpoints:
     async def log(self, _: Request) -> Response:
         return json_response(LogLocation(self._backend.log_urls))
 
+    async def _write(self, request: Request) -> int:
+        query, is_arrow = requests.query(request, WriteQuery), requests.is_arrow(request)
+        writer = None if query.writer is msgspec.UNSET else query.writer
+        sequence = None if query.sequence is msgspec.UNSET else query.sequence
+        deadline = Deadline.of(request, query.timeout)
+        client = await self._backend.client(deadline.left_s)
+        async with self._write_bodies.receive(request, deadline) as body:
+            batch = check(_updates(body, is_arrow, client.schema), client.schema)
+            saving = client.forward(batch, writer, sequence, deadline.left_s, deadline.arrived_s)
+            return await requests.while_connected(request, saving)
+
+    async def _receive_read(
+        self, request: Request, is_arrow: bool, deadline: Deadline, held: AsyncExitStack
+    ) -> tuple[NDArray[Any], str | None]:
+        """Its ids and `seen`. Only they take room while it waits, and its body takes none."""
+        async with self._read_bodies.receive(request, deadline) as body:
+            ids, seen = _arrow_read(body) if is_arrow else _json_read(body)
+            if (size_bytes := 8 * len(ids) + len(seen or "")) > SMALL_READ_BYTES:
+                async with deadline.for_room():
+                    await self._large_reads.acquire(size_bytes)
+                held.callback(self._large_reads.release, size_bytes)
+        return ids, seen
+
     async def _read(
-        self, ids: ArrayLike, seen: str | None, query: ReadQuery
+        self, ids: NDArray[Any], seen: str | None, query: ReadQuery, deadline: Deadline
     ) -> tuple[ReadResult, str]:
         vertex_type = None if query.type is msgspec.UNSET else query.type
-        return await self._backend.read(ids, query.at_least, seen, query.timeout, vertex_type)
+        return await self._backend.read(ids, query.at_least, seen, deadline.left_s, vertex_type)
 
-    async def _read_json(self, body: bytes, query: ReadQuery) -> Response:
-        asked = requests.json(body, ReadRequest)
-        ids = id_column(asked.ids)
-        found, seen = await self._read(ids, asked.seen, query)
-        positions = list(map(str, found.positions.tolist()))
-        rows = Rows(positions, found.stale.tolist(), found.embeddings.tolist(), found.model, seen)
-        return json_response(rows)
 
-    async def _read_arrow(self, body: bytes, query: ReadQuery) -> Response:
-        asked = arrow_streams.decode(body, MAX_ARROW_IDS)
-        if "type" in asked.column_names:
-            raise InvalidInput("a read is of one type: give it as ?type=, and not as a column")
-        ids = integers(asked, "id", np.ones(len(asked), bool))
-        seen = (asked.schema.metadata or {}).get(SEEN_KEY)
-        found, seen = await self._read(ids, seen and seen.decode(errors="replace"), query)
-        columns = {
-            "id": ids.astype(np.int64),
-            "embedding": embedding_column(found.embeddings),
-            "position": found.positions,
-            "stale": found.stale,
-        }
-        table = pa.table(columns, metadata={SEEN_KEY: seen, MODEL_KEY: found.model})
-        return Response(arrow_streams.encode(table), media_type=ARROW)
+def _json_read(body: bytes) -> tuple[NDArray[Any], str | None]:
+    asked = requests.json(body, ReadRequest, max_values=2 * MAX_JSON_IDS)
+    return id_column(asked.ids), asked.seen
+
+
+def _arrow_read(body: bytes) -> tuple[NDArray[Any], str | None]:
+    asked = arrow_streams.decode(body, MAX_ARROW_IDS)
+    if "type" in asked.column_names:
+        raise InvalidInput("a read is of one type: give it as ?type=, and not as a column")
+    ids = integers(asked, "id", np.ones(len(asked), bool)).copy()  # or it would keep the body
+    seen = (asked.schema.metadata or {}).get(SEEN_KEY)
+    return ids, seen and seen.decode(errors="replace")
+
+
+def _json_rows(found: ReadResult, seen: str) -> Response:
+    positions = list(map(str, found.positions.tolist()))
+    rows = Rows(positions, found.stale.tolist(), found.embeddings.tolist(), found.model, seen)
+    return json_response(rows)
+
+
+def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
+    columns = {
+        "id": ids.astype(np.int64),
+        "embedding": embedding_column(found.embeddings),
+        "position": found.positions,
+        "stale": found.stale,
+    }
+    table = pa.table(columns, metadata={SEEN_KEY: seen, MODEL_KEY: found.model})
+    return Response(arrow_streams.encode(table), media_type=ARROW)
 
 
 def _updates(body: bytes, is_arrow: bool, schema: Schema) -> Updates:
     if is_arrow:
         return updates_from_table(arrow_streams.decode(body, MAX_UPDATES), schema)
-    return updates_from_objects(requests.json(body, WriteRequest).updates, schema)
+    return updates_from_objects(requests.json(body, WriteRequest, MAX_JSON_VALUES).updates, schema)

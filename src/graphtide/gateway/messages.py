@@ -15,6 +15,7 @@ JSON = "application/json"
 ARROW = "application/vnd.apache.arrow.stream"
 
 MAX_BODY_BYTES = 16_000_000
+MAX_JSON_VALUES = 4_000_000  # in a write; the largest batch has half as many features
 MAX_JSON_IDS = 10_000
 MAX_ARROW_IDS = 100_000
 MAX_TIMEOUT_S = 300.0

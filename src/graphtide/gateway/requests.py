@@ -2,23 +2,53 @@
 
 import asyncio
 import base64
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
+from urllib.parse import parse_qsl
 
 import msgspec
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect, Request
 
+from graphtide.gateway.arrivals import DOUBT_S
 from graphtide.gateway.messages import ARROW, JSON, MAX_BODY_BYTES
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.tokens import Role, role_granted
 
 SMALL_BODY_BYTES = 64 << 10
-LARGE_BODIES = 8  # in memory at once; others wait in their sockets
+LARGE_BODIES = 8  # in memory at once, of reads and again of writes; others wait in their sockets
 UPLOAD_S = 60.0
 
+_INTEGERS = "sequence", "at_least"  # in a query
+
 T = TypeVar("T")
+
+
+class Deadline(NamedTuple):
+    """One for all that a request waits for. Times are the event loop's."""
+
+    arrived_s: float  # the request did not arrive before
+    at_s: float
+
+    @classmethod
+    def of(cls, request: Request, timeout_s: float) -> "Deadline":
+        now_s = asyncio.get_running_loop().time()
+        arrived_s = getattr(request.state, "arrived_s", now_s)
+        return cls(arrived_s, min(now_s, arrived_s + DOUBT_S) + timeout_s)
+
+    @property
+    def left_s(self) -> float:
+        return max(0.0, self.at_s - asyncio.get_running_loop().time())
+
+    @asynccontextmanager
+    async def for_room(self) -> AsyncIterator[None]:
+        """Raises `Unavailable` if the block is still waiting for room by then."""
+        try:
+            async with asyncio.timeout_at(self.at_s):
+                yield
+        except TimeoutError as error:
+            raise Unavailable("this gateway is busy, and did nothing") from error
 
 
 def authorize(request: Request, own_token: str, needed: Role) -> None:
@@ -44,9 +74,18 @@ def authorize(request: Request, own_token: str, needed: Role) -> None:
 
 
 def query(request: Request, kind: type[T]) -> T:
-    parameters = dict(request.query_params)
-    if len(parameters) != len(request.query_params.multi_items()):
+    """Nothing is rounded or replaced, or two different writes could be taken for one."""
+    try:
+        text = request.scope["query_string"].decode()
+        pairs = parse_qsl(text, keep_blank_values=True, errors="strict")
+    except UnicodeDecodeError as error:
+        raise InvalidInput("the query must be percent-encoded UTF-8") from error
+    parameters = dict(pairs)
+    if len(parameters) != len(pairs):
         raise InvalidInput("a parameter of the query is repeated")
+    for name, value in pairs:
+        if name in _INTEGERS and not (value.isascii() and value.isdigit()):
+            raise InvalidInput(f"in the query: {name} must have only the digits 0 to 9")
     try:
         return msgspec.convert(parameters, kind, strict=False)
     except msgspec.ValidationError as error:
@@ -61,11 +100,27 @@ def is_arrow(request: Request) -> bool:
     return media_type == ARROW
 
 
-def json(body: bytes, kind: type[T]) -> T:
+def json(body: bytes, kind: type[T], max_values: int) -> T:
+    """Two bytes can become an object of 32, so the values are counted before they are made."""
+    if body.count(b",") >= max_values:
+        raise InvalidInput(f"the body has over {max_values:,} values, which is too many: split it")
     try:
         return msgspec.json.decode(body, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInput(f"in the body: {error}") from error
+
+
+async def while_connected(request: Request, call: Coroutine[None, None, T]) -> T:
+    """Cancel the call if the caller hangs up. The request's body must have been read."""
+    calling, hanging_up = asyncio.create_task(call), asyncio.ensure_future(request.receive())
+    try:
+        await asyncio.wait([calling, hanging_up], return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        hanging_up.cancel()
+        was_running = calling.cancel()
+    if was_running:
+        raise HTTPException(499, "the caller has hung up")  # which nobody is left to be told
+    return calling.result()
 
 
 class Bodies:
@@ -75,30 +130,34 @@ class Bodies:
         self._room = asyncio.Semaphore(LARGE_BODIES)
 
     @asynccontextmanager
-    async def receive(self, request: Request, timeout_s: float) -> AsyncIterator[bytes]:
+    async def receive(self, request: Request, deadline: Deadline) -> AsyncIterator[bytes]:
         """Raises `Unavailable` if there is no room in time."""
-        is_chunked = "transfer-encoding" in request.headers
         announced_bytes = int(request.headers.get("content-length", 0))
         _check_size(announced_bytes)
+        chunks, start = request.stream(), b""
+        if announced_bytes <= SMALL_BODY_BYTES:  # a chunked one announces nothing
+            start = await _read_beyond(chunks, start, SMALL_BODY_BYTES)
+        if max(announced_bytes, len(start)) <= SMALL_BODY_BYTES:
+            yield start
+            return
         async with AsyncExitStack() as held:
-            if is_chunked or announced_bytes > SMALL_BODY_BYTES:
-                try:
-                    async with asyncio.timeout(timeout_s):
-                        await held.enter_async_context(self._room)
-                except TimeoutError as error:
-                    raise Unavailable("this gateway is busy, and did nothing") from error
-            yield await _read(request)
+            async with deadline.for_room():
+                await held.enter_async_context(self._room)
+            yield await _read_beyond(chunks, start, MAX_BODY_BYTES)
 
 
-async def _read(request: Request) -> bytes:
-    body = bytearray()
+async def _read_beyond(chunks: AsyncIterator[bytes], start: bytes, size_bytes: int) -> bytes:
+    """Add to the start of a body, until it ends or has more than so many bytes."""
+    body = bytearray(start)
     try:
         async with asyncio.timeout(UPLOAD_S):
-            async for chunk in request.stream():
+            async for chunk in chunks:
                 body += chunk
-                _check_size(len(body))
+                if len(body) > size_bytes:
+                    break
     except (TimeoutError, ClientDisconnect) as error:
         raise InvalidInput("the body did not arrive") from error
+    _check_size(len(body))
     return bytes(body)
 
 

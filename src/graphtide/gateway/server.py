@@ -5,13 +5,16 @@ so it may be killed at any moment.
 """
 
 import asyncio
+import math
 import socket
+import ssl
 
 import uvicorn
 import uvloop
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from graphtide.gateway.app import make_app
+from graphtide.gateway.arrivals import Arrivals
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.monitor import Monitor
@@ -30,6 +33,14 @@ STOP_GRACE_S = 2
 class _Connection(H11Protocol):
     """Uvicorn's faster parser puts no limit on the size of a stranger's headers."""
 
+    arrivals: Arrivals
+    unread_since_s = math.inf  # of the bytes that came before the loop watched this connection
+
+    def data_received(self, data: bytes) -> None:
+        self.app_state["arrived_s"] = min(self.arrivals.earliest_s, self.unread_since_s)
+        self.unread_since_s = math.inf
+        super().data_received(data)
+
     def connection_lost(self, exc: Exception | None) -> None:
         self.app_state["caller"].release()
         super().connection_lost(exc)
@@ -38,9 +49,10 @@ class _Connection(H11Protocol):
 class _Server(uvicorn.Server):
     """Takes its connections from our listener. Uvicorn's own keeps any number, for ever."""
 
-    def __init__(self, settings: uvicorn.Config, listener: Listener) -> None:
+    def __init__(self, settings: uvicorn.Config, listener: Listener, arrivals: Arrivals) -> None:
         super().__init__(settings)
         self._listener = listener
+        self._arrivals = arrivals
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets)
@@ -52,7 +64,11 @@ class _Server(uvicorn.Server):
 
     async def _attend(self, caller: Caller) -> None:
         state = {"caller": caller}  # which each request gets
-        await caller.attach(_Connection(self.config, self.server_state, state), self.config.ssl)
+        connection = _Connection(self.config, self.server_state, state)
+        connection.arrivals = self._arrivals
+        if not self.config.ssl:  # or the request comes only after a handshake
+            connection.unread_since_s = self._arrivals.of_unwatched(caller.socket)
+        await caller.attach(connection, self.config.ssl)
 
 
 async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
@@ -71,9 +87,14 @@ async def _run(config: GatewayConfig, certificate: Certificate | None) -> None:
         ssl_certfile=certificate.chain_file if certificate else None,
         ssl_keyfile=certificate.key_file if certificate else None,
     )
+    settings.load()
+    if settings.ssl and tls.is_encrypted(config.token):
+        settings.ssl.minimum_version = ssl.TLSVersion.TLSv1_3
+    listener, arrivals = Listener.at("http", config.host, config.port), Arrivals()
     async with asyncio.TaskGroup() as tasks:
-        chores = [tasks.create_task(backend.run()), tasks.create_task(end_with_cluster(log))]
-        await _Server(settings, Listener.at("http", config.host, config.port)).serve(sockets=[])
+        endless = backend.run(), arrivals.run(), end_with_cluster(log)
+        chores = [tasks.create_task(each) for each in endless]
+        await _Server(settings, listener, arrivals).serve(sockets=[])
         for chore in chores:
             chore.cancel()
 
