@@ -3,20 +3,23 @@
 import asyncio
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
+from graphtide.cluster import backup
 from graphtide.cluster.backup import back_up
 from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
+from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.split_list import extend_split_list
-from graphtide.metadata.topology import Layout
+from graphtide.metadata.topology import Design, Layout, change_topology
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import check, encode
+from graphtide.protocol.updates import Updates, check, encode
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
 from graphtide_lab.runners.simulator.trial import churn
@@ -24,7 +27,7 @@ from tests.graph.test_attributes import TYPED, expected, multigraph
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import LogCluster
-from tests.snapshots.stores.servers import StoreCluster
+from tests.snapshots.stores.servers import StoreCluster, eventually
 
 SAVED_AFTER = (5, 30, 17)  # batches, by partition
 
@@ -75,3 +78,48 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
             backed_up.apply(batch)
     assert (backed_up.features, backed_up.edges) == expected(written)[:2]
     assert {ids[0], ids[1]} <= {end for edge in written.edges for end in edge[:2]}
+
+
+@pytest.mark.parametrize("step", ["_keep", "convert"], ids=["while copying", "while converting"])
+def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatch, step):
+    schema, ids = Schema(3), np.arange(50)
+    batch = check(Updates(0, ids, ids + 100), schema)
+
+    async def save(registry, layout):
+        storage = open_storage(registry, stores.storage, cluster.token)
+        graphs = [Partition(schema, layout.workers, n, PARTITIONER) for n in range(layout.workers)]
+        parts = route(batch, layout.workers, 0, PARTITIONER, graphs[0].widths)
+        for index, (graph, routed) in enumerate(zip(graphs, parts, strict=True)):
+            graph.apply(*routed)
+            snapshots = Snapshots(registry, layout, storage, PARTITIONER)
+            await snapshots.save_first(index, take_image(graph, 0))
+
+    async def shrink():
+        async with cluster.connected() as log:
+            registry, design = Registry(log), Design(1, 1, "no-model", 4)
+            joining = await change_topology(registry, lambda old: old.with_successors(design))
+            await save(registry, Layout(1, 1))
+            shrunk = joining.handed_over(joining.in_state("joining")).without("retiring")
+            await change_topology(registry, lambda _: shrunk)
+
+    def pause_after_partition_1(attempt, partition, *others):
+        original(attempt, partition, *others)
+        if partition == 1:
+            asyncio.run(shrink())
+            eventually(lambda: not any(stores.files(store, 2) for store in range(3)))
+            if step == "convert":
+                raise Outdated("a vertex is no longer split")
+
+    async def main():
+        async with cluster.connected() as log:
+            await save(Registry(log), Layout(0, 3))
+            await found_cluster(log, schema, 3)
+            await Registry(log).put("models.no-model", b"a model")
+            await back_up(log, cluster.token, tmp_path / "backup", 20, lambda _: None)
+
+    original = getattr(backup._Attempt, step)
+    monkeypatch.setattr(backup._Attempt, step, pause_after_partition_1)
+    with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
+        asyncio.run(main())
+    assert sorted(pq.read_table(tmp_path / "backup/edges")["src"].to_pylist()) == ids.tolist()
+    assert not list((tmp_path / "backup").glob("*.snapshot"))

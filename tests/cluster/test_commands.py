@@ -17,6 +17,7 @@ import pytest
 import graphtide
 from graphtide.cluster.layout import MAX_OUTPUT_BYTES
 from graphtide.cluster.local import commands as local
+from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.model.files import stand_in
 from graphtide_lab.checkers.oracle import Oracle
 from tests.cluster.waiting import eventually, processes_naming
@@ -257,3 +258,9 @@ def test_a_bare_up_is_small_says_that_it_is_untrained_and_loses_nothing(folder: 
         expected.check(client)
     assert "untrained" in succeed(start("up", "--dir", folder))  # it returns once all is copied
     assert list(Path(leader["dir"]).glob("snapshots/*"))
+
+
+def test_a_model_that_is_too_large_is_refused_at_once(tmp_path: Path) -> None:
+    with (model := tmp_path / "model").open("wb") as file:
+        file.truncate(MAX_MODEL_BYTES + 1)
+    assert "a cluster takes at most" in refusal("up", "--dir", tmp_path / "c", "--model", model)

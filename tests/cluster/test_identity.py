@@ -1,5 +1,7 @@
 """A fleet that is initialised more than once: after a failure, by mistake, and to restore it."""
 
+import asyncio
+import functools
 import shutil
 import time
 from pathlib import Path
@@ -7,13 +9,23 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from graphtide.log.nats.connection import connected
+from graphtide.log.writer import LogWriter
+from graphtide.protocol.access import Access
 from graphtide.protocol.errors import AnotherCluster
 from tests.cluster.test_commands import FEATURES, IDS, Expected, refusal, write_graph
 from tests.cluster.test_fleet import LOG_HOSTS, Fleet
 from tests.cluster.waiting import eventually
+from tests.log.helpers import record
 from tests.log.rig import free_ports
 
 WORKER = "127.0.79.1"
+
+
+@functools.cache
+def worker_options() -> list[str]:
+    """Its port stays the same, so that a client which has outlived it finds its successor."""
+    return ["--cores", "1", "--port", str(*free_ports(1))]
 
 
 @pytest.fixture(scope="module")
@@ -23,7 +35,7 @@ def fleet(tmp_path_factory):
     try:
         for host in LOG_HOSTS:
             fleet.start(host, "--role", "log")
-        fleet.start(WORKER, "--cores", "1", "--port", str(*free_ports(1)))
+        fleet.start(WORKER, *worker_options())
         large = write_graph(fleet.root / "large", FEATURES * 1e4)
         assert "--feature-limit" in refusal("init", "--config", fleet.config, "--graph", large)
         eventually(lambda: fleet.hosts_of("spare"))
@@ -51,6 +63,24 @@ def test_init_is_not_repeated_with_other_options(fleet: Fleet, tmp_path: Path, o
 
 def test_init_is_repeated_with_a_copy_of_its_graph(fleet: Fleet, tmp_path: Path) -> None:
     fleet.command("init", "--workers=1", "--feature-limit=1e5", "--graph", write_graph(tmp_path))
+
+
+def test_a_batch_that_was_skipped_is_named_until_it_is_dismissed(fleet: Fleet) -> None:
+    async def write_another_width() -> int:
+        async with connected(Access(fleet.urls, fleet.token)) as log:
+            return await LogWriter(log).write(record(7), None, None, 60)
+
+    position = asyncio.run(write_another_width())
+    eventually(lambda: (fleet.status()["sequencer"] or {}).get("trimmed_position", 0) >= position)
+    fleet.machines[WORKER].terminate()
+    fleet.machines[WORKER].wait()
+    fleet.start(WORKER, *worker_options())
+    fleet.command("init")  # which waits until the cluster serves
+    status = fleet.status()
+    assert status["amiss"] and f"skipped, at position {position}." in status["warnings"][0]
+    assert "degraded" in fleet.command("status")
+    fleet.command("status", "--dismiss", position)
+    eventually(lambda: not fleet.status()["amiss"])
 
 
 def test_nothing_that_outlives_the_log_acts_on_the_restored_cluster(fleet: Fleet) -> None:

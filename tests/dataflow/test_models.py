@@ -8,7 +8,7 @@ import pytest
 from graphtide import InvalidInput, Op, Updates
 from graphtide.dataflow.worker import Tuning
 from graphtide.model import bounds
-from graphtide.model.files import load_model, save_chain
+from graphtide.model.files import load_model, save_chain, stand_in
 from graphtide.model.steps import Aggregate, Chain, Normalize, Smooth
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
@@ -39,6 +39,15 @@ def features(ids, values):
 
 def edges(src, dst, copies, op=Op.ADD_EDGE):
     return Updates(np.full(copies, op), np.full(copies, src), np.full(copies, dst))
+
+
+@pytest.mark.parametrize("depth", [17, 70])
+def test_a_model_as_deep_as_earlier_releases_served_is_exact(depth):
+    content, ids = stand_in(5, depth=depth), np.arange(30)
+    stream, oracle = churn(np.random.default_rng(0), ids, 5, 3), Oracle(content)
+    for updates in stream:
+        oracle.apply(updates)
+    assert not oracle.reference(ids).wrong(serve(content, stream, ids)).any()
 
 
 @pytest.mark.parametrize("first_seed", [0, 40])

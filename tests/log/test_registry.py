@@ -1,4 +1,5 @@
 import asyncio
+import random
 import signal
 
 import pytest
@@ -151,7 +152,7 @@ def test_a_connection_ends_when_another_cluster_is_founded_on_servers_that_kept_
 
 def test_the_description_and_a_large_model_come_back(cluster):
     description = Description(schema=Schema(16), storage=Stores())
-    model = bytes(range(256)) * 30_000
+    model = random.Random(0).randbytes(20_000_000)  # more than one record can hold
 
     async def scenario(registry):
         waiting = asyncio.create_task(described.read_description(registry))

@@ -18,7 +18,7 @@ from graphtide.metadata.garbage import (
 )
 from graphtide.metadata.relays import keep_listed, set_relay, status_subject, watch_relays
 from graphtide.metadata.stores import Store, StoreDirectory
-from graphtide.metadata.topology import Design, change_topology, read_model, store_model
+from graphtide.metadata.topology import Design, change_topology, model_name, read_model, store_model
 from tests.log.helpers import SCHEMA, found_cluster
 from tests.log.rig import LogCluster
 
@@ -116,6 +116,23 @@ def test_the_split_list_stops_at_its_bound(cluster):
             ].tolist()
 
     run(cluster, scenario)
+
+
+def test_a_model_in_parts_counts_as_one_and_goes_as_one(tmp_path):
+    models = [bytes([number]) * 3_000_000 for number in range(UNUSED_MODELS_KEPT + 2)]
+
+    async def scenario(registry):
+        await found_cluster(registry.log, SCHEMA)
+        await join(registry, models[0], workers=1)
+        unused = [await store_model(registry, model) for model in models[1:]]
+        await GarbageCollector(registry).collect(0.0)
+        keys, _ = await registry.keys()
+        assert not [key for key in keys if unused[0] in key]
+        for model in (models[0], *models[2:]):
+            assert await read_model(registry, model_name(model)) == model
+
+    with LogCluster(tmp_path, sequencers=False) as own:
+        run(own, scenario)
 
 
 def test_a_model_that_is_stored_again_during_a_collection_stays(cluster, monkeypatch):

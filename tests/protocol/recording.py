@@ -36,6 +36,7 @@ from graphtide.metadata import (
     garbage,
     membership,
     relays,
+    skipped,
     split_list,
     stores,
     topology,
@@ -151,6 +152,7 @@ def _log() -> Format:
         "topology": topology.Topology,
         "manifest": manifest.Manifest,
         "store": stores.Store,
+        "skipped": skipped.Skipped,
         "applicant": rules.Applicant,
         "plan": rules.Plan,
         "bookmark": ingest.Bookmark,
@@ -193,6 +195,7 @@ def _registry_keys() -> list[str]:
         *(catalogue.manifest_key(1, 2), stores._PREFIX, stores.RETIRED_KEY),
         *(search._RESERVATIONS_PREFIX, search._TAKEOVERS_PREFIX),
         *sorted(garbage._OF_REPLICAS),
+        skipped.SKIPPED_KEY,
     ]
 
 

@@ -1,5 +1,6 @@
 """The commands that start, show and stop a whole cluster."""
 
+import asyncio
 from dataclasses import replace
 from typing import Annotated
 
@@ -8,6 +9,11 @@ import typer
 
 from graphtide.cli import options as shared
 from graphtide.cli import parsing
+from graphtide.log.registry import Registry
+from graphtide.metadata.skipped import dismiss_skipped
+from graphtide.protocol.access import Access
+from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.tokens import Role
 
 Spares = Annotated[
     int | None, typer.Option(min=0, help="Idle workers, to replace any that are lost.")
@@ -101,6 +107,10 @@ def status(
     token: shared.Token = None,
     json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
     watch: Annotated[bool, typer.Option("--watch", help="Keep showing it, with rates.")] = False,
+    dismiss: Annotated[
+        int | None,
+        typer.Option(metavar="POSITION", help="Stop reporting the batches skipped up to there."),
+    ] = None,
     config: shared.ConfigFile = None,
 ) -> None:
     """Show the nodes, who leads, and how fresh each worker is. Fails during a crash loop."""
@@ -113,6 +123,8 @@ def status(
 
     if watch and json:
         raise typer.BadParameter("give --watch or --json, not both")
+    if dismiss is not None:
+        asyncio.run(_dismiss(shared.access(folder, log, token), dismiss))
     if watch:
         watch_status(look)
         return
@@ -123,6 +135,16 @@ def status(
         print_status(found)
     if found.sequencer and found.sequencer.crash_looping:
         raise typer.Exit(1)
+
+
+async def _dismiss(cluster: Access, position: int) -> None:
+    async with shared.connected(cluster, Role.ADMIN) as log:
+        try:
+            await asyncio.wait_for(
+                dismiss_skipped(Registry(log), position), shared.CONNECT_TIMEOUT_S
+            )
+        except TimeoutError:
+            raise Unavailable("the log does not answer") from None
 
 
 def down(folder: shared.Folder) -> None:

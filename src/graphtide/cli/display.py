@@ -92,6 +92,7 @@ def _headline(status: ClusterStatus) -> str:
         return "[red]stopped[/]; `graphtide up` starts it again"
     if status.amiss:
         health = f"[yellow]waiting for {status.amiss}[/]"
+        health = f"[red]degraded[/]; {health}" if status.skipped else health
     elif status.audit_failures:
         health = "[red]degraded[/]; run `graphtide verify`"
     else:

@@ -7,6 +7,7 @@ name only once it is whole and on the disk.
 
 import asyncio
 import logging
+import shutil
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
@@ -30,7 +31,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.description import Description, read_description
 from graphtide.metadata.split_list import read_split_list
-from graphtide.metadata.topology import Replica, read_model, read_topology
+from graphtide.metadata.topology import Replica, read_model, read_topology, watch_topology
 from graphtide.model.checking import schema_of
 from graphtide.model.files import read_program, stand_in
 from graphtide.protocol.conventions import Conventions, lasting
@@ -60,6 +61,10 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     feature_limit: float
 
 
+class _Resized(Exception):
+    """The snapshots that were being copied are those of a size that the cluster no longer has."""
+
+
 async def back_up(
     log: Log, token: str, folder: Path, patience_s: float, progress: Callable[[float], None]
 ) -> BackupManifest:
@@ -72,8 +77,6 @@ async def back_up(
     try:
         folder.parent.mkdir(parents=True, exist_ok=True)
         with draft_folder(folder) as draft:
-            for table in TABLES:
-                (draft / table).mkdir()
             manifest = await _attempt_patiently(log, token, draft, patience_s, progress)
             described = msgspec.json.format(msgspec.json.encode(manifest))
             (draft / MANIFEST).write_bytes(described + b"\n")
@@ -100,6 +103,7 @@ async def _attempt_patiently(
     log: Log, token: str, draft: Path, patience_s: float, progress: Callable[[float], None]
 ) -> BackupManifest:
     for _ in range(_ATTEMPTS):
+        await asyncio.to_thread(_clear, draft)
         async with asyncio.timeout(patience_s):
             replica = (await read_topology(Registry(log))).serving[0]
             description = await read_description(Registry(log))
@@ -115,12 +119,24 @@ async def _attempt_patiently(
                     await asyncio.to_thread(attempt.convert, partition, listed)
                     done = (partition + 1) / replica.workers
                     progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * done)
-            except (Trimmed, Outdated) as error:
+            except (Trimmed, Outdated, _Resized) as error:
                 logger.warning("beginning again: %s", error)
                 continue
         limit = description.schema.feature_limit
         return BackupManifest(position=position, model=replica.model, feature_limit=limit)
-    raise ClusterError("the log is written and trimmed faster than one process can read it")
+    raise ClusterError(
+        "the log is trimmed, or the cluster is resized, faster than one process can read them"
+    )
+
+
+def _clear(draft: Path) -> None:
+    """An earlier attempt may have had more partitions, and so files that this one will not have."""
+    for path in draft.glob("*.snapshot"):
+        path.unlink()
+    for table in TABLES:
+        if (draft / table).exists():
+            shutil.rmtree(draft / table)
+        (draft / table).mkdir()
 
 
 class _Attempt(NamedTuple):
@@ -138,18 +154,19 @@ class _Attempt(NamedTuple):
         position = min(snapshot.position if snapshot else 0 for snapshot in listed)
         feed = LogFeed(self.log, self.description.schema, index=0, log_readers=1)
         feed.seek(position)
-        following = asyncio.create_task(feed.run())
+        watching = [asyncio.create_task(each) for each in (feed.run(), self._watch_layout())]
         copying = asyncio.create_task(self._copy_snapshots(token, position, progress))
         try:
             while not copying.done() or position < copying.result()[0]:
                 position = feed.offer().position
                 await asyncio.to_thread(self.spill.write_from_log, feed.take(position))
                 await asyncio.sleep(_POLL_S)
-                if following.done():
-                    following.result()
+                for task in filter(asyncio.Task.done, watching):
+                    task.result()
         finally:
-            following.cancel()
             copying.cancel()
+            for task in watching:
+                task.cancel()
         return position, copying.result()[1]
 
     def convert(self, partition: int, listed: SplitList) -> None:
@@ -166,6 +183,11 @@ class _Attempt(NamedTuple):
         schema = schema._replace(conventions=lasting(schema.conventions))
         for batch in (_vertices(image), _edges(image, Ranks(listed.ids), Widths.of(schema))):
             write_batch(self.draft, f"{partition:05}", batch, schema)
+
+    async def _watch_layout(self) -> None:
+        async for topology in watch_topology(Registry(self.log)):
+            if topology.has_dropped(self.replica.layout.number):
+                raise _Resized("the cluster has been resized")
 
     async def _copy_snapshots(
         self, token: str, oldest: int, progress: Callable[[float], None]

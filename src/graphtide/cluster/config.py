@@ -96,6 +96,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     partitioner: Partitioner | None = None  # if one was asked for. The log has the one in use
     compact: bool = False  # each log node's programs share one process
     first_name: str | None = None  # keeps `name` when the token changes
+    fitted: int = 0  # the `progress` of the topology that its worker nodes are for
     format: int = FOLDER_FORMAT
 
     @property

@@ -61,7 +61,10 @@ class Nodes(Protocol):
     """Whoever starts and stops the workers' nodes. Its methods may block."""
 
     def fit(self, topology: Topology) -> None:
-        """See to it that these replicas have nodes, and let go of those of any other."""
+        """See to it that these replicas have nodes, and let go of those of any other.
+
+        The topology may be older than one that another command has fitted them to.
+        """
 
     def of(self, replicas: Collection[int]) -> set[str]:
         """The nodes that will go with these replicas, whether or not they hold an assignment."""
@@ -131,15 +134,8 @@ class _Replacement:
         self._registry = Registry(log)
 
     async def run(self, wish: Wish) -> Replica:
-        topology = await current_topology(self._registry)
-        if not topology.replicas:
-            raise ClusterError("the cluster has not been initialised")
-        design = await self._design(wish, Design.of(topology.serving))
-        if topology.in_state("retiring"):
-            await self._retire()
-        if (joining := topology.in_state("joining")) and Design.of(joining) != design:
-            await self._vacate(joining, topology)
-        topology = await change_topology(self._registry, lambda old: old.heading_for(design))
+        while (topology := await self._head_for(wish)) is None:
+            self._tell("looking again at replicas that have changed")
         if topology.in_state("joining"):
             await self._hand_over(topology)
         return (await self._retire()).serving[0]
@@ -149,6 +145,21 @@ class _Replacement:
         if ours in topology.replicas:
             await self._vacate(self._progress.successors, topology)
         await self._change(lambda old: old.without("joining") if ours in old.replicas else old)
+
+    async def _head_for(self, wish: Wish) -> Topology | None:
+        """Add the replicas that are wished for. None if the topology changed before that."""
+        seen = await current_topology(self._registry)
+        if not seen.replicas:
+            raise ClusterError("the cluster has not been initialised")
+        design = await self._design(wish, Design.of(seen.serving))
+        if seen.in_state("retiring"):
+            await self._retire()
+            return None
+        if (joining := seen.in_state("joining")) and Design.of(joining) != design:
+            await self._vacate(joining, seen)
+        wanted = seen.heading_for(design)
+        topology = await change_topology(self._registry, lambda old: wanted if old == seen else old)
+        return topology if topology == wanted else None
 
     async def _design(self, wish: Wish, serving: Design) -> Design:
         from graphtide.model.files import load_model, read_program
@@ -185,7 +196,7 @@ class _Replacement:
         await self._await_fresh(successors)
         holders = await self._holders(successors)
         await StoreDirectory(self._registry).set_retired(holders, retired=False)
-        await _await_copies(self._log, successors[0].layout, set(), self._tell)
+        await _await_copies(self._log, successors[0].layout, set(), self._tell, successors)
         await self._await_fresh(successors)
         await self._change(lambda old: old.handed_over(successors))
         self._progress.successors = []
@@ -197,8 +208,11 @@ class _Replacement:
         await self._vacate(retiring, topology)
         self._tell("letting clients move over")
         await farewell
-        await _await_copies(self._log, topology.serving[0].layout, set(), self._tell)
-        topology = await self._change(lambda old: old.without("retiring"))
+        if retiring:
+            await _await_copies(self._log, topology.serving[0].layout, set(), self._tell)
+        topology = await self._change(  # any others are another command's to vacate
+            lambda old: old.without("retiring") if old.in_state("retiring") == retiring else old
+        )
         description = await read_description(self._registry)
         storage = open_storage(self._registry, description.storage, self._token)
         await storage.sweep(lambda blob: topology.has_dropped(blob.layout))
@@ -228,8 +242,7 @@ class _Replacement:
             (each.number, partition) for each in replicas for partition in range(each.workers)
         }
         while True:
-            if not set(replicas) <= set((await current_topology(self._registry)).replicas):
-                raise ClusterError("another operator has withdrawn the new replicas")
+            await _require_wanted(self._registry, replicas[0].layout, replicas)
             statuses = await gather_status(self._log, None, _ANSWER_TIMEOUT_S / 2)
             assigned = {
                 each.assignment.key: each
@@ -258,8 +271,20 @@ async def empty_stores(log: Log, leaving: set[str], layout: Layout, tell: Tell) 
     await _await_copies(log, layout, leaving, tell)
 
 
-async def _await_copies(log: Log, layout: Layout, leaving: set[str], tell: Tell) -> None:
+async def _require_wanted(registry: Registry, layout: Layout, joining: Collection[Replica]) -> None:
+    """Raise if another command has done away with what this one is waiting for."""
+    topology = await current_topology(registry)
+    if not set(joining) <= set(topology.replicas):
+        raise ClusterError("another operator has withdrawn the new replicas")
+    if topology.has_dropped(layout.number):
+        raise ClusterError("another operator has resized the cluster meanwhile")
+
+
+async def _await_copies(
+    log: Log, layout: Layout, leaving: set[str], tell: Tell, joining: Collection[Replica] = ()
+) -> None:
     while True:
+        await _require_wanted(Registry(log), layout, joining)
         lacking = await count_unsafe(log, layout, leaving, _ANSWER_TIMEOUT_S)
         if not lacking:
             return

@@ -22,6 +22,7 @@ from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
 from graphtide.metadata.description import Description, read_description
 from graphtide.metadata.membership import Member, read_membership
+from graphtide.metadata.skipped import read_skipped, skipped_warnings
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.summary import ModelSummary, summarise_model
 from graphtide.metadata.topology import Topology, current_topology, read_topology
@@ -58,6 +59,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     position: int  # the newest that any node reported; 0 if none answered
     amiss: str | None  # the first thing that the cluster lacks to serve, and to survive a fault
     warnings: list[str] = []  # as from `warnings_of`, and replicas in transition
+    skipped: tuple[int, ...] = ()  # the positions of acknowledged batches that were not applied
     log_has_copies: bool  # three of every stream and of its snapshots: another log node may be lost
     shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     model: ModelSummary | None = None
@@ -104,6 +106,7 @@ class Answers(msgspec.Struct):
     relays: list[RelayStatus] = []
     snapshots: list[SnapshotStatus | None] = []
     may_be_loaded: bool = False  # unless the log has said that it has no graph yet
+    skipped: tuple[int, ...] = ()
 
 
 def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
@@ -112,10 +115,14 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     positions = [worker.position or 0 for worker in answers.workers]
     positions.append(answers.sequencer.position if answers.sequencer else 0)
     description = answers.description
+    amiss = next(iter(answers.health.problems().values()), None) or _amiss(answers, roster)
     return ClusterStatus(
         position=max(positions),
-        amiss=next(iter(answers.health.problems().values()), None) or _amiss(answers, roster),
-        warnings=warnings_of(answers.sequencer, answers.workers) + _replacements(answers.topology),
+        amiss=amiss or _amiss_in_graph(answers),
+        skipped=answers.skipped,
+        warnings=skipped_warnings(answers.skipped)
+        + warnings_of(answers.sequencer, answers.workers)
+        + _replacements(answers.topology),
         log_has_copies=_log_has_copies(answers),
         shared_machines=_shared_machines(answers),
         model=summarise_model(answers.topology, description.schema if description else None),
@@ -216,6 +223,13 @@ def _amiss_in_bucket(answers: Answers, roster: Roster) -> str | None:
         if snapshot and not (snapshot.stores or snapshot.is_whole() or partition in excused):
             return f"the snapshot of partition {partition} to be seen in the bucket"
     return None
+
+
+def _amiss_in_graph(answers: Answers) -> str | None:
+    """No command waits for this, since waiting cannot mend it."""
+    if not answers.skipped:
+        return None
+    return f"an operator to dismiss the batch that was skipped at position {answers.skipped[0]}"
 
 
 def _amiss_in_log(answers: Answers, excused: Set[str]) -> str | None:
@@ -342,6 +356,7 @@ async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
                 _ask_log_nodes(system, answers),
                 _ask_workers(log, roster, answers),
                 _ask_relays(log, answers),
+                _ask_for_skipped(log, answers),
                 _ask_stores(log, answers),
                 _ask_whether_loaded(log, answers),
             )
@@ -373,6 +388,10 @@ async def _ask_workers(log: Log, roster: Roster, answers: Answers) -> None:
         if_answered(read_membership(Registry(log))),
     )
     answers.members = membership.members if membership else {}
+
+
+async def _ask_for_skipped(log: Log, answers: Answers) -> None:
+    answers.skipped = await if_answered(read_skipped(Registry(log))) or ()
 
 
 async def _ask_relays(log: Log, answers: Answers) -> None:

@@ -17,6 +17,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
 from graphtide.metadata.description import wait_for_description
+from graphtide.metadata.skipped import read_skipped
 from graphtide.metadata.topology import Topology, read_topology
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.store.status import StoreStatus, gather_store_status
@@ -41,6 +42,7 @@ class Sample:
     stores: list[StoreStatus] = field(default_factory=list)
     health: HealthReport = field(default_factory=HealthReport)
     schema: Schema | None = None
+    skipped: tuple[int, ...] = ()
 
 
 class Monitor:
@@ -73,10 +75,22 @@ class Monitor:
             (topology, sequencer, streams, workers, relays, stores),
             health,
             schema,
-        ) = await asyncio.gather(answers, gather_reports(log), self._schema())
+            skipped,
+        ) = await asyncio.gather(
+            answers, gather_reports(log), self._schema(), if_answered(read_skipped(Registry(log)))
+        )
         topology = topology or (last.topology if last else Topology())
         self._last = Sample(
-            taken_s, topology, sequencer, streams, workers, relays or [], stores, health, schema
+            taken_s,
+            topology,
+            sequencer,
+            streams,
+            workers,
+            relays or [],
+            stores,
+            health,
+            schema,
+            skipped or (),
         )
         self._shared.interval_s = max(ANSWER_TIMEOUT_S, len(workers) / ANSWERS_PER_S)
         return self._last, last if last and taken_s - last.taken_s < RATES_OVER_AT_MOST_S else None

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from graphtide.gateway.monitor import Sample
+from graphtide.metadata.skipped import skipped_warnings
 from graphtide.metadata.summary import ModelSummary, describe_model, summarise_model
 from graphtide.metadata.topology import Replica, State
 from graphtide.node.rates import Rates, rates_by_node
@@ -251,7 +252,7 @@ def _problems(
     problems = [] if serving else ["no replica is known to serve"]
     if sample.sequencer is None:
         problems.append("no sequencer answers, so nothing can be written")
-    problems += warnings_of(sample.sequencer, sample.workers)
+    problems += skipped_warnings(sample.skipped) + warnings_of(sample.sequencer, sample.workers)
     problems += [f"the log is waiting for {each}" for each in sample.health.problems().values()]
     for replica in serving:
         states = [each.state for each in replica.workers]

@@ -4,8 +4,8 @@ In a large replica only the first few workers, the *log readers*, have a share, 
 sends out does not grow with the square of the workers. Record batches go to them by turns.
 
 What is offered has no gaps, and has been checked against its cut. A record that is not a valid
-batch takes its position and changes nothing, for every reader alike. At most `MAX_HELD_BYTES` are
-held or on their way, and more for each further core of the worker.
+batch takes its position and changes nothing, for every reader alike, but only once it has been
+reported. At most `MAX_HELD_BYTES` are held or on their way, and more for each further core.
 
 A replay is paced. After a loss all log readers read old records at the same moment, and the servers
 would queue the sequencer's cuts behind their answers. So while they are far behind, all log readers
@@ -17,7 +17,7 @@ import contextlib
 import logging
 import threading
 from collections import deque
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -104,8 +104,15 @@ class LogFeed:
     """A `dataflow.ports.Feed`. Make it on the event loop, and keep `run` running there."""
 
     def __init__(
-        self, log: Log, schema: Schema, index: int, log_readers: int, cores: int = 1
+        self,
+        log: Log,
+        schema: Schema,
+        index: int,
+        log_readers: int,
+        cores: int = 1,
+        report_skipped: Callable[[list[int]], Awaitable[None]] | None = None,
     ) -> None:
+        self._report_skipped = report_skipped
         self._log = log
         self._schema = schema
         self._index = index
@@ -261,10 +268,14 @@ class LogFeed:
         record = await fetch(self._log, placement.location, first, queued_bytes, patience_s)
         stretch.fetching.release(_fetch_bytes(placement.location))
         batches, cost_bytes = dict(enumerate(unpack(record))), _cost_bytes(placement)
-        return [
+        held = [
             self._decode(batches.get(slot, b""), position, cost_bytes, is_limited)
             for position, slot in enumerate(placement.slots, first)
         ]
+        skipped = [each.position for each in held if each.batch is None]
+        if skipped and self._report_skipped:
+            await self._report_skipped(skipped)
+        return held
 
     def _decode(self, encoded: bytes, position: int, cost_bytes: int, is_limited: bool) -> _Held:
         try:

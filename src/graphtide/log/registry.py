@@ -34,7 +34,7 @@ _REREAD_S_PER_KEY_AND_WATCHER = 0.0005  # a damaged copy can hide a change
 _FIRST_PAGE_KEYS = 32
 _PAGE_KEYS = 500
 _PATIENCE_S_PER_KEY = 0.01
-_MOST_PATIENCE_S = 5.0  # a model file may be 8 MB
+_MOST_PATIENCE_S = 5.0  # a value may be 8 MB
 _READS_TO_PROVE_ABSENCE = 12  # a damaged copy answers a third of reads until it is found out
 
 T = TypeVar("T")
@@ -86,7 +86,7 @@ class Registry:
         """Delete those of the keys that have not been set since `revision`.
 
         One that ends with a dot stands for all that begin so. Watchers drop only such prefixes,
-        which must therefore never be used again.
+        so one that is watched must never be used again.
         """
 
         def with_these(listed: list[str]) -> list[str]:

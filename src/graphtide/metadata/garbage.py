@@ -92,12 +92,21 @@ class GarbageCollector:
                 await set_relay(self._registry, name, None)
 
     async def _old_models(self, keys: list[str], topology: Topology) -> list[str]:
-        used = {MODELS_PREFIX + replica.model for replica in topology.replicas}
-        unused = [key for key in keys if key.startswith(MODELS_PREFIX) and key not in used]
+        """A model has a key, or a prefix for its parts, or both."""
+        used = {replica.model for replica in topology.replicas}
+        unused: dict[str, set[str]] = {}
+        for key in keys:
+            name, dot, _ = key.removeprefix(MODELS_PREFIX).partition(".")
+            if key.startswith(MODELS_PREFIX) and name not in used:
+                unused.setdefault(name, set()).add(MODELS_PREFIX + name + dot)
         if len(unused) <= UNUSED_MODELS_KEPT:
             return []
-        revisions = {key: await self._registry.last_revision(key) for key in unused}
-        return sorted(unused, key=revisions.__getitem__)[:-UNUSED_MODELS_KEPT]
+        revisions = {
+            name: max([await self._registry.last_revision(key) for key in its_keys])
+            for name, its_keys in unused.items()
+        }
+        old = sorted(unused, key=revisions.__getitem__)[:-UNUSED_MODELS_KEPT]
+        return [key for name in old for key in sorted(unused[name])]
 
     async def _drop_stores(self, retired: set[str], revision: int, now_s: float) -> None:
         """One that is alive registers again, so it is dropped once for each change of topology."""

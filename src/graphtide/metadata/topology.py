@@ -21,6 +21,10 @@ _PREFIX = "lineup."
 TOPOLOGY_KEY = f"{_PREFIX}current"
 STAND_IN_MODEL = "d4a201fc12b9"  # the name of the untrained model that is served by default
 MODELS_PREFIX = "models."
+MAX_MODEL_BYTES = 1 << 30
+
+_MODEL_PART_BYTES = 1 << 20
+_IN_PARTS = b"in parts: "  # and how many. No model file begins so
 _POLL_S = 0.1
 
 State = Literal["joining", "serving", "retiring"]
@@ -94,6 +98,12 @@ class Topology(msgspec.Struct, frozen=True):
     def layouts(self) -> set[Layout]:
         """Those in use."""
         return {replica.layout for replica in self.replicas}
+
+    @property
+    def progress(self) -> int:
+        """Rises whenever replicas are added, take over, or go. So it orders topologies."""
+        gone = self.next_replica - len(self.replicas)
+        return self.next_replica + self.serving[0].number + gone
 
     def in_state(self, state: State) -> list[Replica]:
         return [replica for replica in self.replicas if replica.state == state]
@@ -201,10 +211,23 @@ def model_name(model: bytes) -> str:
 
 async def store_model(registry: Registry, model: bytes) -> str:
     """Keep a model file, for replicas to name. Returns its name."""
-    await registry.put(MODELS_PREFIX + model_name(model), model)
-    return model_name(model)
+    name, starts = model_name(model), range(0, len(model), _MODEL_PART_BYTES)
+    if len(starts) > 1:
+        for part, start in enumerate(starts):
+            await registry.put(_part_key(name, part), model[start : start + _MODEL_PART_BYTES])
+        model = _IN_PARTS + b"%d" % len(starts)
+    await registry.put(MODELS_PREFIX + name, model)
+    return name
 
 
 async def read_model(registry: Registry, name: str) -> bytes:
     """The model file that a replica names."""
-    return await registry.constant(MODELS_PREFIX + name)
+    stored = await registry.constant(MODELS_PREFIX + name)
+    if not stored.startswith(_IN_PARTS):
+        return stored
+    parts = range(int(stored.removeprefix(_IN_PARTS)))
+    return b"".join([await registry.constant(_part_key(name, part)) for part in parts])
+
+
+def _part_key(name: str, part: int) -> str:
+    return f"{MODELS_PREFIX}{name}.{part}"

@@ -12,7 +12,7 @@ from graphtide.model.program import Aggregate, Features, Value
 from graphtide.model.simplifying import Gather, Graph, inputs_of
 from graphtide.protocol.errors import InvalidInput
 
-MAX_LAYERS = 16
+MAX_LAYERS = 256  # lowering takes a time that grows with the square of them
 
 
 class Stage(NamedTuple):

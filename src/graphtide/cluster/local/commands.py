@@ -12,6 +12,7 @@ import os
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -23,11 +24,18 @@ from graphtide.cluster.layout import FORMER_WATCHDOG, PLACER, WATCHDOG, ClusterF
 from graphtide.cluster.local import processes
 from graphtide.cluster.local.nodes import LocalNodes, remove_strays
 from graphtide.cluster.local.options import Options, read_model_file
-from graphtide.cluster.local.ports import PORTS, PORTS_BESIDE_RAY, check_free, reserve_ports
+from graphtide.cluster.local.ports import (
+    PORTS,
+    PORTS_BESIDE_RAY,
+    check_free,
+    release_ports,
+    reserve_ports,
+)
 from graphtide.cluster.locks import exclusive
 from graphtide.cluster.ray import launch
 from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.replacement import Wish, replace_replicas
+from graphtide.cluster.separation import separate_from_original
 from graphtide.cluster.settings import GATEWAY, LOOPBACK
 from graphtide.cluster.status import ClusterStatus, NodeStatus, Roster, survey
 from graphtide.gateway.config import Certificate
@@ -60,6 +68,7 @@ class Origin(msgspec.Struct, frozen=True):
     graph: str | None
     loaded: bool
     loaders: int | None = None
+    inode: int | None = None  # of the folder, which a move keeps and a copy does not
 
 
 def up(
@@ -189,6 +198,9 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         origin = _create(folder, options)
 
     config = load_config(folder.config_file)
+    release_ports(folder.config_file, {node.port for node in config.nodes})
+    if _shares_a_bucket(folder, config, origin):
+        _stop_all(folder)
     missing = [name for name in _names(config) if not processes.is_running(folder.run(name))]
     is_cold = missing == _names(config) and not (config.ray and origin.loaded)
     if is_cold:
@@ -196,8 +208,11 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         check_free(node.port for node in config.nodes if not config.ray)
     if config.format < FOLDER_FORMAT:  # from here on, older releases refuse the folder
         save_config(msgspec.structs.replace(config, format=FOLDER_FORMAT), folder.config_file)
+    patience = bootstrap.Patience(timeout_s, report)
     try:
-        _start(folder, config, origin, expected_model, bootstrap.Patience(timeout_s, report))
+        _start(
+            folder, config, _settle_in(folder, config, origin, patience), expected_model, patience
+        )
     except BaseException:
         if is_cold:
             _stop_all(folder)
@@ -205,6 +220,26 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
             _stop(folder, missing)
         raise
     folder.stop_mark.unlink(missing_ok=True)
+
+
+def _shares_a_bucket(folder: ClusterFolder, config: ClusterConfig, origin: Origin) -> bool:
+    """With the folder that it is a copy of. On Ray, both lead to the same nodes."""
+    is_copy = origin.inode not in (None, folder.path.stat().st_ino)
+    return is_copy and config.bucket is not None and not config.ray
+
+
+def _settle_in(
+    folder: ClusterFolder, config: ClusterConfig, origin: Origin, patience: bootstrap.Patience
+) -> Origin:
+    """Make the cluster this folder's own."""
+    if _shares_a_bucket(folder, config, origin):
+        start_log = partial(processes.ensure_running, folder, config, config.shape.log_names())
+        separating = separate_from_original(config.access)
+        patience.checking(start_log).wait(separating, lambda: "copying the original's snapshots")
+    settled = msgspec.structs.replace(origin, inode=folder.path.stat().st_ino)
+    if settled != origin:
+        write_private(folder.origin_file, msgspec.json.encode(settled))
+    return settled
 
 
 def _refuse_older_nodes(folder: ClusterFolder) -> None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from graphtide.cluster.config import ClusterConfig, Node, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import processes
-from graphtide.cluster.local.ports import reserve_ports
+from graphtide.cluster.local.ports import release_ports, reserve_ports
 from graphtide.cluster.locks import exclusive
 from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.metadata.topology import Design, Topology
@@ -42,6 +42,8 @@ class LocalNodes:
         with exclusive(folder.lock):
             self.require_up()
             old = load_config(folder.config_file)
+            if topology.progress < old.fitted:  # another command has overtaken this one
+                return
             wanted = [
                 node
                 for node in old.worker_nodes
@@ -52,9 +54,10 @@ class LocalNodes:
             shape = replace(
                 old.shape, workers=serving.workers, cores=serving.cores, replicas=serving.replicas
             )
-            new = replace(old, shape=shape, worker_nodes=wanted + added)
+            new = replace(old, shape=shape, worker_nodes=wanted + added, fitted=topology.progress)
             save_config(new, folder.config_file)
             remove_strays(folder, new)
+            release_ports(folder.config_file, {node.port for node in new.nodes})
             processes.launch(folder, new, [node.name for node in added])
 
     def _new_nodes(self, config: ClusterConfig, topology: Topology) -> list[Node]:

@@ -10,8 +10,9 @@ from graphtide.cluster.settings import GATEWAY
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.stores import FEW_WORKERS
+from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.protocol.certificates import new_admin_token
-from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.tls import is_encrypted
 
@@ -141,6 +142,11 @@ _SETTINGS = [
 
 def read_model_file(path: Path) -> bytes:
     try:
+        if (size_bytes := path.stat().st_size) > MAX_MODEL_BYTES:
+            raise InvalidInput(
+                f"the model {path} has {size_bytes:,} bytes, and a cluster takes at most "
+                f"{MAX_MODEL_BYTES:,}"
+            )
         return path.read_bytes()
     except OSError as error:
         raise ClusterError(f"cannot read the model {path}: {error.strerror}") from error

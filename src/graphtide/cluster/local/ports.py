@@ -2,7 +2,7 @@
 
 A port must still be free when its node restarts, perhaps days later. So ports come from below the
 range that the kernel gives to outgoing connections, and each is reserved by a symbolic link to its
-cluster's configuration. A reservation lapses when that file is removed.
+cluster's configuration. A reservation lapses when that file is removed, or when its node is.
 """
 
 import itertools
@@ -10,7 +10,7 @@ import os
 import random
 import socket
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -49,6 +49,15 @@ def reserve_ports(owner: Path, count: int, among: Sequence[int] = PORTS) -> Iter
                 yield ports
                 return
     raise ClusterError(f"no ports are left; delete the old clusters listed in {reservations}")
+
+
+def release_ports(owner: Path, kept: Collection[int]) -> None:
+    """Give up all of the owner's blocks but those that begin at these ports."""
+    reservations = reservations_folder()
+    with exclusive(reservations / "lock"):
+        for link in reservations.iterdir():
+            if link.is_symlink() and link.readlink() == owner and int(link.name) not in kept:
+                link.unlink()
 
 
 def check_free(first_ports: Iterable[int]) -> None:

@@ -28,6 +28,7 @@ from graphtide.log.rpc import answering
 from graphtide.log.sequencer_client import probe
 from graphtide.metadata.description import Description, join_cluster, read_description
 from graphtide.metadata.membership import Member, Membership
+from graphtide.metadata.skipped import record_skipped
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Replica, current_topology, read_model, watch_topology
 from graphtide.model.compiling import count_cached_versions
@@ -189,7 +190,8 @@ class WorkerProcess:
         if partition >= log_readers(workers):
             return EmptyFeed()
         schema, cores = self._description.schema, self._config.cores
-        feed = LogFeed(self._log, schema, partition, log_readers(workers), cores)
+        report = partial(record_skipped, self._registry)
+        feed = LogFeed(self._log, schema, partition, log_readers(workers), cores, report)
         tasks.create_task(feed.run())
         return feed
 

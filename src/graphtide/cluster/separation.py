@@ -1,0 +1,51 @@
+"""Making a copy of a cluster's folder into a cluster of its own, where its snapshots are in S3.
+
+The copy's log names the original's objects, and whichever of the two saved a snapshot would delete
+the other's. So before any worker of the copy starts, it takes a new identity, and copies them.
+"""
+
+import math
+from functools import partial
+
+from msgspec.structs import replace
+
+from graphtide.log.nats.connection import connected
+from graphtide.log.registry import Registry
+from graphtide.metadata.description import change_identity, new_identity
+from graphtide.metadata.topology import current_topology
+from graphtide.protocol.access import Access
+from graphtide.protocol.errors import ClusterError
+from graphtide.snapshots.catalogue import Catalogue
+from graphtide.snapshots.manifest import Manifest, Snapshot
+from graphtide.snapshots.saving import open_storage
+from graphtide.snapshots.stores.blobs import Delivery, Storage, StorageError
+
+
+async def separate_from_original(access: Access) -> None:
+    """Only the log may be running. It may be repeated. Raises `ClusterError`."""
+    async with connected(access) as log:
+        registry = Registry(log)
+        description = await change_identity(registry, new_identity())
+        storage = open_storage(registry, description.storage, access.token)
+        for layout in (await current_topology(registry)).without("retiring").layouts:
+            catalogue = Catalogue(registry, layout)
+            for snapshot in filter(None, await catalogue.snapshots()):
+                own = await _copy(storage, snapshot, description.identity)
+                await catalogue.change(own.blob.partition, partial(_saving, own))
+
+
+async def _copy(storage: Storage, snapshot: Snapshot, identity: str) -> Snapshot:
+    blob = replace(snapshot.blob, cluster=identity)
+    try:
+        content = await storage.get(snapshot.blob, snapshot.stores)
+        await storage.put(blob, [content], Delivery(math.inf, near="", workers=1))
+    except StorageError as error:
+        raise ClusterError(
+            "this folder is a copy, and needs the snapshots that the original had in S3 then. "
+            f"They are gone if it has run since: use `graphtide backup` instead ({error})"
+        ) from error
+    return replace(snapshot, blob=blob)
+
+
+def _saving(snapshot: Snapshot, manifest: Manifest) -> Manifest:
+    return replace(manifest, saved=snapshot)

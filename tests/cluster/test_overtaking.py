@@ -1,0 +1,117 @@
+"""A resize that is slow or paused, while another command changes the replicas."""
+
+import asyncio
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from graphtide.cluster import replacement
+from graphtide.cluster.bootstrap import Patience, report_nothing
+from graphtide.cluster.config import Node, Placement, load_config, save_config
+from graphtide.cluster.layout import ClusterFolder
+from graphtide.cluster.local import ports, processes
+from graphtide.cluster.local.nodes import LocalNodes
+from graphtide.cluster.local.options import Options
+from graphtide.cluster.replacement import Spares, Wish, replace_replicas
+from graphtide.log.registry import Registry
+from graphtide.metadata.topology import Design, Topology, change_topology
+from graphtide.protocol.access import Access
+from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.schema import Schema
+from tests.log.helpers import found_cluster
+from tests.log.rig import TOKEN, LogCluster
+
+FIRST, ROLLED_OUT = Design(1, 1, "no-model", 4), Design(1, 1, "a better model", 4)
+
+
+def rolled_out(topology: Topology) -> Topology:
+    joining = topology.with_successors(ROLLED_OUT)
+    return joining.handed_over(joining.in_state("joining")).without("retiring")
+
+
+@pytest.fixture
+def log(tmp_path):
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        run(cluster, lambda registry: found_cluster(registry.log, Schema(3)))
+        yield cluster
+
+
+def run(cluster: LogCluster, scenario):
+    async def main():
+        async with asyncio.timeout(60), cluster.connected() as connection:
+            return await scenario(Registry(connection))
+
+    return asyncio.run(main())
+
+
+def test_a_resize_keeps_the_model_of_a_rollout_that_has_overtaken_it(log, monkeypatch):
+    interlopers, fitted = [rolled_out], []
+
+    async def change_after_a_pause(registry, change):
+        while interlopers:
+            await change_topology(registry, interlopers.pop())
+        return await change_topology(registry, change)
+
+    class Watched(Spares):
+        def fit(self, topology):
+            fitted.extend(topology.in_state("joining"))
+            raise ClusterError("seen enough")
+
+    monkeypatch.setattr(replacement, "change_topology", change_after_a_pause)
+    with pytest.raises(ClusterError, match="seen enough"):
+        replace_replicas(
+            Access(list(log.urls), TOKEN), Wish(workers=2), Watched(), Patience(60, report_nothing)
+        )
+    assert Design.of(fitted) == ROLLED_OUT._replace(workers=2)
+
+
+@pytest.mark.parametrize("wish", [Wish(workers=2), Wish(cores=2)], ids=["new size", "same size"])
+def test_a_resize_that_is_withdrawn_stops_waiting_for_copies(log, monkeypatch, wish):
+    def withdraw_when_it_waits(activity: str, _: float | None) -> None:
+        if "copies" in activity:
+            with ThreadPoolExecutor() as thread:
+                thread.submit(run, log, withdraw).result()
+
+    def withdraw(registry: Registry):
+        return change_topology(registry, lambda old: old.without("joining"))
+
+    monkeypatch.setattr(replacement._Replacement, "_await_fresh", AsyncMock())
+    with pytest.raises(ClusterError, match="has withdrawn"):
+        replace_replicas(
+            Access(list(log.urls), TOKEN), wish, Spares(), Patience(30, withdraw_when_it_waits)
+        )
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    """As during a rollout: it has the nodes of replicas 0 and 1, which do not run."""
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(processes, "launch", lambda *_: None)
+    folder = ClusterFolder.at(tmp_path)
+    with ports.reserve_ports(folder.config_file, 6) as (port, *others):
+        config = Options().lay_out(others)
+        nodes = [*config.worker_nodes, Node("worker-1-0", Placement(), port, (1, 0))]
+        save_config(replace(config, worker_nodes=nodes), folder.config_file)
+    for node in nodes:
+        folder.run(node.name).create()
+        folder.data(node.name).mkdir(parents=True)
+    return folder
+
+
+def test_nodes_are_never_fitted_to_an_older_topology(folder):
+    old = Topology().with_load_begun().with_first_replicas(FIRST, 0)
+    for topology in (rolled_out(old), old, old.with_successors(ROLLED_OUT)):
+        LocalNodes(folder).fit(topology)
+        assert [node.name for node in load_config(folder.config_file).worker_nodes] == [
+            "worker-1-0"
+        ]
+        assert folder.data("worker-1-0").exists()
+
+
+def test_the_ports_of_a_retired_replica_are_released(folder):
+    LocalNodes(folder).fit(rolled_out(Topology().with_load_begun().with_first_replicas(FIRST, 0)))
+    reserved = {int(link.name) for link in ports.reservations_folder().glob("[0-9]*")}
+    assert reserved == {node.port for node in load_config(folder.config_file).nodes}
