@@ -29,3 +29,7 @@ def test_ports_in_use_or_of_a_stopped_cluster_are_not_given_out(
             reserve(tmp_path / "second", among)
         (tmp_path / "first").unlink()
         assert reserve(tmp_path / "second", among) == {free}
+
+        ports.keep_ports((tmp_path / "second").rename(tmp_path / "moved"), [free])
+        with pytest.raises(ClusterError, match="no ports are left"):
+            reserve(tmp_path / "third", among)

@@ -27,5 +27,7 @@ def test_a_copy_that_runs_on_leaves_the_original_its_snapshots(tmp_path):
         assert before and before < objects()
 
         before = objects()
-        with local.running(original.rename(tmp_path / "moved")):
+        moved = original.rename(tmp_path / "moved")
+        original.symlink_to(moved)  # which keeps its ports reserved
+        with local.running(moved):
             assert objects() == before

@@ -28,7 +28,7 @@ from graphtide.cluster.local.ports import (
     PORTS,
     PORTS_BESIDE_RAY,
     check_free,
-    release_ports,
+    keep_ports,
     reserve_ports,
 )
 from graphtide.cluster.locks import exclusive
@@ -198,7 +198,7 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         origin = _create(folder, options)
 
     config = load_config(folder.config_file)
-    release_ports(folder.config_file, {node.port for node in config.nodes})
+    keep_ports(folder.config_file, {node.port for node in config.nodes})
     if _shares_a_bucket(folder, config, origin):
         _stop_all(folder)
     missing = [name for name in _names(config) if not processes.is_running(folder.run(name))]

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from graphtide.cluster.config import ClusterConfig, Node, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import processes
-from graphtide.cluster.local.ports import release_ports, reserve_ports
+from graphtide.cluster.local.ports import keep_ports, reserve_ports
 from graphtide.cluster.locks import exclusive
 from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.metadata.topology import Design, Topology
@@ -57,7 +57,7 @@ class LocalNodes:
             new = replace(old, shape=shape, worker_nodes=wanted + added, fitted=topology.progress)
             save_config(new, folder.config_file)
             remove_strays(folder, new)
-            release_ports(folder.config_file, {node.port for node in new.nodes})
+            keep_ports(folder.config_file, {node.port for node in new.nodes})
             processes.launch(folder, new, [node.name for node in added])
 
     def _new_nodes(self, config: ClusterConfig, topology: Topology) -> list[Node]:

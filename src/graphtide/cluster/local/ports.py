@@ -51,13 +51,17 @@ def reserve_ports(owner: Path, count: int, among: Sequence[int] = PORTS) -> Iter
     raise ClusterError(f"no ports are left; delete the old clusters listed in {reservations}")
 
 
-def release_ports(owner: Path, kept: Collection[int]) -> None:
-    """Give up all of the owner's blocks but those that begin at these ports."""
+def keep_ports(owner: Path, kept: Collection[int]) -> None:
+    """Give up all the owner's blocks but these. Renew any that has lapsed, as after a move."""
     reservations = reservations_folder()
     with exclusive(reservations / "lock"):
         for link in reservations.iterdir():
             if link.is_symlink() and link.readlink() == owner and int(link.name) not in kept:
                 link.unlink()
+        for port in kept:
+            if not (link := reservations / str(port)).exists():
+                link.unlink(missing_ok=True)
+                link.symlink_to(owner)
 
 
 def check_free(first_ports: Iterable[int]) -> None:

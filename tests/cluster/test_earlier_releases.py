@@ -1,0 +1,62 @@
+"""Clusters that a real earlier release left on disk and in S3 still open, and lose nothing."""
+
+import json
+import tarfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+import graphtide
+from graphtide.cluster.config import load_config, save_config
+from graphtide.cluster.local import commands as local
+from tests.cluster.recording import EDGES, RECORDED, WRITER, bucket_in_environment
+from tests.cluster.test_commands import Expected
+from tests.cluster.test_replacing import trimmed_position
+from tests.cluster.waiting import eventually
+from tests.log.rig import free_ports
+from tests.snapshots.stores.servers import objects_of
+
+
+def move_to_free_ports(config_file: Path) -> None:
+    config = load_config(config_file)
+    ports = iter(free_ports(len(config.nodes)))
+    log_nodes, worker_nodes, [gateway] = (
+        [replace(node, port=next(ports)) for node in nodes]
+        for nodes in (config.log_nodes, config.worker_nodes, [config.gateway])
+    )
+    moved = replace(config, log_nodes=log_nodes, worker_nodes=worker_nodes, gateway=gateway)
+    save_config(moved, config_file)
+
+
+@pytest.mark.parametrize("name", ["4293658-stores", "4293658-s3"])
+def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name: str) -> None:
+    def snapshots() -> set[str]:
+        if bucket:
+            return {each["path"] for each in objects_of(bucket).list("0").collect()}
+        return {str(path) for path in folder.glob("nodes/*/snapshots/p*")}
+
+    with tarfile.open(RECORDED / f"{name}.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    folder, objects, bucket = tmp_path / "cluster", tmp_path / "objects", None
+    writes, expected = json.loads((tmp_path / "writes.json").read_text()), Expected()
+    move_to_free_ports(folder / "cluster.json")
+    with ExitStack() as stack:
+        if objects.exists():
+            bucket = stack.enter_context(bucket_in_environment(tmp_path))
+            for path in filter(Path.is_file, objects.rglob("*")):
+                objects_of(bucket).put(str(path.relative_to(objects)), path.read_bytes())
+        recorded = snapshots()
+        assert recorded
+        stack.enter_context(local.running(folder))
+        with graphtide.connect(folder, seen=writes[-1]["seen"]) as client:
+            for sequence, (src, dst) in enumerate(EDGES):
+                expected.oracle.apply(graphtide.Updates([0] * len(src), src, dst, [0] * len(src)))
+                repeated = client.add_edges(src, dst, writer=WRITER, sequence=sequence)
+                assert repeated == writes[sequence]["position"]
+            expected.check(client)
+            expected.write(client)
+            expected.check(client)
+        eventually(lambda: trimmed_position(folder) >= expected.position)
+        eventually(lambda: not recorded & snapshots())
