@@ -40,6 +40,7 @@ OTHER_STRUCTS = {
     *("ProxyConfig", "Login", "_Get", "_Scan", "_Latest"),
     *("_Settings", "_JetStream", "_SettingsReport"),
     *("_Segment", "Rates", "LogLocation", "DebeziumEnvelope"),
+    *("Change", "Transaction"),
     *("ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
 }
 

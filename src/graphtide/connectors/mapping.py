@@ -72,6 +72,8 @@ class Mapping:
     sources: dict[str, list[Entry]]  # by topic or table
 
 
+_BEFORE_PASSWORD = re.compile(r"postgres(ql)?://[^:@/]*:")
+_UNESCAPED = re.compile(r"[@/? ]|%(?![0-9A-Fa-f]{2})")  # a password may have been escaped already
 _SECTIONS = {"updates": Entry, "edges": Edges, "vertices": Vertices}
 
 
@@ -173,4 +175,7 @@ def _settings(section: dict[str, Any], prefix: str = "") -> dict[str, str]:
 def _variable(match: re.Match[str]) -> str:
     if match[1] not in os.environ:
         raise InvalidInput(f"the environment variable {match[1]} is not set")
-    return os.environ[match[1]]
+    value = os.environ[match[1]]
+    if _BEFORE_PASSWORD.fullmatch(match.string[: match.start()]) and "@" in match.string:
+        return _UNESCAPED.sub(lambda found: f"%{ord(found[0]):02X}", value)
+    return value

@@ -40,6 +40,10 @@ class SourceError(Error):
     """A source cannot be followed. The message says what to do."""
 
 
+class OtherSource(SourceError):
+    """A bookmark was made for another source of this name."""
+
+
 class BadRecord(InvalidInput):
     """A record was refused, and there is no dead-letter file."""
 
@@ -190,7 +194,7 @@ class Stream:
             return
         bookmark = msgspec.msgpack.decode(encoded, type=OffsetBookmark)
         if bookmark.origin != self._origin_at(bookmark.end):
-            raise SourceError(
+            raise OtherSource(
                 f"{self.source} is not what the cluster has followed under that name, so its "
                 "offsets do not apply; see 'When it stops' in docs/connectors.md"
             )

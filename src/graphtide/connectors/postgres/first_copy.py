@@ -3,90 +3,187 @@
 A slot's snapshot lasts only as long as a connection, and a copy that is half applied could not be
 finished from another. So the whole copy is first *staged*: one transaction reads the snapshot, and
 saves it as encoded batches in a table of the same database. Any process can then go on from there.
+
+That table is made before the slot, and its comment holds a *claim*: a random number that is in the
+bookmark too. So it also shows whose the slot is, until the bookmark holds the digest of the copy.
 """
 
+import logging
+import secrets
 from collections.abc import Iterator
+from hashlib import sha256
 from typing import Any
 
 from psycopg import sql
 
-from graphtide.connectors.postgres.pgoutput import as_record
-from graphtide.connectors.postgres.tables import Database, Table
-from graphtide.connectors.rows import BatchBuilder, Row
-from graphtide.connectors.streams import Destination, Stream
+from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
+from graphtide.connectors.postgres.memo import SUMS, memo_of, remember
+from graphtide.connectors.postgres.slot import Slot
+from graphtide.connectors.postgres.tables import Table, check_published, publish, read_rows, reading
+from graphtide.connectors.rows import BatchBuilder
+from graphtide.connectors.streams import (
+    SMALL_BATCH_ROWS,
+    BadRecord,
+    Destination,
+    SourceError,
+    Stream,
+)
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import decode, most_updates
 
+_CLAIMED = "The first copy of a Graphtide connector, claim "
+_TABLES = """
+    SELECT relnamespace::regnamespace::text, coalesce(obj_description(oid, 'pg_class'), ''),
+        relkind = 'r' AND pg_get_userbyid(relowner) = current_user
+    FROM pg_class WHERE relname = %s
+        AND (pg_table_is_visible(oid) OR starts_with(obj_description(oid, 'pg_class'), %s))
+"""
+_REWRITTEN = """
+    SELECT oid::regclass::text FROM pg_class WHERE oid = ANY(%s::oid[])
+        AND relkind = 'r' AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)
+"""
+
+logger = logging.getLogger(__name__)
+
 
 class FirstCopy:
-    def __init__(self, database: Database, slot: str, destination: Destination) -> None:
-        self._database = database
+    def __init__(
+        self, catalogue: Catalogue, slot: Slot, stream: Stream, destination: Destination
+    ) -> None:
+        self._catalogue, self._database = catalogue, catalogue.database
+        self._slot = slot
+        self._stream = stream
         self._destination = destination
-        self.name = f"{slot}_copy"
+        self._name = f"{slot.name}_copy"
+        self._table: sql.Composable = sql.Identifier(self._name)
 
-    def is_staged(self) -> bool:
-        return self._database.execute("SELECT to_regclass(%s)", [self.name]).fetchone() != (None,)
+    def complete(self) -> None:
+        """Do whatever is left of it. Until a row has been sent, each try starts afresh."""
+        if self._stream.bookmarked[0] == 0:
+            self._claim()
+            self._make()
+            self._apply(self._index())
+        elif self._find_own() and (index := self._index()):
+            lsn = index[0][1]
+            if self._stream.applied >= (lsn, 0):
+                self._drop()
+            elif self._stream.bookmarked[0] >= lsn - 1:  # or it was staged for a later slot
+                self._apply(index)
 
-    def stage(self, snapshot: str, lsn: int, tables: list[Table]) -> None:
-        """All or nothing. The snapshot holds what was committed before `lsn`."""
+    def _claim(self) -> None:
+        """Move the bookmark, which stops any process that still holds an earlier copy."""
+        claim = memo_of(self._stream).copy or secrets.randbits(63)
+        found = self._database.execute(_TABLES, [self._name, _CLAIMED]).fetchall()
+        comments = {comment if is_own else "" for _, comment, is_own in found}
+        if self._slot.confirmed_lsn() is not None and comments != {f"{_CLAIMED}{claim}"}:
+            raise SourceError(
+                f"the slot {self._slot.name} exists, but was not made for this cluster. Give "
+                "another name, or if nothing needs it: "
+                f"SELECT pg_drop_replication_slot('{self._slot.name}')"
+            )
+        # Another cluster's copy is of no use without its slot.
+        if not all(comment.startswith(_CLAIMED) for comment in comments):
+            raise SourceError(
+                f"the table {self._name} is in the way: drop it, or name another slot"
+            )
+        remember(self._stream, copy=claim)
+        self._send_up_to(0, self._stream.bookmarked[1] + 1)
+
+    def _make(self) -> None:
+        """The slot, with its copy staged."""
+        self._slot.drop()
+        if self._find_own():
+            self._drop()
+        publish(self._database, self._slot.name, self._catalogue.tables)
+        check_published(self._database, self._slot.name, self._catalogue.tables)
         with self._database.transaction():
-            self._execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
-            self._database.execute(sql.SQL("SET TRANSACTION SNAPSHOT {}").format(snapshot))
-            self._execute(
-                "SET LOCAL row_security = off"
-            )  # an error, where a policy would hide rows
             self._execute("SET LOCAL synchronous_commit = on")
             self._execute("CREATE TABLE {} (number bigint PRIMARY KEY, lsn bigint, batch bytea)")
-            batches = (batch for table in tables for batch in self._batches(table))
-            for number, batch in enumerate(batches):
+            comment = f"{_CLAIMED}{memo_of(self._stream).copy}"
+            self._execute(f"COMMENT ON TABLE {{}} IS '{comment}'")
+        self._find_own()
+        logger.info("copying the tables")
+        try:
+            self._stage(*self._slot.create())
+        except BadRecord:  # often a mistake in the mapping, and no reason to keep the server's log
+            self._slot.drop()
+            self._drop()
+            raise
+
+    def _stage(self, lsn: int, snapshot: str) -> None:
+        """All or nothing."""
+        with reading(self._database, self._catalogue.tables, snapshot):
+            self._execute("SET LOCAL synchronous_commit = on")
+            shape = self._catalogue.shape()
+            if found := self._database.execute(_REWRITTEN, [list(shape.parts)]).fetchone():
+                raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
+            batches = (each for table in self._catalogue.tables for each in self._batches(table))
+            digests, rows = [], 0
+            for number, (batch, checksums) in enumerate(batches):
                 self._execute("INSERT INTO {} VALUES (%s, %s, %b)", number, lsn, batch)
+                digests.append((number, lsn, sha256(batch).digest()))
+                rows += checksums
             self._destination.sync_dead_letters()
+        remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows % SUMS)
 
-    def apply(self, stream: Stream) -> None:
-        """Those batches that are not yet applied, and then drop them all."""
-        index = self._execute("SELECT number, lsn FROM {} ORDER BY number")
-        for number, lsn in index:
-            if stream.reach((lsn - 1, number)):  # just before the first change that is streamed
-                [(batch,)] = self._execute("SELECT batch FROM {} WHERE number = %s", number)
-                stream.out.extend(decode(batch, stream.out.schema))
-        stream.reach((index[0][1], 0))
-        stream.flush(even_if_empty=True)
-        stream.wait()
-        self.drop()
-
-    def drop(self) -> None:
-        self._execute("DROP TABLE IF EXISTS {}")
-
-    def _batches(self, table: Table) -> Iterator[bytes]:
-        """At least one, so that even a copy of nothing records its LSN."""
+    def _batches(self, table: Table) -> Iterator[tuple[bytes, int]]:
+        """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
         out = BatchBuilder(self._destination.schema)
-        most_rows = max(1, most_updates(out.schema) // len(table.mapper.entries))
-        for rows in self._read(table, min(most_rows, self._destination.sender.batch_rows)):
+        most = min(most_updates(out.schema), self._destination.sender.batch_rows, SMALL_BATCH_ROWS)
+        for rows in read_rows(self._database, table, max(1, most // len(table.mapper.entries))):
             for row in rows:
                 try:
                     table.mapper.change(None, row, out)
                 except InvalidInput as error:
-                    record = as_record(table, None, row)
+                    record = table.as_record(None, row)
                     reason = f"{error}, in {record.decode():.200}"
                     self._destination.reject(table.name, "the first copy", reason, record)
-            yield out.take(out.length())
+            yield out.take(out.length()), sum(map(table.checksum, rows))
 
-    def _read(self, table: Table, count: int) -> Iterator[list[Row]]:
-        """As the same text that the replication stream has, so that both give the same updates."""
-        names = table.mapper.columns
-        declare = sql.SQL("DECLARE copied NO SCROLL CURSOR FOR SELECT {} FROM {}")
-        listed = sql.SQL(", ").join(map(sql.Identifier, names))
-        self._database.execute(declare.format(listed, table.rows))
-        found = count
-        while found == count:
-            result = self._database.execute(sql.SQL("FETCH {} FROM copied").format(count)).pgresult
-            assert result is not None
-            found, cell = result.ntuples, result.get_value
-            yield [{name: cell(row, at) for at, name in enumerate(names)} for row in range(found)]
-        self._execute("CLOSE copied")
+    def _apply(self, index: list[tuple[Any, ...]]) -> None:
+        """Those batches that are not yet applied, and then drop them all."""
+        stream = self._stream
+        self._require_intact(memo_of(stream).copy in (0, _digest(index)))
+        for number, lsn, digest in index:
+            if stream.reach((lsn - 1, number)):  # just before the first change that is streamed
+                found = self._execute("SELECT batch FROM {} WHERE number = %s", number)
+                self._require_intact([sha256(batch).digest() for (batch,) in found] == [digest])
+                stream.out.extend(decode(found[0][0], stream.out.schema))
+        self._send_up_to(index[0][1], 0)
+        self._drop()
+
+    def _require_intact(self, is_intact: bool) -> None:
+        if not is_intact:
+            raise SourceError(
+                f"the table {self._name} no longer holds the copy that was staged in it. Follow a "
+                "new slot into an empty cluster"
+            )
+
+    def _send_up_to(self, lsn: int, number: int) -> None:
+        self._stream.reach((lsn, number))
+        self._stream.flush(even_if_empty=True)
+        self._stream.wait()
+
+    def _find_own(self) -> bool:
+        """Reading a table or view that another role has made could run that role's code."""
+        for schema, _, is_own in self._database.execute(_TABLES, [self._name, _CLAIMED]):
+            if is_own:
+                self._table = sql.SQL(".").join([sql.SQL(schema), sql.Identifier(self._name)])
+                return True
+        return False
+
+    def _index(self) -> list[tuple[Any, ...]]:
+        return self._execute("SELECT number, lsn, sha256(batch) FROM {} ORDER BY number")
+
+    def _drop(self) -> None:
+        self._execute("DROP TABLE {}")
 
     def _execute(self, template: str, *values: object) -> list[tuple[Any, ...]]:
         """With the staging table's name in place of `{}`."""
-        query = sql.SQL(template).format(sql.Identifier(self.name))
+        query = sql.SQL(template).format(self._table)
         cursor = self._database.execute(query, values or None, binary=bool(values))
         return cursor.fetchall() if cursor.description else []
+
+
+def _digest(index: list[tuple[Any, ...]]) -> int:
+    return int.from_bytes(sha256(repr(index).encode()).digest()[:8])

@@ -2,85 +2,140 @@
 
 Only committed transactions are sent, whole and in order of commit. A change's offset is the LSN of
 its transaction's commit and its number in the transaction, which are the same each time it is sent.
+
+A partition's changes are sent as its table's. It is only *announced*, before the first of them. If
+it lacks REPLICA IDENTITY FULL, its old rows are still marked as whole, with nulls beyond its key.
 """
 
 import struct
+from typing import NamedTuple
 
 import msgspec
 
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.rows import Row
-from graphtide.connectors.streams import Stream
-from graphtide.protocol.errors import InvalidInput
+from graphtide.connectors.streams import Offset
 
 _BEGIN, _COMMIT, _RELATION, _INSERT, _UPDATE, _DELETE, _TRUNCATE = b"BCRIUDT"
-_WHOLE_OLD_ROW, _TEXT, _NULL = b"Otn"
+_WHOLE_OLD_ROW, _NEW_ROW, _TEXT, _NULL, _FULL = b"ONtnf"
 
 _uint32 = struct.Struct(">I").unpack_from
 _uint64 = struct.Struct(">Q").unpack_from
+_transaction = struct.Struct(">QQI").unpack_from
 
 
-class ChangeDecoder:
-    """Adds what one replication connection receives to a stream."""
+class Transaction(msgspec.Struct, frozen=True, gc=False):
+    commit_lsn: int
+    commit_us: int
+    xid: int
 
-    def __init__(self, tables: list[Table], stream: Stream) -> None:
-        self._tables = {table.oid: table for table in tables}
-        self._stream = stream
-        self._columns: dict[int, list[str]] = {}  # by table, as last announced
-        self._commit_lsn: int | None = None  # of the transaction that is being received
+
+class Change(msgspec.Struct, gc=False):
+    """An insert, update, delete or truncation of a mapped table."""
+
+    transaction: Transaction
+    offset: Offset
+    table: Table
+    old: Row | None = None
+    new: Row | None = None
+    lacks_old_row: bool = False  # then `old` has at most a key
+    partition: int | None = None  # if it was announced with this change
+
+    @property
+    def is_truncation(self) -> bool:
+        return self.old is None and self.new is None
+
+    def checksum(self) -> int:
+        """What it adds to the sum of the checksums of all rows."""
+        return self.table.checksum(self.new) - self.table.checksum(self.old)
+
+
+class Commit(msgspec.Struct, gc=False):
+    transaction: Transaction
+    changes: int
+    end_lsn: int
+
+
+class _Relation(NamedTuple):
+    oid: int
+    columns: list[str]
+    key: frozenset[str] | None  # None if its old rows are whole
+
+
+class Decoder:
+    """For the messages of one connection, in order."""
+
+    def __init__(self, tables: list[Table]) -> None:
+        self.transaction: Transaction | None = None  # that is being received
         self._changes = 0  # in it so far
+        self._tables = {table.oid: table for table in tables}
+        self._columns: dict[int, list[str]] = {}  # by table, as last announced
+        self._announced: _Relation | None = None  # last, and since the last change
+        # By table, the keys of those of its partitions that send no more than that.
+        self._keys: dict[int, dict[int, frozenset[str]]] = {oid: {} for oid in self._tables}
 
-    def take(self, message: bytes) -> None:
+    def take(self, message: bytes) -> Change | Commit | None:
         kind = message[0]
         if kind in (_INSERT, _UPDATE, _DELETE, _TRUNCATE):
-            self._take_change(message)
-        elif kind == _BEGIN:
-            (self._commit_lsn,), self._changes = _uint64(message, 1), 0
-        elif kind == _COMMIT:
-            self._commit_lsn = None
-            self._stream.reach((_uint64(message, 10)[0], 0))
+            change = self._change(message)
+            self._changes, self._announced = self._changes + 1, None
+            return change
+        if kind == _COMMIT:
+            assert self.transaction
+            commit = Commit(self.transaction, self._changes, _uint64(message, 10)[0])
+            self.transaction = None
+            return commit
+        if kind == _BEGIN:
+            self.transaction, self._changes = Transaction(*_transaction(message, 1)), 0
         elif kind == _RELATION:
-            self._columns[_uint32(message, 1)[0]] = _column_names(message)
+            self._announced = _relation(message)
+            self._columns[self._announced.oid] = self._announced.columns
+        return None
 
-    def note_sent(self, lsn: int) -> None:
-        """The server has sent all that was committed before `lsn`."""
-        if self._commit_lsn is None:
-            self._stream.reach((lsn, 0))
-
-    def _take_change(self, message: bytes) -> None:
-        assert self._commit_lsn is not None
-        offset = self._commit_lsn, self._changes
-        self._changes += 1
-        if not self._stream.reach(offset, is_boundary=False):
-            return
+    def _change(self, message: bytes) -> Change | None:
+        assert self.transaction
+        if not (table := self._table(message)):
+            return None
+        change = Change(self.transaction, (self.transaction.commit_lsn, self._changes), table)
         if message[0] == _TRUNCATE:
-            self._refuse_truncation(message)
-        elif table := self._tables.get(_uint32(message, 1)[0]):
-            old = new = None
-            try:
-                old, new = _rows(message, self._columns[table.oid])
-                table.mapper.change(old, new, self._stream.out)
-            except InvalidInput as error:
-                self._reject(table, str(error), as_record(table, old, new))
+            return change
+        if self._announced and self._announced.oid != table.oid:
+            change.partition = self._announced.oid
+            self._keys[table.oid].pop(change.partition, None)
+            if self._announced.key is not None:
+                self._keys[table.oid][change.partition] = self._announced.key
+        self._read_rows(message, change)
+        return change
 
-    def _refuse_truncation(self, message: bytes) -> None:
-        for oid in struct.unpack_from(f">{_uint32(message, 1)[0]}I", message, 6):
-            if table := self._tables.get(oid):
-                self._reject(table, "a truncation names no rows, so use DELETE", b"TRUNCATE")
+    def _table(self, message: bytes) -> Table | None:
+        """Of a truncation, the first that is mapped."""
+        if message[0] != _TRUNCATE:
+            return self._tables.get(_uint32(message, 1)[0])
+        oids = struct.unpack_from(f">{_uint32(message, 1)[0]}I", message, 6)
+        return next((self._tables[oid] for oid in oids if oid in self._tables), None)
 
-    def _reject(self, table: Table, reason: str, record: bytes) -> None:
-        where = f"change {self._changes} of the commit at {lsn_text(self._commit_lsn or 0)}"
-        self._stream.reject(where, reason, record, table.name)
+    def _read_rows(self, message: bytes, change: Change) -> None:
+        columns = self._columns[change.table.oid]
+        row, end = _row(message, 6, columns)
+        if message[0] == _INSERT:
+            change.new = row
+            return
+        if message[5] == _NEW_ROW:
+            change.old, change.new, change.lacks_old_row = {}, row, True
+            return
+        if message[5] != _WHOLE_OLD_ROW or self._may_be_a_key(change.table, row):
+            row = {name: cell for name, cell in row.items() if cell is not None}
+            change.lacks_old_row = not row.keys() >= set(change.table.mapper.columns)
+        change.old = row
+        if message[0] == _UPDATE:
+            change.new = row | _row(message, end + 1, columns)[0]
 
-
-def as_record(table: Table, old: Row | None, new: Row | None) -> bytes:
-    """For the dead-letter file. It leaves out the columns that are not mapped."""
-
-    def shown(row: Row) -> Row:
-        cells = {name: row[name] for name in table.mapper.columns if name in row}
-        return {name: cell and cell.decode(errors="replace") for name, cell in cells.items()}
-
-    return msgspec.json.encode({"before": old and shown(old), "after": new and shown(new)})
+    def _may_be_a_key(self, table: Table, old: Row) -> bool:
+        keys = self._keys[table.oid]
+        return bool(keys) and any(
+            all((cell is None) != (name in key) for name, cell in old.items())
+            for key in keys.values()
+        )
 
 
 def lsn_text(lsn: int) -> str:
@@ -92,26 +147,16 @@ def lsn_number(text: str) -> int:
     return int(high, 16) << 32 | int(low, 16)
 
 
-def _column_names(message: bytes) -> list[str]:
-    at = message.index(0, message.index(0, 5) + 1) + 4  # past two names, a flag and the count
-    names = []
+def _relation(message: bytes) -> _Relation:
+    identity_at = message.index(0, message.index(0, 5) + 1) + 1  # past two names
+    at = identity_at + 3  # past the count of columns
+    is_key = {}
     while at < len(message):
         end = message.index(0, at + 1)
-        names.append(message[at + 1 : end].decode())
+        is_key[message[at + 1 : end].decode()] = message[at]
         at = end + 9  # past the column's type
-    return names
-
-
-def _rows(message: bytes, columns: list[str]) -> tuple[Row | None, Row | None]:
-    """The old and the new."""
-    if message[0] == _INSERT:
-        return None, _row(message, 6, columns)[0]
-    if message[5] != _WHOLE_OLD_ROW:
-        raise InvalidInput("it lacks the old row: give the table REPLICA IDENTITY FULL")
-    old, end = _row(message, 6, columns)
-    if message[0] == _DELETE:
-        return old, None
-    return old, old | _row(message, end + 1, columns)[0]
+    key = None if message[identity_at] == _FULL else frozenset(filter(is_key.get, is_key))
+    return _Relation(_uint32(message, 1)[0], list(is_key), key)
 
 
 def _row(message: bytes, at: int, columns: list[str]) -> tuple[Row, int]:

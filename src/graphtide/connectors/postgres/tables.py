@@ -1,28 +1,30 @@
-"""Checking that the mapped tables will send all of their changes, and publishing them."""
+"""The mapped tables: finding them, publishing them and reading their rows."""
 
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from functools import cached_property
 
-from psycopg import Connection, sql
+import msgspec
+import xxhash
+from psycopg import sql
+from psycopg.pq.abc import PGresult
 
 from graphtide.connectors.mapping import Entry
-from graphtide.connectors.rows import RowMapper
+from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import SourceError
-
-Database = Connection[tuple[Any, ...]]
 
 _TABLE = """
     SELECT c.oid, n.nspname, c.relname, c.relkind = 'p',
         ARRAY(SELECT attname::text FROM pg_attribute
-              WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '' AND NOT attisdropped),
-        ARRAY(SELECT p.oid::regclass::text FROM pg_class p WHERE p.relreplident <> 'f'
-              AND (p.oid = c.oid OR p.oid IN (SELECT relid FROM pg_partition_tree(c.oid))))
+              WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '' AND NOT attisdropped)
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.oid = to_regclass(%s) AND c.relkind IN ('r', 'p')
 """
 # Filters came with PostgreSQL 15, so their column is looked up by name.
 _PUBLISHED_WHOLE = """
-    SELECT format('%%I.%%I', schemaname, tablename)::regclass::oid
+    SELECT to_regclass(format('%%I.%%I', schemaname, tablename))::oid
     FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
     WHERE pubname = %s AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
         AND to_jsonb(t) ->> 'rowfilter' IS NULL
@@ -35,21 +37,48 @@ class Table:
     oid: int
     rows: sql.Composed  # to select from or publish: with its partitions, but not what inherits it
     mapper: RowMapper
+    unmapped: frozenset[str]  # its other columns
+
+    def checksum(self, row: Row | None) -> int:
+        """Of the mapped columns. No row has 0."""
+        if row is None:
+            return 0
+        cells = msgspec.msgpack.encode([row.get(name) for name in self._sorted_columns])
+        return xxhash.xxh3_64_intdigest(cells, self.oid)
+
+    def as_record(self, old: Row | None, new: Row | None, key: Collection[str] = ()) -> bytes:
+        """For the dead-letter file. A column that has since been renamed may be a mapped one."""
+        hidden = self.unmapped.difference(key)
+
+        def shown(row: Row) -> Row:
+            cells = ((name, cell) for name, cell in row.items() if name not in hidden)
+            return {name: cell and cell.decode(errors="replace") for name, cell in cells}
+
+        return msgspec.json.encode({"before": old and shown(old), "after": new and shown(new)})
+
+    @cached_property
+    def _sorted_columns(self) -> list[str]:
+        return sorted(self.mapper.columns)
 
 
-def find_table(database: Database, name: str, entries: list[Entry]) -> Table:
-    """Raises `SourceError` unless its changes would carry every mapped column, old and new."""
-    if not (found := database.execute(_TABLE, [name]).fetchone()):
-        raise SourceError(f"there is no table {name}")
-    oid, schema, own_name, is_partitioned, columns, without_old_rows = found
-    mapper = RowMapper(entries)
-    if missing := [column for column in mapper.columns if column not in columns]:
-        raise SourceError(f"{name} has no column {missing[0]}, or it is generated, and so not sent")
-    if without_old_rows:
-        cure = " ".join(f"ALTER TABLE {each} REPLICA IDENTITY FULL;" for each in without_old_rows)
-        raise SourceError(f"the changes of {name} would lack their old rows. Run: {cure}")
-    rows = sql.SQL("{}" if is_partitioned else "ONLY {}").format(sql.Identifier(schema, own_name))
-    return Table(name, oid, rows, mapper)
+def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Table]:
+    """Each once, however many ways the mapping names it. Raises `SourceError`."""
+    tables: dict[int, Table] = {}
+    for name, entries in sources.items():
+        if not (found := database.execute(_TABLE, [name]).fetchone()):
+            raise SourceError(f"there is no table {name}")
+        oid, schema, own_name, is_partitioned, columns = found
+        mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
+        if missing := [column for column in mapper.columns if column not in columns]:
+            raise SourceError(
+                f"{name} has no column {missing[0]}, or it is generated, and so not sent"
+            )
+        rows = sql.SQL("{}" if is_partitioned else "ONLY {}")
+        unmapped = frozenset(columns) - set(mapper.columns)
+        tables[oid] = Table(
+            name, oid, rows.format(sql.Identifier(schema, own_name)), mapper, unmapped
+        )
+    return list(tables.values())
 
 
 def publish(database: Database, publication: str, tables: list[Table]) -> None:
@@ -65,4 +94,56 @@ def publish(database: Database, publication: str, tables: list[Table]) -> None:
 def check_published(database: Database, publication: str, tables: list[Table]) -> None:
     published = {oid for (oid,) in database.execute(_PUBLISHED_WHOLE, [publication])}
     if missing := [table.name for table in tables if table.oid not in published]:
-        raise SourceError(f"the publication {publication} lacks some changes of {missing[0]}")
+        raise SourceError(
+            f"the publication {publication} lacks some changes of {missing[0]}. It must publish "
+            "every kind of change, of every row, with publish_via_partition_root"
+        )
+
+
+@contextmanager
+def reading(database: Database, tables: list[Table], snapshot: str | None = None) -> Iterator[None]:
+    """A transaction that sees one moment, and in which no table can be rewritten.
+
+    A table that was rewritten after that moment, and before this had its lock, would look empty.
+    """
+    with database.transaction():
+        database.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        if snapshot:
+            database.execute(sql.SQL("SET TRANSACTION SNAPSHOT {}").format(snapshot))
+        database.execute("SET LOCAL row_security = off")  # an error, where a policy would hide rows
+        database.execute("SET LOCAL lock_timeout = '500ms'")  # so that a deadlock ends only this
+        for table in tables:  # `LOCK` would need more than the right to read the mapped columns
+            database.execute(sql.SQL("SELECT FROM {} LIMIT 0").format(table.rows))
+        database.execute("SET LOCAL lock_timeout TO DEFAULT")
+        yield
+
+
+def read_rows(database: Database, table: Table, count: int) -> Iterator[list[Row]]:
+    """So many at a time, within `reading`. There is at least one list."""
+    declare = sql.SQL("DECLARE copied NO SCROLL CURSOR FOR {}").format(_select(table))
+    database.execute(declare)
+    found = count
+    while found == count:
+        rows = _rows(
+            table, database.execute(sql.SQL("FETCH {} FROM copied").format(count)).pgresult
+        )
+        found = len(rows)
+        yield rows
+    database.execute("CLOSE copied")
+
+
+def find_rows(database: Database, table: Table, condition: sql.Composable) -> list[Row]:
+    query = sql.SQL("{} WHERE {}").format(_select(table), condition)
+    return _rows(table, database.execute(query).pgresult)
+
+
+def _select(table: Table) -> sql.Composed:
+    listed = sql.SQL(", ").join(map(sql.Identifier, table.mapper.columns))
+    return sql.SQL("SELECT {} FROM {}").format(listed, table.rows)
+
+
+def _rows(table: Table, result: PGresult | None) -> list[Row]:
+    """As the same text that the replication stream has, so that both give the same updates."""
+    assert result is not None
+    names, cell = table.mapper.columns, result.get_value
+    return [{name: cell(row, at) for at, name in enumerate(names)} for row in range(result.ntuples)]

@@ -1,0 +1,47 @@
+"""Connecting to PostgreSQL. No message quotes the URL, since any part of it may be a password."""
+
+import re
+import sys
+from typing import Any
+
+import psycopg
+from psycopg.conninfo import conninfo_to_dict
+
+from graphtide.protocol.errors import InvalidInput
+
+Database = psycopg.Connection[tuple[Any, ...]]
+
+_DEFAULTS = {"application_name": "graphtide", "connect_timeout": 10, "tcp_user_timeout": 60_000}
+# connection, shutdown, too many clients, slot in use, lock timeout
+_PASSING = ("08", "57P", "53300", "55006", "55P03")
+# A password's own `@` or `/` would pass the rest of it off as the host, the port or the database.
+_EARLY_END_OF_PASSWORD = re.compile(r"postgres(ql)?://[^@/]*(@|/)[^?]*@")
+_UNREADABLE = (
+    "[postgres] has a url that cannot be read. It is not shown, since it may hold a password. "
+    "Within a part of a URL, write %25 for %, %40 for @ and %2F for /"
+)
+
+
+def read_url(url: str) -> dict[str, Any]:
+    """The settings to connect with. Raises `InvalidInput`."""
+    try:
+        given = conninfo_to_dict(url)
+    except (psycopg.Error, UnicodeError):
+        raise InvalidInput(_UNREADABLE) from None
+    if _EARLY_END_OF_PASSWORD.match(url) or not re.fullmatch(r"[\d,]*", str(given.get("port", ""))):
+        raise InvalidInput(_UNREADABLE)
+    return _DEFAULTS | given | {"client_encoding": "UTF8"}
+
+
+def connect(settings: dict[str, Any], **more: Any) -> Database:
+    """It prepares only the statements that ask for that."""
+    database = psycopg.connect(autocommit=True, prepare_threshold=sys.maxsize, **settings | more)
+    database.execute("SET extra_float_digits = 3")  # or a float's text may be rounded
+    database.execute("SET jit = off")  # it can take longer than a query of the catalogue
+    return database
+
+
+def is_passing(error: psycopg.Error) -> bool:
+    """Whether connecting again may be all that it takes."""
+    is_lost = isinstance(error, psycopg.OperationalError) and not error.sqlstate
+    return is_lost or str(error.sqlstate).startswith(_PASSING)

@@ -1,0 +1,27 @@
+"""What a slot's bookmark remembers of the database, to tell whether it may still be followed."""
+
+import msgspec
+
+from graphtide.connectors.postgres.catalogue import Checksums
+from graphtide.connectors.streams import Stream
+
+SUMS = 2**64  # sums of checksums go round at this
+
+
+class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """As of the bookmark's end. Bookmarks from before there were memos have only the defaults."""
+
+    mapping: int = 0  # a checksum of its entries
+    copy: int = 0  # the digest of the staged copy; until there is one, the claim on the slot's name
+    shape: Checksums | None = None  # under which `rows` is known to be right
+    rows: int = 0  # the sum of the checksums of all rows
+    commit_lsn: int = 0  # of the last transaction that changed a mapped table
+    commit_us: int = 0
+
+
+def memo_of(stream: Stream) -> Memo:
+    return msgspec.convert(stream.memo or (), Memo)
+
+
+def remember(stream: Stream, **fields: object) -> None:
+    stream.memo = msgspec.structs.replace(memo_of(stream), **fields)

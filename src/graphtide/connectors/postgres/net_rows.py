@@ -1,0 +1,73 @@
+"""What a transaction leaves of the rows of vertices.
+
+A vertex can lose a row and yet not be deleted: the row moves to another partition, or another row
+has taken its id. So unless a unique index rules that out, the rows of each vertex are netted, and
+it is deleted only if it has none left.
+"""
+
+from collections.abc import Iterator
+
+from psycopg import sql
+
+from graphtide.connectors.mapping import Vertices
+from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.pgoutput import Change
+from graphtide.connectors.postgres.snapshots import await_visibility
+from graphtide.connectors.postgres.tables import Table, find_rows
+from graphtide.connectors.rows import Row, RowMapper
+
+_Cells = tuple[bytes | None, ...]
+
+
+class NetRows:
+    """For one transaction, and one entry of the mapping."""
+
+    def __init__(self, table: Table, entry: Vertices) -> None:
+        self.table = table
+        self.mapper = RowMapper([entry])
+        self._entry = entry
+        self._counts: dict[bytes | None, dict[_Cells, int]] = {}  # by id, and newest last
+
+    def count(self, change: Change) -> None:
+        if change.lacks_old_row:  # so it is taken to replace whatever row the vertex had
+            self._counts.pop((change.old or change.new or {}).get(self._entry.id), None)
+        for row, step in (change.old, -1), (change.new, 1):
+            if row and self._entry.id in row:
+                cells = tuple(row.get(name) for name in self.mapper.columns)
+                counts = self._counts.setdefault(row[self._entry.id], {})
+                if count := counts.pop(cells, 0) + step:
+                    counts[cells] = count
+
+    def changes(self, database: Database, xid: int) -> Iterator[tuple[Row | None, Row | None]]:
+        """An insert or a delete for each vertex whose rows differ, in the same order each time."""
+        lost = [
+            vertex
+            for vertex, counts in self._counts.items()
+            if vertex and max(counts.values() or [0]) < 0
+        ]
+        others = self._other_rows(database, xid, lost) if lost else {}
+        for vertex, counts in self._counts.items():
+            if gained := [cells for cells, count in counts.items() if count > 0]:
+                yield None, self._row(gained[-1])
+            elif vertex in others:
+                yield None, others[vertex]
+            elif counts:
+                yield self._row(next(iter(counts))), None
+
+    def _other_rows(
+        self, database: Database, xid: int, ids: list[bytes]
+    ) -> dict[bytes | None, Row]:
+        """An earlier transaction may have inserted a vertex's new row. Only the table can tell.
+
+        It may also give a later row. Its features are then merely set early, but edges that were
+        due to be removed would stay.
+        """
+        listed = b",".join(each for each in ids if each.isdigit()).decode()
+        condition = sql.SQL("{} = ANY({})").format(sql.Identifier(self._entry.id), f"{{{listed}}}")
+        if self._entry.on_delete == "remove_vertex":
+            condition += sql.SQL(" AND age(xmin) > age({}::xid)").format(str(xid))
+        await_visibility(database, xid)
+        return {row[self._entry.id]: row for row in find_rows(database, self.table, condition)}
+
+    def _row(self, cells: _Cells) -> Row:
+        return dict(zip(self.mapper.columns, cells, strict=True))

@@ -1,0 +1,177 @@
+"""Changes of the schema, the partitions and the publication, which no slot sends."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.connectors.following import dead_letters
+from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, partition, views
+
+LOOSE = "CREATE TABLE loose (LIKE views INCLUDING ALL); ALTER TABLE loose REPLICA IDENTITY FULL;"
+ATTACH = "ALTER TABLE views ATTACH PARTITION loose FOR VALUES IN (3);"
+REPUBLISH = "ALTER PUBLICATION SLOT SET TABLE views, users"
+
+
+def test_ordinary_migrations_do_not_stop_it(shop: Shop) -> None:
+    connector = shop.follow()
+    shop.run(LOOSE + ATTACH)
+    shop.run("CREATE TABLE month_4 PARTITION OF views FOR VALUES IN (4)")
+    assert shop.catches_up(connector)
+    assert "ALTER TABLE month_4 REPLICA IDENTITY FULL" in connector.output()
+    shop.run(f"{views(3)} {views(4)} ALTER TABLE month_4 REPLICA IDENTITY FULL")
+    shop.run("DELETE FROM views WHERE b = v(1); ALTER TABLE views ADD note text; ANALYZE")
+    shop.assert_in_step(connector)
+    assert "comparing" not in connector.output()
+
+    shop.run("VACUUM FULL")
+    shop.run("DELETE FROM views WHERE month = 1; DROP TABLE month_1")
+    assert shop.catches_up(connector)
+    shop.kill(connector)
+    shop.run(f"ALTER TABLE views ALTER b TYPE bigint, ADD r float8 DEFAULT random(); {views(2)}")
+    shop.run(f"ALTER PUBLICATION SLOT SET TABLE users; {REPUBLISH}")
+    shop.assert_in_step(shop.start())
+
+
+@pytest.mark.parametrize(
+    ("statements", "cause", "is_running"),
+    [
+        ([f"TRUNCATE month_1; {views(1)}"], "truncated, rewritten", True),
+        (["TRUNCATE east"], "truncated, rewritten", False),
+        (["DROP TABLE month_1"], "dropped (month_1)", True),
+        ([LOOSE, "INSERT INTO loose VALUES (1, 3, v(3), v(3))", ATTACH], "attached", True),
+        ([partition("views", "brief", 3), views(3), "DROP TABLE brief"], "dropped", False),
+        (["ALTER TABLE views ALTER b TYPE bigint USING b + 1"], "column", False),
+        (["ALTER PUBLICATION SLOT SET TABLE users", views(1), REPUBLISH], "publication", False),
+    ],
+    ids=["truncated", "truncated unseen", "dropped", "attached", "brief", "column", "publication"],
+)
+def test_rows_that_change_unsent_stop_it_until_the_difference_is_accepted(
+    shop: Shop, statements: list[str], cause: str, is_running: bool
+) -> None:
+    connector = shop.follow()
+    if not is_running:
+        shop.kill(connector)
+    for statement in statements:
+        shop.run(statement)
+    [(end,)] = shop.run("SELECT pg_current_wal_flush_lsn()")
+    shop.run("INSERT INTO views (month, a, b) VALUES (2, v(77), v(78))")
+    later = shop.ids[77], shop.ids[78], 0
+    words = shop.refusal(connector if is_running else None)
+    assert cause in words
+    assert not shop.has_confirmed(end) and later not in shop.graph().edges
+    assert shop.catches_up(shop.accept(words))
+    assert shop.graph().edges[later] == 1
+
+
+def test_an_accepted_difference_excuses_no_other(shop: Shop) -> None:
+    connector = shop.follow()
+    for _ in range(2):
+        shop.run(f"TRUNCATE month_1; {views(1)}")
+        connector = shop.accept(shop.refusal(connector))
+        assert shop.catches_up(connector)
+    shop.run("VACUUM FULL month_1")
+    assert shop.catches_up(connector)
+
+
+@pytest.mark.parametrize(
+    ("change", "cause", "cure"),
+    [
+        (
+            "ALTER TABLE views DETACH PARTITION month_1",
+            "detached or dropped (month_1)",
+            "ALTER TABLE views ATTACH PARTITION month_1 FOR VALUES IN (1)",
+        ),
+        (
+            "ALTER TABLE views RENAME TO old; CREATE TABLE views (LIKE old)",
+            "the table views was dropped, renamed or made again",
+            "DROP TABLE views; ALTER TABLE old RENAME TO views",
+        ),
+        (
+            "ALTER TABLE month_1 SET UNLOGGED",
+            "ALTER TABLE month_1 SET LOGGED",
+            "ALTER TABLE month_1 SET LOGGED",
+        ),
+        ("ALTER PUBLICATION SLOT SET TABLE users", "lacks some changes of views", REPUBLISH),
+    ],
+    ids=["detached", "swapped", "unlogged", "unpublished"],
+)
+def test_it_goes_on_once_what_stopped_it_is_undone(
+    shop: Shop, change: str, cause: str, cure: str
+) -> None:
+    connector = shop.follow()
+    shop.run(f"{views(2)} {change}")
+    assert cause in shop.refusal(connector)
+    shop.run(f"{cure}; {views(1)}")
+    shop.assert_in_step(shop.start())
+
+
+def test_a_table_that_is_dropped_stops_it(shop: Shop) -> None:
+    connector = shop.follow(entries=EDGES)
+    shop.run("DROP TABLE views")
+    assert "the table views was dropped" in shop.refusal(connector)
+
+
+def test_a_delete_from_a_partition_that_sends_only_its_key_is_a_bad_record(
+    shop: Shop, tmp_path: Path
+) -> None:
+    connector = shop.follow()
+    shop.run("CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert shop.catches_up(connector)
+    shop.run("INSERT INTO views VALUES (77, 3, v(3), v(4)), (78, 1, NULL, v(4))")
+    shop.run("DELETE FROM views WHERE n = 78")  # whose nulls are its own
+    shop.assert_in_step(connector)
+    shop.run("DELETE FROM views WHERE n = 77")
+    assert "REPLICA IDENTITY FULL" in shop.refusal(connector)
+    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    shop.follow("--dead-letter", letters := tmp_path / "dead.jsonl")
+    [letter] = dead_letters(letters)
+    assert json.loads(letter["record"]) == {"before": {"n": "77", "month": "3"}, "after": None}
+
+
+def test_a_dead_letter_holds_what_was_sent_and_a_vertex_needs_no_old_row(
+    shop: Shop, tmp_path: Path
+) -> None:
+    shop.run("ALTER TABLE east ADD PRIMARY KEY (id)")
+    connector = shop.follow("--dead-letter", letters := tmp_path / "dead.jsonl")
+    shop.run("ALTER TABLE east REPLICA IDENTITY DEFAULT")
+    shop.run("UPDATE users SET x = x(9) WHERE id = v(1); DELETE FROM users WHERE id = v(2)")
+    shop.assert_in_step(connector)
+    update, delete = (json.loads(each["record"]) for each in dead_letters(letters))
+    assert (update["after"]["id"], delete["before"]["id"]) == (str(shop.ids[1]), str(shop.ids[2]))
+
+
+def test_a_row_that_moves_to_another_partition_is_not_deleted(shop: Shop) -> None:
+    removing = VERTICES.replace("}", ', on_delete = "remove_vertex"}')
+    connector = shop.follow(entries=EDGES + removing)
+    shop.run("UPDATE users SET region = 2; UPDATE users SET region = 1, x = x(8) WHERE id = v(1)")
+    shop.assert_in_step(connector)
+    shop.run("DELETE FROM users WHERE id = v(1)")
+    assert shop.catches_up(connector)
+    assert not any(shop.ids[1] in edge for edge in shop.graph().edges)
+
+
+def test_a_vertex_may_have_two_rows_for_a_while(shop: Shop) -> None:
+    connector = shop.follow()
+    shop.run("UPDATE users SET id = id + 1")
+    shop.run("INSERT INTO users VALUES (2, v(2), x(9)); DELETE FROM east WHERE id = v(2)")
+    shop.run("INSERT INTO users VALUES (2, v(3), x(9)); DELETE FROM west WHERE id = v(3)")
+    shop.run("INSERT INTO users VALUES (2, v(9), x(9)); DELETE FROM west WHERE id = v(9)")
+    shop.run("INSERT INTO users VALUES (2, v(4), x(9))")
+    shop.run("DELETE FROM east WHERE id = v(4)")
+    shop.assert_in_step(connector)
+
+
+def test_a_table_may_be_named_in_two_ways_and_its_entries_may_not_exchange_values(
+    shop: Shop,
+) -> None:
+    entries = """edges = [{{table = "views", src = "a", dst = "b", kind = {}}},
+        {{table = "public.views", src = "b", dst = "a", kind = {}}}]\n"""
+    connector = shop.follow(entries=entries.format(0, 1))
+    shop.run("DELETE FROM views; INSERT INTO views VALUES (1, 1, v(1), v(2))")
+    assert shop.catches_up(connector)
+    a, b = shop.ids[1:3]
+    assert shop.graph().edges == {(a, b, 0): 1, (b, a, 1): 1}
+    shop.kill(connector)
+    exchanged = shop.connectors.start(shop.mapping(entries.format(1, 0)))
+    assert "the mapping has changed" in shop.refusal(exchanged)

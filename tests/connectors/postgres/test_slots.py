@@ -1,0 +1,117 @@
+"""Whose a slot and a copy are, and whether the database is still the one that was followed."""
+
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.waiting import eventually
+from tests.connectors.following import Connector, graph_of, open_connectors
+from tests.connectors.postgres.shop import Shop, views
+from tests.e2e.rig import Rig, open_rig
+
+OTHER_WRITES = "CREATE TABLE IF NOT EXISTS other (n int); INSERT INTO other SELECT generate_series"
+
+
+@pytest.fixture(scope="module")
+def other_rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    with open_rig(tmp_path_factory.mktemp("other"), workers=1) as rig:
+        yield rig
+
+
+def paused_in_the_copy(shop: Shop, connector: Connector) -> Connector:
+    """For one that was started with a low `--rate`."""
+    eventually(connector.updates)
+    connector.process.send_signal(signal.SIGSTOP)
+    assert shop.run("SELECT FROM SLOT_copy")
+    return connector
+
+
+def test_a_table_that_is_rewritten_as_the_copy_begins_is_copied_whole(shop: Shop) -> None:
+    """The connector is held between taking its snapshot and reading the table."""
+    shop.run("CREATE PUBLICATION SLOT FOR TABLE views, users WITH (publish_via_partition_root)")
+    with shop.server.connect() as blocker, blocker.transaction():
+        blocker.execute("SELECT txid_current()")  # a new slot waits for this
+        connector = shop.start()
+        eventually(shop.has_slot)
+        connector.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: shop.has_confirmed("0/0"))
+    shop.run("ALTER TABLE users ADD receipt uuid DEFAULT gen_random_uuid()")
+    connector.process.send_signal(signal.SIGCONT)
+    shop.assert_in_step(connector)
+
+
+def test_a_slot_that_is_advanced_during_the_copy_stops_it(shop: Shop) -> None:
+    shop.run(views(1, 200))
+    connector = paused_in_the_copy(shop, shop.start("--rate", 100))
+    shop.run(views(2))
+    shop.run("SELECT pg_replication_slot_advance('SLOT', pg_current_wal_flush_lsn())")
+    connector.process.send_signal(signal.SIGCONT)
+    assert "no longer has the changes" in shop.refusal(connector)
+
+
+def test_another_clusters_copy_is_neither_applied_nor_dropped(
+    shop: Shop, other_rig: Rig, tmp_path: Path
+) -> None:
+    shop.run(views(1, 200))
+    shop.kill(shop.follow())
+    shop.drop_slot()
+    (folder := tmp_path / "other").mkdir()
+    with open_connectors(other_rig, folder) as others:
+        shop.kill(paused_in_the_copy(shop, others.start(shop.mapping(), "--rate", 100)))
+        assert "no longer has the changes" in shop.refusal()
+        assert shop.catches_up(others.start(shop.mapping()))
+    assert shop.graph() == graph_of(other_rig, shop.ids) == shop.tables()
+
+
+def test_a_cluster_that_only_claimed_a_name_leaves_anothers_slot_alone(
+    shop: Shop, other_rig: Rig, tmp_path: Path
+) -> None:
+    shop.run("INSERT INTO views VALUES (0, 1, -1, -1)")
+    assert "the first copy" in shop.start().last_words()
+    shop.run("DELETE FROM views WHERE n = 0")
+    (folder := tmp_path / "other").mkdir()
+    with open_connectors(other_rig, folder) as others:
+        other = others.start(shop.mapping())
+        assert shop.catches_up(other)
+        shop.kill(other)
+        shop.run(views(1))
+        assert "was not made for this cluster" in shop.refusal()
+        assert shop.catches_up(others.start(shop.mapping()))
+    assert graph_of(other_rig, shop.ids) == shop.tables()
+
+
+def test_a_forged_copy_is_not_applied(shop: Shop) -> None:
+    shop.run(views(1, 200))
+    shop.kill(paused_in_the_copy(shop, shop.start("--rate", 100)))
+    shop.run("""CREATE TABLE real AS TABLE SLOT_copy;
+        UPDATE SLOT_copy SET batch = (SELECT batch FROM real WHERE number = 0)""")
+    assert "no longer holds the copy that was staged" in shop.refusal()
+    shop.run("DELETE FROM SLOT_copy; INSERT INTO SLOT_copy TABLE real")
+    shop.kill(shop.follow())
+    shop.run("""CREATE ROLE forger; CREATE TABLE SLOT_copy AS
+        SELECT number, lsn + 1000000000 AS lsn, batch FROM real;
+        ALTER TABLE SLOT_copy OWNER TO forger""")
+    shop.assert_in_step(shop.start())
+
+
+@pytest.mark.parametrize("has_overtaken", [False, True])
+def test_a_restored_database_stops_it(shop: Shop, has_overtaken: bool) -> None:
+    [(data,)] = shop.run("SHOW data_directory")
+    connector = shop.follow()
+    shop.server.crash()
+    subprocess.run(["cp", "-a", data, f"{data}.copy"], check=True)
+    shop.server.start()
+    shop.run(f"{views(1)} {OTHER_WRITES}(1, 5000)")
+    shop.assert_in_step(connector)  # after a mere crash
+
+    shop.kill(connector)
+    shop.server.crash()
+    shutil.rmtree(data)
+    Path(f"{data}.copy").rename(data)
+    shop.server.start()
+    shop.run(f"{OTHER_WRITES}(1, {50_000 if has_overtaken else 1})")
+    assert "was restored" in shop.refusal()
