@@ -20,6 +20,7 @@ from graphtide.metadata.split_list import extend_split_list
 from graphtide.metadata.topology import Design, Layout, change_topology
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates, check, encode
+from graphtide.snapshots.holds import gather_holds
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
 from graphtide_lab.runners.simulator.trial import churn
@@ -123,3 +124,27 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
         asyncio.run(main())
     assert sorted(pq.read_table(tmp_path / "backup/edges")["src"].to_pylist()) == ids.tolist()
     assert not list((tmp_path / "backup").glob("*.snapshot"))
+
+
+def test_a_backup_holds_the_log_while_it_copies(tmp_path, monkeypatch):
+    load, schema = Snapshots.load, Schema(3)
+
+    async def load_once_the_hold_is_heard(snapshots, partition):
+        while not (holds := await gather_holds(snapshots._log, 0.2)):
+            pass
+        assert [hold.position for hold in holds] == [0]
+        return await load(snapshots, partition)
+
+    async def main():
+        async with cluster.connected() as log:
+            registry, graph = Registry(log), Partition(schema, 1, 0, PARTITIONER)
+            await found_cluster(log, schema)
+            await registry.put("models.no-model", b"a model")
+            storage = open_storage(registry, stores.storage, cluster.token)
+            snapshots = Snapshots(registry, Layout(0, 1), storage, PARTITIONER)
+            await snapshots.save_first(0, take_image(graph, 0))
+            await back_up(log, cluster.token, tmp_path / "backup", 20, lambda _: None)
+
+    monkeypatch.setattr(Snapshots, "load", load_once_the_hold_is_heard)
+    with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
+        asyncio.run(main())

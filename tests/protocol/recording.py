@@ -53,7 +53,7 @@ from graphtide.protocol import formats, reads, tokens, updates
 from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
-from graphtide.snapshots import catalogue, codec, copies, manifest
+from graphtide.snapshots import catalogue, codec, copies, holds, manifest
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
 
@@ -172,7 +172,9 @@ def _log() -> Format:
         "worker-status": WorkerStatus,
         "relay-status": RelayStatus,
         "store-status": StoreStatus,
+        "growth": health.Growth,
         "holdings": copies.Holdings,
+        "hold": holds.Hold,
         "digest": audits._Announcement,
         "vitals": diagnosis.Vitals,
         "straggler": diagnosis.Fault,

@@ -384,7 +384,11 @@ def test_a_snapshot_without_copies_is_replaced_at_the_same_position(rig, partiti
         return snapshots.save(partition, random_image(1), endangered=lost.blob)
 
     def endangered():
-        return rig.run(lambda snapshots, _: snapshots.find_endangered(partition))
+        async def look(snapshots, _):
+            newest = await snapshots.newest(partition)
+            return newest if await snapshots.is_endangered(newest) else None
+
+        return rig.run(look)
 
     assert rig.save(partition, 1)
     rig.settles_on(partition, 1)
@@ -513,3 +517,30 @@ def test_a_snapshot_in_s3_counts_only_while_a_worker_sees_it_there(s3_rig, bucke
 
     assert s3_rig.save(partition, 1)
     s3_rig.connected(scenario)
+
+
+def test_a_snapshot_in_s3_is_kept_until_its_reader_has_it(s3_rig, bucket, partition):
+    async def scenario(snapshots, _):
+        get_part, has_begun, may_go_on = (
+            snapshots._storage._get_part,
+            asyncio.Event(),
+            asyncio.Event(),
+        )
+
+        async def get_part_late(*arguments):
+            has_begun.set()
+            await may_go_on.wait()
+            await get_part(*arguments)
+
+        snapshots._storage._get_part = get_part_late
+        fetching = asyncio.create_task(snapshots.load(partition))
+        await has_begun.wait()
+        for position in (2, 3):
+            assert await snapshots.save(partition, random_image(position))
+        may_go_on.set()
+        assert same(await fetching, random_image(1))
+
+    assert s3_rig.save(partition, 1)
+    s3_rig.run(scenario)
+    assert s3_rig.save(partition, 4)
+    assert len({path.split("/")[2] for path in paths(bucket, partition)}) == 1

@@ -7,6 +7,7 @@ name only once it is whole and on the disk.
 
 import asyncio
 import logging
+import secrets
 import shutil
 import tempfile
 from collections.abc import Callable
@@ -41,6 +42,7 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.protocol.updates import Batch, Op
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
+from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 
 MANIFEST, MODEL = "backup.json", "model.safetensors"
@@ -154,15 +156,17 @@ class _Attempt(NamedTuple):
         position = min(snapshot.position if snapshot else 0 for snapshot in listed)
         feed = LogFeed(self.log, self.description.schema, index=0, log_readers=1)
         feed.seek(position)
+        reader = f"backup {secrets.token_hex(8)}"
         watching = [asyncio.create_task(each) for each in (feed.run(), self._watch_layout())]
         copying = asyncio.create_task(self._copy_snapshots(token, position, progress))
         try:
-            while not copying.done() or position < copying.result()[0]:
-                position = feed.offer().position
-                await asyncio.to_thread(self.spill.write_from_log, feed.take(position))
-                await asyncio.sleep(_POLL_S)
-                for task in filter(asyncio.Task.done, watching):
-                    task.result()
+            with holding_log(self.log, lambda: Hold(position, reader=reader)):
+                while not copying.done() or position < copying.result()[0]:
+                    position = feed.offer().position
+                    await asyncio.to_thread(self.spill.write_from_log, feed.take(position))
+                    await asyncio.sleep(_POLL_S)
+                    for task in filter(asyncio.Task.done, watching):
+                        task.result()
         finally:
             copying.cancel()
             for task in watching:

@@ -2,6 +2,9 @@
 
 Each log node publishes a report several times a second, on itself and on the nodes that it hears.
 So a node whose server is down is still reported on. Servers that someone else runs publish none.
+
+Only snapshots let the log be trimmed, so writes must stop while the next ones still fit. A log node
+knows those that it has, and workers report how much larger the next will be.
 """
 
 import asyncio
@@ -16,8 +19,10 @@ from graphtide.log.nats.streams import COPIES
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
 REPORT_LIFE_S = 2.0
+GROWTH_LIFE_S = 30.0  # while other workers report: in an outage, the last reports stand
 
 _SUBJECT = "log.health"
+_GROWTH_SUBJECT = "log.growth"
 _REPORT_WAIT_S = 0.3
 _QUORUM = COPIES // 2 + 1
 
@@ -71,6 +76,15 @@ class HealthReport(msgspec.Struct, frozen=True):
         }
 
 
+class Growth(msgspec.Struct, frozen=True):
+    """How much larger a partition's next snapshot will be than the one that these stores have."""
+
+    layout: int
+    partition: int
+    stores: tuple[str, ...]
+    size_bytes: int
+
+
 class LogHealth:
     """The recent reports, put together. No I/O, and time is an argument.
 
@@ -82,15 +96,32 @@ class LogHealth:
         self.is_known = False  # whether there has been a verdict
         self.refusal: str | None = None  # why writes must be refused, if they must
         self.lacking = ""  # what someone else's servers need before a write is safe
+        self.backlog_bytes = 0  # of batches whose growth no worker has reported yet
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
+        self._growth: dict[tuple[int, int], tuple[Growth, float]] = {}
+
+    def note_growth(self, growth: Growth, now_s: float) -> None:
+        if self._disks.keys() & growth.stores or (growth.layout, growth.partition) in self._growth:
+            self._growth[growth.layout, growth.partition] = growth, now_s
+        self._growth = {
+            key: each for key, each in self._growth.items() if now_s - each[1] < GROWTH_LIFE_S
+        }
 
     def note(self, report: HealthReport, now_s: float) -> None:
         self._disks |= {node: (disk, now_s) for node, disk in report.disks.items()}
         recent = {
-            node: disk for node, (disk, at_s) in self._disks.items() if now_s - at_s < REPORT_LIFE_S
+            node: self._with_growth(node, disk)
+            for node, (disk, at_s) in self._disks.items()
+            if now_s - at_s < REPORT_LIFE_S
         }
         if len(recent) >= _QUORUM:
             self.is_known, self.refusal = True, _refusal(recent)
+
+    def _with_growth(self, node: str, disk: DiskSpace) -> DiskSpace:
+        """Growth counts once for each copy, since all may be on one disk."""
+        sizes = [each.size_bytes for each, _ in self._growth.values() if node in each.stores]
+        more_bytes = COPIES * sum(sizes) + self.backlog_bytes if sizes else 0
+        return DiskSpace(disk.free_bytes, disk.needed_bytes + more_bytes)
 
 
 def _refusal(disks: dict[str, DiskSpace]) -> str | None:
@@ -111,6 +142,16 @@ def watching_reports(
     """Call `on_report` with each, for as long as the block runs."""
     decoder = msgspec.msgpack.Decoder(HealthReport)
     return log.subscription(_SUBJECT, lambda message: on_report(decoder.decode(message.body)))
+
+
+def publish_growth(log: Log, growth: Growth) -> None:
+    log.publish(_GROWTH_SUBJECT, msgspec.msgpack.encode(growth))
+
+
+def watching_growth(log: Log, on_growth: Callable[[Growth], None]) -> AbstractContextManager[None]:
+    """Call `on_growth` with each report, for as long as the block runs."""
+    decoder = msgspec.msgpack.Decoder(Growth)
+    return log.subscription(_GROWTH_SUBJECT, lambda each: on_growth(decoder.decode(each.body)))
 
 
 async def gather_reports(log: Log) -> HealthReport:

@@ -20,6 +20,7 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import Partitioner
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
+from graphtide.snapshots.holds import held_blob_names, holding_blob
 from graphtide.snapshots.manifest import Manifest, Snapshot
 from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError, checksum
 from graphtide.snapshots.stores.client import StoreClient
@@ -67,21 +68,19 @@ class Snapshots:
         since_s = time.monotonic() - seconds
         return frozenset(blob for blob, at_s in self._sightings if at_s > since_s)
 
-    async def find_endangered(self, partition: int) -> Snapshot | None:
-        """Look for the snapshot's copies, and return it if it has too few to survive a fault.
+    async def is_endangered(self, snapshot: Snapshot) -> bool:
+        """Look for its copies, and say whether it counts and has too few to survive a fault.
 
         Raises `StorageError` if the bucket cannot be asked.
         """
-        snapshot, asked_s = await self._catalogue.newest(partition), time.monotonic()
-        if snapshot is None:
-            return None
+        asked_s = time.monotonic()
         if await self._storage.is_safe(snapshot.blob, snapshot.stores):
             self._sightings.append((snapshot.blob, asked_s))
-            return None
+            return False
         if not await self._catalogue.is_current(snapshot):
-            return None
+            return False
         self._sightings.clear()
-        return snapshot
+        return True
 
     async def fetch(self, partition: int) -> Image:
         """The newest snapshot. Raises `StorageError`, perhaps only because it was just replaced.
@@ -95,7 +94,8 @@ class Snapshots:
             raise UnknownFormat(
                 f"the snapshot of partition {partition} has another partitioning key"
             )
-        return codec.decode(await self._storage.get(snapshot.blob, snapshot.stores))
+        with holding_blob(self._log, snapshot.blob):
+            return codec.decode(await self._storage.get(snapshot.blob, snapshot.stores))
 
     async def load(self, partition: int) -> Image:
         """Like `fetch`, but waits, for ever if need be, for a sound copy."""
@@ -121,11 +121,10 @@ class Snapshots:
         manifest = await self._catalogue.begin(partition, image.position, endangered)
         if manifest is None:
             return False
-        under = self.layout.number, partition
-        await self._storage.sweep(manifest.is_garbage, *under)  # in case no save ever succeeds
+        await self._sweep(partition, manifest)  # in case no save ever succeeds
         snapshot = await self.upload(partition, manifest, image, bytes_per_s)
         manifest = await self._catalogue.commit(snapshot)
-        await self._storage.sweep(manifest.is_garbage, *under)
+        await self._sweep(partition, manifest)
         return manifest.saved is not None and manifest.saved.blob == snapshot.blob
 
     async def save_first(self, partition: int, image: Image) -> None:
@@ -158,6 +157,16 @@ class Snapshots:
         stores = await self._storage.put(blob, pieces, delivery)
         self._sightings.append((blob, time.monotonic()))
         return Snapshot(image.position, blob, stores, self.partitioner.fingerprint)
+
+    async def _sweep(self, partition: int, manifest: Manifest) -> None:
+        """A store's reader has its file open, but a bucket's asks for one part after another."""
+        under, held = (self.layout.number, partition), set[str]()
+        has_had_others = manifest.next_upload_id > 1
+        if has_had_others and manifest.saved and not manifest.saved.stores:
+            held = await held_blob_names(self._log, *under)
+        await self._storage.sweep(
+            lambda blob: manifest.is_garbage(blob) and blob.name not in held, *under
+        )
 
 
 def open_storage(registry: Registry, config: StorageConfig, token: str) -> Storage:

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import pytest
 
-from graphtide.log.health import DiskSpace, HealthReport
+from graphtide.log.health import DiskSpace, Growth, HealthReport, LogHealth, publish_growth
+from graphtide.log.messages import Progress
+from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.writer import LogWriter
 from graphtide.node.sequencer import process
@@ -47,3 +50,44 @@ def test_no_write_is_taken_until_a_report_says_that_there_is_room(tmp_path, monk
 
     with LogCluster(tmp_path, sequencers=False) as cluster:
         asyncio.run(scenario())
+
+
+def test_writes_stop_while_the_next_snapshot_still_fits_and_go_on_once_it_is_saved(tmp_path):
+    async def until(log, growth_bytes, is_refused):
+        while True:
+            publish_growth(log, Growth(0, 0, NODES, growth_bytes))
+            try:
+                await LogWriter(log).write(record(0), None, None, 60)
+            except Overloaded as error:
+                if is_refused and "disk space" in str(error):
+                    return
+            else:
+                if not is_refused:
+                    return
+            await asyncio.sleep(0.05)
+
+    async def scenario():
+        async with asyncio.timeout(60), cluster.connected() as log:
+            await until(log, shutil.disk_usage(tmp_path).total, is_refused=True)
+            await until(log, 0, is_refused=False)
+
+    with LogCluster(tmp_path) as cluster:
+        asyncio.run(scenario())
+
+
+def test_batches_that_no_worker_has_applied_count_as_growth_until_they_are():
+    def is_open(now_s):
+        admission.is_open(0, now_s)
+        health.note(ALL_ROOMY, now_s)
+        return admission.is_open(0, now_s)
+
+    health = LogHealth()
+    admission = Admission(1 << 30, health)
+    admission.note_serving({0: 1})
+    health.note(ALL_ROOMY, 0)
+    health.note_growth(Growth(0, 0, NODES, 0), 0)
+    assert is_open(0)
+    admission.note_cut(1, size_bytes=101, now_s=0)
+    assert not is_open(1000)
+    admission.note_progress(Progress(0, 0, 1), 1000)
+    assert is_open(1000)

@@ -132,20 +132,22 @@ class Admission:
 
     def is_open(self, stored_bytes: int, now_s: float) -> bool:
         """Whether to accept writes now."""
+        position = self._best_position(now_s)
+        waiting = None if position is None else self._first_after(position)
+        if waiting is not None:
+            is_done = waiting == len(self._cuts)
+            self._applied_bytes = self._size_bytes if is_done else self._cuts[waiting].size_bytes
+        self._health.backlog_bytes = self.backlog_bytes
         if refusal := self.why_full(stored_bytes):
             self.reason = refusal
             return False
-        position = self._best_position(now_s)
-        if position is None:
+        if waiting is None:
             self.reason = _OUTAGE
             return not self._backlog_exceeds(OUTAGE_BYTES_PER_CORE + REMOVAL_BYTES_PER_CORE)
         self.reason = "the workers are behind"
-        waiting = self._first_after(position)
         if waiting == len(self._cuts):
-            self._applied_bytes = self._size_bytes
             return True
         oldest = self._cuts[waiting]
-        self._applied_bytes = oldest.size_bytes
         allowed_bytes = BURST_BYTES + 2 * self._recently_applied(oldest.size_bytes, now_s)
         return now_s - oldest.at_s <= MAX_LAG_S and self.backlog_bytes <= allowed_bytes
 

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 import uvloop
 
 from graphtide.log.cuts import CUT_KEY, CutReader, Trimmed, read_cuts, read_log_start
-from graphtide.log.health import HealthReport, LogHealth, watching_reports
+from graphtide.log.health import Growth, HealthReport, LogHealth, watching_growth, watching_reports
 from graphtide.log.messages import (
     NODES_SUBJECT,
     WRITERS_SUBJECT,
@@ -49,6 +49,7 @@ from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.errors import Unauthorized
 from graphtide.snapshots.catalogue import safe_position
+from graphtide.snapshots.holds import Holds, gather_holds
 
 TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldom collide
 
@@ -75,7 +76,10 @@ class Sequencer:
 
     async def run(self) -> None:
         """Never returns."""
-        with watching_reports(self._log, self._on_report):
+        with (
+            watching_reports(self._log, self._on_report),
+            watching_growth(self._log, self._on_growth),
+        ):
             await self._knows_disks.wait()  # or it might admit writes that are not safe
             while True:
                 try:
@@ -172,6 +176,9 @@ class Sequencer:
         if self._health.is_known:
             self._knows_disks.set()
 
+    def _on_growth(self, growth: Growth) -> None:
+        self._health.note_growth(growth, self._now())
+
     def _on_stored(self, leader: Leader, shard: int, announcement: Message) -> None:
         location = announced_location(shard, announcement)
         leader.note_stored(location, self._now(), additions_in(announcement.body))
@@ -224,16 +231,20 @@ class Sequencer:
 
     async def _keep_trimmed(self, admission: Admission) -> None:
         admission.trimmed_bytes = (await read_log_start(self._log)).stored_bytes
+        holds = Holds()
         while True:
             assignments = len((await read_topology(Registry(self._log))).assignments())
             safe = await safe_position(Registry(self._log))
-            # One replica's snapshots would otherwise keep overtaking the other's recovery.
+            # A worker that is absent has no hold, but may soon be back.
             for _ in range(_TRIM_PATIENCE_INTERVALS):
-                await asyncio.sleep(self._config.trim_interval_s)
+                answers = await gather_holds(self._log, self._config.trim_interval_s)
+                is_full = admission.why_full(self._state.stored_bytes)
+                hopeless = admission.crash_looping if is_full else ()
+                holds.note((each for each in answers if each.node not in hopeless), self._now())
                 if admission.workers_at(safe, self._now()) >= assignments:
                     break
             try:
-                log_start = await trim(self._log, self._state, safe)
+                log_start = await trim(self._log, self._state, holds.limit(safe))
             except NoAnswer as error:
                 logger.info("trimming is put off: %s", error)
             else:

@@ -29,6 +29,7 @@ class CopyWatch:
     """Looks now and then, and tells surveys what it has seen in the bucket."""
 
     def __init__(self, log: Log, snapshots: Snapshots, partition: int) -> None:
+        self.newest: Snapshot | None = None  # at the last look
         self._log = log
         self._snapshots = snapshots
         self._partition = partition
@@ -52,13 +53,14 @@ class CopyWatch:
         return snapshot.blob
 
     async def _look(self) -> None:
+        self.newest = newest = await self._snapshots.newest(self._partition)
         try:
-            self._endangered = await self._snapshots.find_endangered(self._partition)
+            if newest and await self._snapshots.is_endangered(newest):
+                self._endangered = newest
+            else:
+                self._endangered, self._pause_s, self._next_try_s = None, 0.0, 0.0
         except StorageError as error:
             logger.warning("cannot tell whether the snapshot is still there: %s", error)
-        else:
-            if self._endangered is None:
-                self._pause_s = self._next_try_s = 0.0
 
     def _seen(self) -> frozenset[Blob]:
         return self._snapshots.seen_within(_SIGHTING_LIFE_LOOKS * self._interval_s)

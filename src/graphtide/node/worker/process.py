@@ -52,10 +52,11 @@ from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.epochs import Epochs
 from graphtide.node.worker.freshness import FRESH_FOR_S
+from graphtide.node.worker.growth import keep_reporting_growth
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import Duties, ReadIndexNode, parent_of
 from graphtide.node.worker.read_share import keep_sharing_cores
-from graphtide.node.worker.restore import fetch_start
+from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, encode_status
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare
@@ -65,6 +66,7 @@ from graphtide.node.worker.vertex_cuts import keep_following, keep_listing, keep
 from graphtide.node.worker.view import ServedView
 from graphtide.node.worker.warmup import compile_all
 from graphtide.protocol.errors import AnotherCluster
+from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import Storage
 
@@ -90,6 +92,7 @@ class WorkerProcess:
         self._rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         self._requests = ReplacementRequests()
         self._assignment: Assignment | None = None
+        self._loading = Loading()
         self._running: _Running | None = None
         self._is_compared = True
 
@@ -140,6 +143,7 @@ class WorkerProcess:
         self._assignment = assignment
         tasks.create_task(ownership.follow())
         tasks.create_task(self._follow_topology(replica))
+        tasks.create_task(self._hold_log(assignment, workers))
 
         snapshots = Snapshots(
             self._registry, replica.layout, self._storage, partitioner, config.node
@@ -157,6 +161,7 @@ class WorkerProcess:
         schedule = Schedule(Pace.of(config), assignment, workers, time_of_day_s())
         copies = CopyWatch(self._log, snapshots, assignment.partition)
         tasks.create_task(copies.run(has_bucket=isinstance(self._description.storage, Bucket)))
+        tasks.create_task(keep_reporting_growth(self._log, worker, copies))
         snapshotter = Snapshotter(
             driver, self._registry, snapshots, schedule, copies, self._view.lag_s
         )
@@ -203,11 +208,34 @@ class WorkerProcess:
             if self._view.worker:
                 self._view.worker.is_compared = self._is_compared
 
+    async def _hold_log(self, assignment: Assignment, workers: int) -> None:
+        """A replica goes on from its lowest position, so its workers hold the log together."""
+        shared = partial(
+            Hold,
+            reader=f"replica {assignment.replica}",
+            part=assignment.partition,
+            parts=workers,
+            node=self._config.node,
+        )
+
+        def hold() -> Hold:
+            if running := self._running:
+                worker = running.driver.worker
+                return shared(
+                    worker.position, worker.recovering and running.epochs.joined is not None
+                )
+            if self._loading.has_failed:  # and may go on failing, so it speaks only for itself
+                return Hold(self._loading.position, reader=self._config.node)
+            return shared(self._loading.position)
+
+        with holding_log(self._log, hold):
+            await asyncio.Future()
+
     async def _load(self, model: Model, replica: Replica, partition: int) -> Worker:
         compiling = self._thread.submit(partial(compile_all, model))  # while the snapshot comes
         partitioner = self._description.partitioner
         start = await fetch_start(
-            self._registry, self._storage, replica.layout, partition, partitioner
+            self._registry, self._storage, replica.layout, partition, partitioner, self._loading
         )
         await asyncio.wrap_future(compiling)
         build = partial(Worker, partitioner=partitioner, pool=self._thread.pool)

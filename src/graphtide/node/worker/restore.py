@@ -6,6 +6,7 @@ the log is not trimmed and the old layout is not dropped, so the pieces and what
 
 import asyncio
 import logging
+from dataclasses import dataclass
 
 from graphtide.dataflow.repartition import Repartition, patch_of
 from graphtide.graph.image import Image
@@ -22,31 +23,46 @@ _RETRY_PAUSE_S = 0.2
 logger = logging.getLogger(__name__)
 
 
+@dataclass
+class Loading:
+    """How far a worker has got with its snapshots."""
+
+    position: int | None = None  # after which it will need the log
+    has_failed: bool = False
+
+
 async def fetch_start(
-    registry: Registry, storage: Storage, layout: Layout, partition: int, partitioner: Partitioner
+    registry: Registry,
+    storage: Storage,
+    layout: Layout,
+    partition: int,
+    partitioner: Partitioner,
+    loading: Loading,
 ) -> Image | Repartition:
     """Waits, for ever if need be, for sound copies."""
     own = Snapshots(registry, layout, storage, partitioner)
-    while await own.newest_position(partition) is None:
-        for old in (await read_topology(registry)).layouts - {layout}:
-            source = Snapshots(registry, old, storage, partitioner)
-            try:
-                return await _piece_together(registry, source, layout, partition)
-            except (StorageError, Outdated) as error:
-                logger.warning(
-                    "cannot cut partition %d from the old ones yet: %s", partition, error
-                )
+    while True:
+        try:
+            if (position := await own.newest_position(partition)) is not None:
+                loading.position = position
+                image = await own.fetch(partition)
+                logger.info("fetched the snapshot at position %d", image.position)
+                return image
+            for old in (await read_topology(registry)).layouts - {layout}:
+                source = Snapshots(registry, old, storage, partitioner)
+                return await _piece_together(registry, source, layout, partition, loading)
+        except (StorageError, Outdated) as error:
+            loading.has_failed = True
+            logger.warning("cannot load partition %d yet: %s", partition, error)
         await asyncio.sleep(_RETRY_PAUSE_S)
-    image = await own.load(partition)
-    logger.info("fetched the snapshot at position %d", image.position)
-    return image
 
 
 async def _piece_together(
-    registry: Registry, old: Snapshots, layout: Layout, partition: int
+    registry: Registry, old: Snapshots, layout: Layout, partition: int, loading: Loading
 ) -> Repartition:
     """One old snapshot is in memory at a time."""
     partitions = overlapping(partition, layout.workers, old.layout.workers)
+    loading.position = min([await old.newest_position(each) or 0 for each in partitions])
     patches = [
         await asyncio.to_thread(
             patch_of, await old.fetch(each), partition, layout.workers, old.partitioner

@@ -24,7 +24,8 @@ from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError, check
 
 _PART_BYTES = 8 << 20
 _PARTS_IN_FLIGHT = 4
-_PATIENCE = timedelta(seconds=20)
+_PATIENCE = timedelta(seconds=20)  # with silence
+_LONGEST_REQUEST = timedelta(hours=1)  # a slow link is no reason to begin again
 
 _Item = TypeVar("_Item")
 
@@ -94,7 +95,7 @@ def open_objects(bucket: Bucket) -> S3Store:
     return S3Store.from_url(
         bucket.url,
         config=options,
-        client_options={"allow_http": True, "timeout": _PATIENCE},
+        client_options={"allow_http": True, "timeout": _LONGEST_REQUEST, "read_timeout": _PATIENCE},
         retry_config={"max_retries": 3, "retry_timeout": _PATIENCE},
     )
 
