@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import deque
 
@@ -193,3 +194,21 @@ async def test_a_relay_is_busy_while_its_loop_keeps_running_late_and_not_after_o
         assert not is_busy_after(*on_time)
         assert not is_busy_after(*[0.03] * 20, share_of_core=0.4)  # it only waited for a core
         assert is_busy_after(*[0.2] * 3, share_of_core=0.4)
+        assert not is_busy_after(-0.001, share_of_core=0.1)  # and then found little to do
+
+
+@pytest.mark.parametrize("quiet_s", [0, 1, 60])
+def test_a_client_that_is_new_or_was_idle_does_not_take_its_server_for_slow(quiet_s):
+    """The server answers all that there is every 0.1 s, and says that it is busy."""
+    backlog, now_s, waits_s = Backlog(), 1000.0, []
+    backlog.busy_until_s = math.inf
+    for burst in range(3):
+        for _ in range(5):
+            for _ in range(5):
+                waits_s.append(backlog.wait_s(now_s))
+                backlog.note_read(600, now_s)
+                now_s += 0.02
+            backlog.note_answer(backlog.ids, now_s)
+            waits_s *= bool(burst)  # no server has said that it is busy before its first answer
+        now_s += quiet_s
+    assert 0 < max(waits_s) < 0.1

@@ -10,9 +10,10 @@ from graphtide import Unavailable
 from graphtide.node.relay import server
 from graphtide.protocol import reads
 from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, Answer
-from tests.client.fakes import TOKEN, RawClient, fake_cluster, ids_of, on_loop, until
+from tests.client.fakes import TOKEN, WIDTH, RawClient, fake_cluster, ids_of, on_loop, until
 
 EVERYWHERE = np.arange(100)  # some of every partition
+NOWHERE = "127.0.0.1", 1
 
 
 def relayed_ids(cluster):
@@ -77,6 +78,50 @@ async def test_with_no_relay_left_reads_go_to_the_workers_and_not_backwards(faul
             await cluster.read(ids_of(0, 2, 5), timeout=0.3)
         cluster[0, 0].publish(9)
         assert set((await cluster.read(EVERYWHERE)).positions) == {9}
+
+
+@pytest.mark.parametrize("lost", [[0, 1, 2, 3], [2]], ids=["all workers", "one worker"])
+@on_loop
+async def test_reads_go_round_relays_that_are_all_cut_off_for_as_long_as_they_are(lost):
+    async with fake_cluster(4, relays=2) as cluster:
+        await cluster.read(EVERYWHERE)
+        addresses = cluster.addresses | {(0, partition): NOWHERE for partition in lost}
+        for relay in cluster.relays:
+            relay.server.set_workers([cluster.replica_set], addresses)
+        await cluster.read(EVERYWHERE)
+        route = cluster.readers[0]._route
+        assert set(lost) <= route.direct._partitions.keys()
+        assert sum(relay.server.count_unreached() for relay in cluster.relays) >= len(lost)
+        cluster.announce()
+        while route._silences.has_long_one:
+            await cluster.read(EVERYWHERE)
+        assert not any(relay.server.count_unreached() for relay in cluster.relays)
+
+
+@pytest.mark.parametrize("is_reached", [True, False], ids=["by the client", "by nobody"])
+@on_loop
+async def test_a_relays_stale_row_is_taken_only_if_no_fresh_one_can_be_had(is_reached, monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.relayed.SECOND_OPINION_S", 600 * is_reached)
+    async with fake_cluster(1, replicas=2, relays=1) as cluster:
+        cluster[0, 0].stale = True
+        [relay] = cluster.relays
+        relay.server.set_workers([cluster.replica_set], cluster.addresses | {(1, 0): NOWHERE})
+        if not is_reached:
+            cluster.readers[0].set_servers({}, [relay.address])
+        assert (await cluster.read(EVERYWHERE)).stale.tolist() == [not is_reached] * 100
+
+
+@on_loop
+async def test_rows_that_are_stale_in_every_replica_send_no_client_to_the_workers():
+    async with fake_cluster(1, replicas=2, relays=1) as cluster:
+        cluster[0, 0].stale = cluster[1, 0].stale = True
+        client = await raw_client(cluster.relays[0])
+        client.writer.write(reads.encode_read(EVERYWHERE))
+        body = b""
+        while not body:
+            _, _, body = await client.relayed()
+            client.writer.write(reads.encode_read(EVERYWHERE))
+        assert set(np.frombuffer(body, reads.relayed_row(WIDTH))["stale"]) == {reads.STALE}
 
 
 @on_loop

@@ -211,9 +211,16 @@ def _amiss(answers: Answers, roster: Roster) -> str | None:
     answered = {relay.node for relay in answers.relays if relay.counters}
     if silent := set(roster.relays) - answered - roster.excused:
         return f"an answer from {min(silent)}"
-    return _amiss_among_workers(answers.topology, answers, roster) or _amiss_in_bucket(
-        answers, roster
+    return (
+        _amiss_among_workers(answers.topology, answers, roster)
+        or _amiss_in_bucket(answers, roster)
+        or _cut_off_relay(answers, roster)
     )
+
+
+def _cut_off_relay(answers: Answers, roster: Roster) -> str | None:
+    cut_off = {relay.node for relay in answers.relays if relay.unreached} - roster.excused
+    return f"{min(cut_off)}, which cannot reach every partition" if cut_off else None
 
 
 def _amiss_in_bucket(answers: Answers, roster: Roster) -> str | None:

@@ -91,6 +91,11 @@ class Channel(ABC):
         self._silent_checks = 0
         self._task = self._loop.create_task(self._stay_connected(retry_s))
 
+    @property
+    def is_up(self) -> bool:
+        """Whether it is connected, or has yet to fail for the first time."""
+        return self.trouble in (None, CONNECTING)
+
     def close(self) -> None:
         """Hang up for good."""
         self._task.cancel()

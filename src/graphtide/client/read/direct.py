@@ -86,6 +86,19 @@ class DirectRoute:
             waits_s[partition] = replicas.wait_s(now_s)
         return waits_s
 
+    def is_unsure(self, partition: int) -> bool:
+        """Whether a replica that cannot be reached from here may have fresher rows of it."""
+        links = self._replicas(partition).links.values()
+        return sum(link.trouble is None for link in links) < len(self._replica_set.replicas)
+
+    def unreached(self) -> list[int]:
+        """The partitions that have been asked for, and of whose workers none can be reached."""
+        return [
+            partition
+            for partition, replicas in self._partitions.items()
+            if replicas.links and not any(link.is_up for link in replicas.links.values())
+        ]
+
     def explain(self, lookup: Lookup, row: int) -> str:
         """Why a row has not come, for an error's message."""
         missing = self._requests[lookup].missing

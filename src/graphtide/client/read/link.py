@@ -58,7 +58,7 @@ class Link(Channel, Generic[Tag]):
     def read(self, ids: Int64s, deadline: float, tag: Tag) -> None:
         """Ask for the rows of `ids`, int64 [1 to MAX_IDS]."""
         self._unanswered.append((time.monotonic(), len(ids), tag))
-        self.backlog.ids += len(ids)
+        self.backlog.note_read(len(ids), time.monotonic())
         self.full = len(self._unanswered) == MAX_UNANSWERED
         self._send(reads.encode_read(ids, deadline_s=deadline + self._clock_offset_s))
 

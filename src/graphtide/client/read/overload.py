@@ -25,27 +25,40 @@ ESTIMATE_LASTS_S = 0.002
 
 
 class Backlog:
-    """The ids in flight on one connection, and how fast they are being answered."""
+    """The ids in flight on one connection, and how fast they are being answered.
+
+    Only time with ids in flight counts, so a client that is new, or was idle, is not taken to have
+    a slow server.
+    """
 
     def __init__(self) -> None:
         self.ids = 0
         self.busy_until_s = 0.0
-        self._ids_per_s = 0.0
-        self._answered_s = 0.0
+        self._answered = self._took_s = 0.0  # ids and time, both fading
+        self._counted_s = 0.0  # up to when
+
+    def note_read(self, ids: int, now_s: float) -> None:
+        if not self.ids:
+            self._counted_s = now_s
+        self.ids += ids
 
     def note_answer(self, ids: int, now_s: float) -> None:
+        self._count_until(now_s)
         self.ids -= ids
-        self._ids_per_s = self._rate(now_s) + ids / RATE_MEMORY_S
-        self._answered_s = now_s
+        self._answered += ids
 
     def wait_s(self, now_s: float) -> float:
         """How long a new read would queue, if the server is busy. Otherwise 0."""
         if now_s > self.busy_until_s or self.ids <= FEW_IDS:
             return 0.0
-        return self.ids / max(self._rate(now_s), FEW_IDS)
+        self._count_until(now_s)
+        return self.ids * self._took_s / max(self._answered, FEW_IDS * RATE_MEMORY_S)
 
-    def _rate(self, now_s: float) -> float:
-        return self._ids_per_s * math.exp((self._answered_s - now_s) / RATE_MEMORY_S)
+    def _count_until(self, now_s: float) -> None:
+        kept = math.exp(min(0.0, self._counted_s - now_s) / RATE_MEMORY_S)
+        self._answered *= kept
+        self._took_s = kept * self._took_s + (1 - kept) * RATE_MEMORY_S
+        self._counted_s = now_s
 
 
 class Admission:

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from graphtide.client.read.channel import CONNECTING, GIBBERISH, Channel, Greeting
+from graphtide.client.read.channel import GIBBERISH, Channel, Greeting
 from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
@@ -45,11 +45,6 @@ class RelayLink(Channel):
         self._shunned_until_s = 0.0
 
     @property
-    def is_up(self) -> bool:
-        """Whether it is connected, or has yet to fail for the first time."""
-        return self.trouble in (None, CONNECTING)
-
-    @property
     def is_full(self) -> bool:
         return len(self._open) >= MAX_OPEN
 
@@ -61,7 +56,7 @@ class RelayLink(Channel):
         """Ask for `ids`, int64 [1 to MAX_IDS]."""
         ticket = next(self._tickets)
         self._open[ticket] = receiver, len(ids)
-        self.backlog.ids += len(ids)
+        self.backlog.note_read(len(ids), time.monotonic())
         self._asked_s = min(self._asked_s, time.monotonic())
         if self.trouble is None:
             self._send(encode_read(ids, ticket, eager, deadline + self._clock_offset_s))

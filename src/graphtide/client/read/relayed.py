@@ -10,7 +10,8 @@ reads that pile up behind a dead or lagging partition cost the relays next to no
 Taking rows in costs the same for few as for many. So answers are set aside until every relay that
 was asked has given one, or one of them is late.
 
-If none of a stretch's relays is up, the lookup takes the direct route.
+If none of a stretch's relays is up, the lookup takes the direct route. Rows that the relays keep
+failing to bring, or bring stale while they cannot reach every replica, take a detour by it.
 """
 
 import asyncio
@@ -26,13 +27,15 @@ from numpy.typing import NDArray
 
 from graphtide.client.read import teams
 from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting
+from graphtide.client.read.detours import Detours, Silences
 from graphtide.client.read.direct import DirectRoute
 from graphtide.client.read.lookup import MISSING, Counters, Lookup, ReplicaSet
+from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.relay_link import CHECKS_AT_ONCE, Receiver, RelayLink
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float64s, Int64s
-from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, relayed_row
+from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, UNSURE, relayed_row
 
 PAUSE_MS_PER_STRETCH = 1  # for the client's own sake: a message costs it about 0.1 ms
 LEAST_PATIENCE_S = 0.08
@@ -40,6 +43,7 @@ MOST_PATIENCE_S = 1.0
 PATIENCE_IN_ROUND_TRIPS = 3
 ROUND_TRIP_SMOOTHING = 0.02
 SCOUT_INTERVAL_S = 0.05
+SECOND_OPINION_S = 0.1  # for which a stale row is held, while a fresh one may be on its way
 TICK_S = CHECKS_AT_ONCE * CHECK_INTERVAL_S
 
 
@@ -58,6 +62,7 @@ class _PendingRequest:
 
     lookup: Lookup
     needed: Int64s  # the least position for each row
+    detours: Detours
     open: set[_Ask] = field(default_factory=set)
     awaited: set[_Ask] = field(default_factory=set)  # open, not late, and not yet heard from
     set_aside: list[tuple[_Ask, bytearray]] = field(default_factory=list)
@@ -85,6 +90,7 @@ class RelayedRoute:
         self._greeting = Greeting.to(
             token, replica_set.replicas[0], ANY_PARTITION, replica_set.partitioner
         )
+        self._replica_set = replica_set
         self._workers = replica_set.workers
         self._row = relayed_row(replica_set.width)
         self._pacer = pacer
@@ -97,6 +103,7 @@ class RelayedRoute:
         self._requests: dict[Lookup, _PendingRequest] = {}
         self._heard_position = np.full(replica_set.workers, MISSING, np.int64)  # by partition
         self._heard_s = np.zeros(replica_set.workers)
+        self._silences = Silences(replica_set.workers)
         self._round_trip_s = 0.0
         self._scouted_s = 0.0
         self._loop = asyncio.get_running_loop()
@@ -118,17 +125,23 @@ class RelayedRoute:
             self.direct.begin(lookup)
             return
         needed = np.maximum(self.direct.min_positions.of(lookup.owners), lookup.at_least)
-        request = self._requests[lookup] = _PendingRequest(lookup, needed)
+        detours = Detours(lookup, self._replica_set, self.direct)
+        request = self._requests[lookup] = _PendingRequest(lookup, needed, detours)
         self._pacer.hear(PAUSE_MS_PER_STRETCH * len(self._choices))
-        self._ask(request, np.arange(len(lookup.ids)))
+        self._ask(request, rows := np.arange(len(lookup.ids)))
+        self._go_round_silent_relays(request, rows)
         if not self._checking:
             self._checking = True
             self._loop.call_later(TICK_S, self._check)
 
     def end(self, lookup: Lookup) -> None:
         """Forget a lookup, whether or not it is complete."""
-        if self._requests.pop(lookup, None) is None:
+        if (request := self._requests.pop(lookup, None)) is None:
             self.direct.end(lookup)
+            return
+        request.detours.end()
+        if lookup.positions.min() == MISSING:  # a short timeout may have left no time for a review
+            self._note_silences(request, request.stranded())
 
     def waits_s(self, now_s: float) -> Float64s:
         """By partition, how long a new read would queue at an overloaded server."""
@@ -159,7 +172,7 @@ class RelayedRoute:
         chosen = ((index, self._choose(index, request.asked.get(index))) for index in by_stretch)
         links = {index: link for index, link in chosen if link}
         if not self._relays or len(links) < len(by_stretch):
-            del self._requests[request.lookup]
+            self._requests.pop(request.lookup).detours.end()
             self.direct.begin(request.lookup)
             return
         request.asked = links
@@ -229,21 +242,51 @@ class RelayedRoute:
         lookup, positions = request.lookup, came["position"].copy()
         partitions = lookup.owners[rows]
         self._heard_position[partitions], self._heard_s[partitions] = positions, time.monotonic()
+        self._silences.end(partitions)
         if lookup not in self._requests:
             return
         good = positions >= request.needed[rows]
         if not good.all():
             lookup.eager = True  # a relay prefers the replica that trails
             came, rows = came[good], rows[good]
-            positions, partitions = positions[good], partitions[good]
-        self.direct.min_positions.lift_each(partitions, positions)
+        if (is_unsure := came["stale"] & UNSURE != 0).any():
+            self._seek_fresher(request, rows[is_unsure], came[is_unsure])
+            came, rows = came[~is_unsure], rows[~is_unsure]
+        self._accept(lookup, rows, came)
+
+    def _accept(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:
+        self.direct.min_positions.lift_each(lookup.owners[rows], came["position"])
         lookup.embeddings[rows] = came["embedding"]
-        lookup.positions[rows] = positions
+        lookup.positions[rows] = came["position"]
         lookup.stale[rows] = came["stale"]
         lookup.on_progress()
 
+    def _seek_fresher(self, request: _PendingRequest, rows: Int64s, came: NDArray[np.void]) -> None:
+        """The relay cannot reach every replica, but the client may."""
+        lookup = request.lookup
+
+        def settle() -> None:
+            if lookup in self._requests:
+                is_missing = lookup.positions[rows] == MISSING
+                self._accept(lookup, rows[is_missing], came[is_missing])
+
+        left_s = lookup.deadline - time.monotonic()
+        self._loop.call_later(min(SECOND_OPINION_S, left_s / 2), settle)
+        request.detours.add(rows)
+
+    def _note_silences(self, request: _PendingRequest, stranded: Int64s) -> None:
+        partitions = request.lookup.owners[stranded]
+        self._silences.begin(partitions[self._heard_s[partitions] < request.sent_s])
+
+    def _go_round_silent_relays(self, request: _PendingRequest, rows: Int64s) -> None:
+        """Unless they are overloaded, since then the workers may be too."""
+        is_busy = time.monotonic() - self._pacer.busy_s < BUSY_FOR_S
+        if self._silences.has_long_one and not is_busy and request.lookup in self._requests:
+            request.detours.add(self._silences.among(request.lookup, rows))
+
     def _check(self) -> None:
         patience_s, now_s = self._patience_s, time.monotonic()
+        self._silences.tick()
         for link in list(self._links.values()):
             link.check(patience_s)
         for request in [request for request in self._requests.values() if request.awaited]:
@@ -259,11 +302,15 @@ class RelayedRoute:
             self._loop.call_later(TICK_S, self._check)
 
     def _review(self, request: _PendingRequest, now_s: float) -> None:
+        if request.lookup not in self._requests:  # a detour has just completed it
+            return
         rows = request.stranded()
         request.is_waiting = len(rows) > 0
         request.due_s = now_s + min(now_s - request.sent_s, MOST_PATIENCE_S) / 4
+        self._note_silences(request, rows)
         if len(rows) and (request.may_retry or self._is_promising(request, rows)):
             self._ask_again(request, rows)
+        self._go_round_silent_relays(request, rows)
 
     def _is_promising(self, request: _PendingRequest, rows: Int64s) -> bool:
         """Whether one of the rows would have come, had it been asked for a moment ago."""

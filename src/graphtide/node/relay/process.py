@@ -51,6 +51,7 @@ async def _run(config: RelayConfig) -> None:
             connections=CONNECTIONS["relay"],
             open_ids=server.open_ids,
             is_busy=server.is_busy,
+            unreached=server.count_unreached(),
         )
         return msgspec.msgpack.encode(status)
 

@@ -22,11 +22,13 @@ from graphtide.client.read.lookup import MISSING, Counters, Lookup, ReplicaSet
 from graphtide.client.read.pacing import Pacer
 from graphtide.node.reads.connections import Connection, Server
 from graphtide.node.reads.pausing import RELAY_COSTS
+from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.reads import (
     ANY_PARTITION,
     BUSY,
     BUSY_AFTER_S,
     ID_BYTES,
+    UNSURE,
     Answer,
     accepted_digests,
     relayed_row,
@@ -39,7 +41,7 @@ FULL_IDS = 1 << 15
 MAX_OPEN_IDS = 1 << 21
 TICK_S = 0.025
 LATE_TICK_S = 0.005
-FULL_CORE = 0.8
+FULL_CORE, SPARE_CORE = 0.8, 0.5
 STARVED_TICK_S = 0.075  # so late, time after time, that reads miss any usual limit
 # Reads wait here for the workers' pause anyway, so clients may as well gather for a part of it:
 # each departure costs them nearly a millisecond.
@@ -78,6 +80,10 @@ class RelayServer(Server):
     def is_busy(self) -> bool:
         """Whether reads queue for this process's own core."""
         return self._behind_s > BUSY_AFTER_S
+
+    def count_unreached(self) -> int:
+        """Partitions of which this relay has tried every worker in vain."""
+        return sum(len(desk.route.unreached()) for desk in self._desks.values())
 
     def set_workers(self, replica_sets: Iterable[ReplicaSet], addresses: Addresses) -> None:
         """Relay for these replica sets, and hang up on the clients of any other."""
@@ -128,7 +134,8 @@ class RelayServer(Server):
         """Reads that queue in its sockets show in nothing but the lateness of its loop.
 
         But a loop that keeps up is late too, whenever it has to wait for a core. So a little
-        lateness counts only if the loop was running nearly all the time.
+        lateness counts only if the loop was running nearly all the time. And one that is on time,
+        with time to spare, has caught up, however late it was before.
         """
         now_s, has_run_s = time.monotonic(), time.thread_time()
         elapsed_s = now_s - due_s + TICK_S
@@ -136,6 +143,8 @@ class RelayServer(Server):
         is_late = now_s - due_s > (LATE_TICK_S if was_running else STARVED_TICK_S)
         change_s = min(elapsed_s, BUSY_AFTER_S / 2)  # one stall is no overload
         self._behind_s += change_s if is_late else -change_s
+        if now_s - due_s <= LATE_TICK_S and has_run_s - had_run_s < SPARE_CORE * elapsed_s:
+            self._behind_s = 0.0
         self._behind_s = min(max(self._behind_s, 0.0), 2 * BUSY_AFTER_S)
         self._next_tick = self._loop.call_later(TICK_S, self._tick, now_s + TICK_S, has_run_s)
 
@@ -255,7 +264,7 @@ class _Convoy:
         table = np.empty(len(new), self._row)
         table["position"] = lookup.positions[rows]
         table["place"] = self._places[new]
-        table["stale"] = lookup.stale[rows]
+        table["stale"] = self._marks(rows)
         table["embedding"] = lookup.embeddings.take(rows, axis=0)
         packed, size, start = table.tobytes(), self._row.itemsize, 0
         for index, stop in enumerate(new.searchsorted(self._stops).tolist()):
@@ -264,6 +273,13 @@ class _Convoy:
                 kind = Answer.SOME_ROWS if self._owed[index] else Answer.LAST_ROWS
                 self._send(self._reads[index], kind, packed[start * size : stop * size])
             start = stop
+
+    def _marks(self, rows: Int64s) -> Int64s:
+        marks, owners = self.lookup.stale[rows].astype(np.int64), self.lookup.owners[rows]
+        for partition in set(owners[marks != 0].tolist()):
+            if self._route.is_unsure(partition):
+                marks[(owners == partition) & (marks != 0)] |= UNSURE
+        return marks
 
     def _expire(self) -> None:
         if self._route.is_in_flight(self.lookup) and self._loop.time() < self._deadline:

@@ -22,6 +22,7 @@ class RelayStatus(msgspec.Struct, kw_only=True):
     connections: Connections | None = None
     open_ids: int = 0  # taken from clients, and not yet answered
     is_busy: bool = False  # reads queue for its own core
+    unreached: int = 0  # partitions of which it cannot reach any worker
 
     @property
     def node(self) -> str:
