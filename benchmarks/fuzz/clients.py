@@ -2,13 +2,14 @@
 
 import asyncio
 import io
+import math
 import socket
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
 from queue import SimpleQueue
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import msgspec
 import numpy as np
@@ -248,14 +249,21 @@ def store_port() -> Target:
 
 def datagram() -> Target:
     heard: list[object] = []
-    port = SignedDatagrams(TOKEN, msgspec.msgpack.Decoder(), lambda each, _: heard.append(each))
-    port.transport = Mock()
-    port.send([1, "proof", 3], None)
-    genuine = port.transport.sendto.call_args.args[0]
+    sender, port = (
+        SignedDatagrams(TOKEN, msgspec.msgpack.Decoder(), lambda each, _: heard.append(each))
+        for _ in range(2)
+    )
+    sender.transport, port.transport = Mock(), Mock()
+    sender.send([1, "proof", 3], None)
+    port.datagram_received(sender.transport.sendto.call_args.args[0], None)
+    sender.datagram_received(port.transport.sendto.call_args.args[0], None)  # its ticket
+    genuine = sender.transport.sendto.call_args.args[0]
 
     def attempt(data: bytes) -> bool:
         heard.clear()
-        port.datagram_received(data, None)
+        port._serials.clear()  # or it would be taken only once
+        with patch("graphtide.node.datagrams.TICKET_LIFE_S", math.inf):
+            port.datagram_received(data, None)
         assert bool(heard) == (data == genuine)
         return bool(heard)
 

@@ -64,16 +64,21 @@ class HealthReport(msgspec.Struct, frozen=True):
     disks: dict[str, DiskSpace] = {}  # by node
     fault: Fault | None = None
     node: str = ""  # whose view this is
+    awaited: dict[str, str] = {}  # by node: what keeps its server from starting or voting
 
     def problems(self) -> dict[str, str]:
         """What each node in trouble is waiting for."""
         faulty = dict.fromkeys(self.fault.nodes, self.fault.awaited) if self.fault else {}
-        return faulty | {
-            node: f"room on the disk of {node} ({disk.free_bytes >> 20} MiB are free, "
-            f"and it needs {disk.needed_bytes >> 20})"
-            for node, disk in sorted(self.disks.items())
-            if disk.is_low
-        }
+        return (
+            self.awaited
+            | faulty
+            | {
+                node: f"room on the disk of {node} ({disk.free_bytes >> 20} MiB are free, "
+                f"and it needs {disk.needed_bytes >> 20})"
+                for node, disk in sorted(self.disks.items())
+                if disk.is_low
+            }
+        )
 
 
 class Growth(msgspec.Struct, frozen=True):
@@ -169,4 +174,5 @@ async def gather_reports(log: Log) -> HealthReport:
     return HealthReport(
         {node: disk for each in reports.values() for node, disk in each.disks.items()},
         next((each.fault for each in reports.values() if each.fault), None),
+        awaited={node: what for each in reports.values() for node, what in each.awaited.items()},
     )

@@ -42,7 +42,7 @@ async def until_whole(cluster, node):
                 return
 
 
-async def stop_and_halve(cluster, node, blocks):
+async def stop_cleanly(cluster, node):
     """A server that stops cleanly drops its Raft log, from which it could mend the blocks."""
     parent = psutil.Process(cluster.processes[node, "logserver"].pid)
     [server] = parent.children()
@@ -55,6 +55,10 @@ async def stop_and_halve(cluster, node, blocks):
         await asyncio.sleep(0.05)
     os.close(output)
     cluster.kill(node)
+
+
+async def stop_and_halve(cluster, node, blocks):
+    await stop_cleanly(cluster, node)
     for block in (cluster.folder / node).rglob(blocks):
         os.truncate(block, block.stat().st_size // 2)
 

@@ -9,7 +9,7 @@ from graphtide.log.nats.inspection import (
     may_discard,
     may_step_out,
 )
-from graphtide.log.nats.quorum import Holding, Presence
+from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question, RaftGroup, Revisions
 from graphtide.log.nats.streams import STREAMS
 
 
@@ -27,11 +27,18 @@ def node(name, *, whole=True, suspect=False, **holdings):
     return Presence(name, 10, suspect, True, {}, held, frozenset("abc"), whole)
 
 
+def at(now_s, own, peers, late_s=0):
+    """The arguments of a look, at which the peers' holdings are `late_s` old."""
+    heard = frozenset([int(10 * (now_s - late_s))])
+    peers = [replace(peer, holdings_after=heard) for peer in peers]
+    return replace(own, heartbeat=int(10 * now_s)), peers, now_s
+
+
 def inspected(*moments, step_s=HOLE_CHECK_S):
     """Each moment is this node, followed by its peers."""
-    inspector = Inspector()
+    inspector = Inspector(Question(1))
     for index, (own, *peers) in enumerate(moments):
-        inspector.look(own, peers, (1 + index) * step_s)
+        inspector.look(*at((1 + index) * step_s, own, peers))
     return inspector
 
 
@@ -45,7 +52,7 @@ LAGS = [{"shard0": records(99, 89)}, {"checkpoints": None}]
 
 
 def test_a_copy_is_in_doubt_until_it_has_been_compared():
-    assert not Inspector().is_whole
+    assert not inspected().is_whole
     assert not inspected([node("a")]).is_whole
     assert inspected([node("a"), *PEERS]).is_whole
 
@@ -88,8 +95,60 @@ def test_a_copy_that_stands_still_behind_two_whole_ones_is_damaged(lag):
 
 
 def test_a_slow_catch_up_is_not_damage():
-    moments = [[node("a", shard0=records(at, at), shard1=None), *PEERS] for at in range(1, 5)]
+    moments = [[node("a", shard0=records(n, n), shard1=None), *PEERS] for n in range(1, 5)]
     assert not inspected(*moments, step_s=STUCK_S).damage
+
+
+def test_holdings_from_before_the_start_verify_nothing():
+    inspector = Inspector(Question(100))
+    inspector.look(*at(20, node("a"), PEERS, late_s=12))
+    assert not inspector.is_whole
+    inspector.look(*at(23, node("a"), PEERS, late_s=12))
+    assert inspector.is_whole
+
+
+def test_a_trim_is_no_hole_while_the_peers_are_heard_late():
+    def trimmed_at_30_s(name, now_s):
+        return node(name, shard0=records(100, 90 if now_s < 30 else 20))
+
+    inspector = Inspector(Question(1))
+    for now_s in range(13, 80):
+        peers = [trimmed_at_30_s(name, now_s - 12) for name in "bc"]
+        inspector.look(*at(now_s, trimmed_at_30_s("a", now_s), peers, late_s=12))
+    assert inspector.is_whole
+
+
+def test_a_hole_that_was_trimmed_away_does_not_condemn_a_copy_that_has_been_called_whole():
+    holed, trimmed = node("a", shard0=records(100, 80, first=11)), records(100, 20)
+    inspector = Inspector(Question(1))
+    inspector.look(*at(3, holed, PEERS))
+    for now_s in 5.4, 6:  # c has missed the trim
+        inspector.look(
+            *at(now_s, node("a", shard0=trimmed), [node("b", shard0=trimmed), node("c")])
+        )
+        assert inspector.is_whole
+
+
+def test_a_copy_that_stalls_after_it_was_whole_is_damaged_unless_it_is_cut_off():
+    ahead = [node(name, order=records(200, 190)) for name in "bc"]
+    cut_off = replace(node("a"), groups={META_GROUP: RaftGroup("a", "CANDIDATE", 9, 5, 5)})
+    for own, is_damaged in (node("a"), True), (cut_off, False):
+        inspector = inspected([node("a"), *PEERS], *[[own, *ahead]] * 3, step_s=STUCK_S)
+        assert bool(inspector.damage) == is_damaged
+
+
+@pytest.mark.parametrize(
+    ("own", "is_older"),
+    [
+        (Revisions(50, 8, 299), True),
+        (Revisions(50, 8, 300), False),
+        (Revisions(50, 8, 301), False),  # it is the peers that have it
+        (Revisions(49, 8, 299), False),  # its files were read a moment before its server was asked
+    ],
+)
+def test_an_older_value_of_a_key_is_damage_though_all_counts_agree(own, is_older):
+    peers = [replace(peer, revisions=Revisions(50, 8, 300)) for peer in PEERS]
+    assert inspected([replace(node("a"), revisions=own), *peers]).is_whole != is_older
 
 
 def holes(own, peers):
@@ -97,7 +156,7 @@ def holes(own, peers):
     finder = HoleFinder()
     for moment in (0, 1):
         others = [node(name, **peers[moment]) for name in "bc"]
-        found = finder.damaged(node("a", **own[moment]), others, (1 + moment) * HOLE_CHECK_S)
+        found = finder.damaged(*at((1 + moment) * HOLE_CHECK_S, node("a", **own[moment]), others))
     return found
 
 
@@ -132,7 +191,7 @@ def test_lagging_or_trimming_first_makes_no_holes():
     ],
 )
 def test_deleting_keys_makes_no_holes(own, peers):
-    assert not holes(*([{"registry": keys(*at)} for at in each] for each in (own, peers)))
+    assert not holes(*([{"registry": keys(*pair)} for pair in each] for each in (own, peers)))
 
 
 def test_keys_that_are_deleted_everywhere_are_not_missed_but_one_more_is():

@@ -1,7 +1,7 @@
 """A log server's folder: JetStream's files, and a note of how far they had got.
 
 The note shares the fate of the files: an old copy of the disk has an old note, and an empty disk
-has none. It is only ever compared with other nodes' notes.
+has none. It decides nothing: it is shown to an operator, and saving it times the disk.
 
 The folder also holds a reserve: a file that only takes up room. It is deleted when the server could
 not start otherwise, so that a log with a full disk can still be read, and can say why it refuses
@@ -13,10 +13,17 @@ import errno
 import os
 import shutil
 import tempfile
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from graphtide.log.health import LEFT_FOR_LOG_BYTES, DiskSpace
 from graphtide.log.messages import checksum
+from graphtide.log.nats import files
+from graphtide.log.nats.accounts import ACCOUNT
+from graphtide.log.nats.quorum import Revisions, StoredGroup
+from graphtide.log.nats.scrub import Scrubber
+from graphtide.log.nats.setup import SYSTEM_ACCOUNT
+from graphtide.log.nats.streams import REGISTRY
 
 TRUST_FILE = "trust-this-disk"
 RESERVE_BYTES = 16 << 20
@@ -25,13 +32,15 @@ IN_FLIGHT_BYTES = 32 << 20  # allowed for what is stored after writes are first 
 
 
 class LogDisk:
-    """`force_check` and `discard` may be used only while the server is stopped."""
+    """`raise_terms`, `force_check` and `discard` may be used only while the server is stopped."""
 
     def __init__(self, folder: Path, snapshots: Path | None = None) -> None:
         self.folder = folder
         self._snapshots = snapshots
         self._reserve = folder / "reserve"
         self._streams = folder / "jetstream"
+        self._groups = self._streams / SYSTEM_ACCOUNT / "_js_"
+        self._records = self._streams / ACCOUNT / "streams"
         self._note = folder / "progress"
 
     def read_progress(self) -> int:
@@ -50,6 +59,28 @@ class LogDisk:
             os.fsync(descriptor)  # as the server does, so that it takes as long
         finally:
             os.close(descriptor)
+
+    def stored_groups(self) -> dict[str, StoredGroup]:
+        return files.stored_groups(self._groups)
+
+    def raise_terms(self, terms: Mapping[str, int]) -> None:
+        files.raise_terms(self._groups, terms)
+
+    def registry_revisions(self) -> Revisions:
+        return files.latest_values(self._records / REGISTRY.name)
+
+    def scrubber(self) -> Scrubber:
+        return Scrubber(self._records)
+
+    @contextlib.contextmanager
+    def pinned(self) -> Iterator[Callable[[], bool]]:
+        """Gives a test of whether the server's folder is still the one that it was at first."""
+        self._streams.mkdir(mode=0o700, exist_ok=True)
+        held = os.open(self._streams, os.O_PATH)  # so that no other folder gets its inode
+        try:
+            yield lambda: self._streams.exists() and self._streams.samefile(f"/dev/fd/{held}")
+        finally:
+            os.close(held)
 
     def space(self) -> DiskSpace:
         """Writes must stop while snapshots still fit, since only those let the log be trimmed."""
@@ -71,6 +102,12 @@ class LogDisk:
                 raise
             return False
         return True
+
+    def is_full(self) -> bool:
+        """Or so nearly that a write may just have failed."""
+        return (
+            shutil.disk_usage(self.folder).free < LEFT_FOR_LOG_BYTES or not self.has_room_to_start()
+        )
 
     def keep_reserve(self) -> None:
         """Take the reserve, if it is missing and the disk has room to spare."""

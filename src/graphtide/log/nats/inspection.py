@@ -3,32 +3,42 @@
 Raft calls a copy current once it has applied every entry, even if its files have since lost some of
 the records. The server checks each record as it starts, and drops the bad ones without a word. So a
 copy is in doubt from each start until what it holds has been compared with the others.
+
+A peer's holdings count only if it looked at them after the moment that they are compared with.
 """
 
 from collections.abc import Sequence
 
-from graphtide.log.nats.quorum import Holding, Presence
+from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question, Revisions
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS
 
 HOLE_CHECK_S = 3.0
 STUCK_S = 15.0  # JetStream repeats a catch-up that has stalled after 5 or 10 s
 
+_TRIM_HEARTBEATS = 15  # by when a peer has made a trim that this server was seen to have made
+_STATES_KEPT = 64
+
 
 class Inspector:
     """Judges one run of one server. Make it as the server starts, and call `look` often."""
 
-    def __init__(self) -> None:
+    def __init__(self, question: Question) -> None:
+        """The question must have been put after the last run ended."""
         self.is_whole = False
         self.damage: str | None = None  # once found, it stays
+        self._question = question
         self._holes = HoleFinder()
+        self._values = ValueChecker()
         self._targets: dict[tuple[str, str], Holding] = {}  # by peer and stream, as first seen
         self._trimmed_alike: set[str] = set()
         self._fewest_keys: dict[str, int] = {}  # in the registry, by peer: keys can be deleted
+        self._ends: dict[str, int] = {}  # by stream, what both peers held when it last kept up
         self._behind: dict[str, Holding | None] = {}
         self._moved_s = 0.0
 
     def look(self, own: Presence, peers: Sequence[Presence], now_s: float) -> None:
         """Bring `is_whole` and `damage` up to date."""
+        peers = [peer for peer in peers if self._question.is_answered(peer.holdings_after, own)]
         for peer in peers:
             for name, holding in peer.holdings.items():
                 target = self._targets.setdefault((peer.node, name), holding)
@@ -41,11 +51,25 @@ class Inspector:
         }
         if streams := self._holes.damaged(own, peers, now_s):
             self.damage = f"it lacks records of {', '.join(streams)}"
-        elif self._is_stuck(behind, peers, now_s):
-            self.damage = f"it is not catching up with {', '.join(behind)}"
+        elif self._values.has_older_value(own, peers):
+            self.damage = "its registry has an older value of some key"
+        elif self._is_stuck(lagging := behind or self._trailing(own, peers), own, peers, now_s):
+            self.damage = f"it is not catching up with {', '.join(lagging)}"
+        was_whole = self.is_whole
         self.is_whole = not (behind or self.damage) and all(
             self._is_complete(stream.name, own.holdings[stream.name], peers) for stream in STREAMS
         )
+        if self.is_whole and not was_whole:
+            self._holes = HoleFinder()  # a hole that it saw before has since been trimmed away
+
+    def _trailing(self, own: Presence, peers: Sequence[Presence]) -> dict[str, Holding | None]:
+        """The streams that are short of where both peers were. With none left, it aims anew."""
+        held = own.holdings
+        trailing = [name for name, end in self._ends.items() if held[name].last_seq < end]
+        if not trailing and len(peers) == COPIES - 1:
+            names = (each.name for each in STREAMS if all(each.name in p.holdings for p in peers))
+            self._ends = {name: min(p.holdings[name].last_seq for p in peers) for name in names}
+        return {name: held[name] for name in trailing}
 
     def _note_keys(self, peer: str, keys: int) -> None:
         if peer not in self._fewest_keys:
@@ -70,13 +94,46 @@ class Inspector:
         return name in self._trimmed_alike and not own.has_gaps
 
     def _is_stuck(
-        self, behind: dict[str, Holding | None], peers: Sequence[Presence], now_s: float
+        self,
+        behind: dict[str, Holding | None],
+        own: Presence,
+        peers: Sequence[Presence],
+        now_s: float,
     ) -> bool:
         """Whether the streams that are behind have all stood still, with two to copy from."""
-        could_move = sum(peer.is_whole for peer in peers) == COPIES - 1
+        is_cut_off = META_GROUP in own.groups and not own.groups[META_GROUP].leader
+        could_move = sum(peer.is_whole for peer in peers) == COPIES - 1 and not is_cut_off
         if not (behind and could_move) or behind != self._behind:
             self._behind, self._moved_s = behind, now_s
         return now_s - self._moved_s >= STUCK_S
+
+
+class ValueChecker:
+    """Notices that a key of the registry has gone back to an older value, which no count shows.
+
+    Copies that end at the same record and have as many keys must have the same values.
+    """
+
+    def __init__(self) -> None:
+        self._totals: dict[tuple[int, int], int] = {}  # this server's, by last record and keys
+
+    def has_older_value(self, own: Presence, peers: Sequence[Presence]) -> bool:
+        """Call it with each sample."""
+        if mine := _confirmed_revisions(own):
+            self._totals[mine.last_seq, mine.keys] = mine.total
+            if len(self._totals) > _STATES_KEPT:
+                del self._totals[min(self._totals)]
+        return any(
+            self._totals.get((theirs.last_seq, theirs.keys), theirs.total) < theirs.total
+            for theirs in filter(None, map(_confirmed_revisions, peers))
+        )
+
+
+def _confirmed_revisions(node: Presence) -> Revisions | None:
+    """None unless its files and its server agree, as they may not while the registry changes."""
+    held, found = node.holdings.get(REGISTRY.name), node.revisions
+    agree = held and found and (held.last_seq, held.num_subjects) == (found.last_seq, found.keys)
+    return found if agree else None
 
 
 class HoleFinder:
@@ -89,11 +146,16 @@ class HoleFinder:
     def __init__(self) -> None:
         self._earlier: dict[str, dict[str, Holding]] = {}  # by node, then by stream
         self._earlier_s = 0.0
+        self._question: Question | None = None  # as of a while after that
 
     def damaged(self, own: Presence, peers: Sequence[Presence], now_s: float) -> list[str]:
         """The streams with holes. Call it often: it looks only now and then."""
-        if now_s - self._earlier_s < HOLE_CHECK_S:
+        is_answered = self._question is None or all(
+            self._question.is_answered(peer.holdings_after, own) for peer in peers
+        )
+        if now_s - self._earlier_s < HOLE_CHECK_S or not is_answered:
             return []
+        self._question = Question(own.heartbeat + _TRIM_HEARTBEATS)
         now = {each.node: each.holdings for each in [own, *peers]}
         earlier, self._earlier, self._earlier_s = self._earlier, now, now_s
         if len(now) < COPIES or now.keys() != earlier.keys():

@@ -1,27 +1,23 @@
-"""What log nodes decide from each other's presence. No I/O, and time is an argument.
-
-Raft trusts a voter's disk, and nothing on a disk shows that it is an old copy. So a server starts
-only once its vote cannot matter: when the two others both hold all that it could have confirmed.
-If several are down, the one whose disk is furthest behind is the one that waits for that.
+"""What log nodes tell each other, and when they call elections. No I/O, and time is an argument.
 
 JetStream waits 4 to 9 s before it replaces a leader. When two nodes agree that the third is gone,
 they need not.
 """
 
 from collections.abc import Sequence
-from enum import Enum, auto
 
 import msgspec
 
 from graphtide.log.health import DiskSpace
 from graphtide.log.nats.pings import LinkTrouble
-from graphtide.log.nats.streams import STREAMS
 
 META_GROUP = "_meta_"
 ELECTION_S = 1.2  # followers stand within 0.8 s of being called
-JOIN_ANYWAY_S = 30.0
+NOBODY = b"graphtid"  # a candidate that does not exist
 
-_SAMPLE_AGE_S = 0.7  # what a peer says of its groups may be this old
+EntryId = tuple[int, int]  # term and index: the later, the better a log that ends with it
+NO_ENTRY: EntryId = (0, 0)
+
 _LONGEST_ELECTION_S = 10.0
 _PATIENT_STEPS = 2
 
@@ -38,9 +34,20 @@ class RaftGroup(msgspec.Struct, frozen=True):
     catching_up: bool = False
     pterm: int = 0  # of the last entry in its log
 
+    @property
+    def last_entry(self) -> EntryId:
+        return self.pterm, self.pindex
+
     def holds(self, index: int) -> bool:
         """Whether the server has every entry up to `index`."""
         return self.pindex >= index and not self.catching_up
+
+
+class StoredGroup(msgspec.Struct, frozen=True, array_like=True):
+    """One Raft group, as its files show it."""
+
+    term: int
+    last_entry: EntryId
 
 
 class Holding(msgspec.Struct, frozen=True):
@@ -63,11 +70,32 @@ class Holding(msgspec.Struct, frozen=True):
         return self.messages > 0 and self.gone >= self.first_seq
 
 
+class Revisions(msgspec.Struct, frozen=True, array_like=True):
+    """Which values one copy of the registry holds, as its files show it."""
+
+    last_seq: int
+    keys: int
+    total: int  # of the sequences of their values: an older value makes it less
+
+
 class SyncTimes(msgspec.Struct, frozen=True, array_like=True):
     """How long a node's disk takes to sync a small write."""
 
     best_s: float = 0.0  # in the last moment
     typical_s: float = 0.0  # over the last seconds, and never less than `best_s`
+
+
+class Question(msgspec.Struct, frozen=True, array_like=True):
+    """A moment at one node. What a peer found out is newer if it had heard a heartbeat since.
+
+    When a datagram arrives says nothing of that: it may have been on its way for any time.
+    """
+
+    heartbeat: int  # the first that was sent after it
+
+    def is_answered(self, heard: frozenset[int], asker: "Presence") -> bool:
+        """Whether the heartbeats that a peer had `heard` include such a one."""
+        return any(self.heartbeat <= each <= asker.heartbeat for each in heard)
 
 
 class Presence(msgspec.Struct, frozen=True, tag=True):
@@ -84,67 +112,16 @@ class Presence(msgspec.Struct, frozen=True, tag=True):
     refills: int = 0  # how often this process has discarded its copy
     disk: DiskSpace = DiskSpace()
     syncs: SyncTimes = SyncTimes()
-    heartbeat: int = 0  # how many of these its process has sent
+    heartbeat: int = 0  # counts those that its process has sent, from a random number
     bad_links: dict[str, LinkTrouble] = {}  # by the node at the other end
-
-    @property
-    def standing(self) -> tuple[bool, int, str]:
-        """Orders disks by how far they can be trusted."""
-        return not self.is_suspect, self.progress, self.node
-
-
-class Start(Enum):
-    """Whether a server may start."""
-
-    WAIT = auto()
-    NEEDED = auto()  # the log cannot go on without its disk
-    COVERED = auto()  # the two others have applied everything, so its vote cannot matter
-
-
-class RejoinGate:
-    """Decides one start of one server. Make it after the server has stopped."""
-
-    def __init__(self, peer_count: int) -> None:
-        self._peer_count = peer_count
-        self._both_started_s: float | None = None
-        self._targets: dict[str, tuple[int, int]] = {}  # by group: a term, and an index to reach
-
-    def decide(self, own: Presence, peers: Sequence[Presence], now_s: float) -> Start:
-        """Call it again and again, with the peers that can be heard."""
-        if len(peers) < self._peer_count:
-            return Start.WAIT  # the absent one may be alone in holding what this disk has lost
-        if not any(each.progress for each in [own, *peers]):
-            return Start.NEEDED  # a new log
-        if waiting := [peer for peer in peers if not peer.is_started]:
-            self._both_started_s = None
-            is_last = all(own.standing < peer.standing for peer in waiting)
-            return Start.WAIT if is_last else Start.NEEDED
-        if self._both_started_s is None:
-            self._both_started_s = now_s
-            self._targets.clear()
-        waited_s = now_s - self._both_started_s
-        if waited_s >= _SAMPLE_AGE_S and self._is_covered(peers):
-            return Start.COVERED
-        # Both are up, and get nowhere: one of them must have lost its disk as well.
-        return Start.NEEDED if waited_s >= JOIN_ANYWAY_S else Start.WAIT
-
-    def _is_covered(self, peers: Sequence[Presence]) -> bool:
-        names = {name for peer in peers for name in peer.groups}
-        verdicts = [self._has_caught_up(name, peers) for name in names]  # each notes its target
-        return len(names) > len(STREAMS) and all(verdicts)
-
-    def _has_caught_up(self, name: str, peers: Sequence[Presence]) -> bool:
-        """Whether all peers have applied what the group's leader held when it was first seen."""
-        views = [peer.groups[name] for peer in peers if name in peer.groups]
-        leader = next((view for view in views if view.state == "LEADER"), None)
-        if leader is None or len(views) < len(peers):
-            return False
-        if name not in self._targets or self._targets[name][0] != leader.term:
-            self._targets[name] = leader.term, leader.pindex
-        term, index = self._targets[name]
-        return all(
-            view.term == term and view.applied >= index and not view.catching_up for view in views
-        )
+    question: Question | None = None  # about the others' disks, until it has caught up with them
+    stored: dict[str, StoredGroup] = {}  # what its disk holds, while a peer has a question
+    # The peers' heartbeats that it had heard before it looked at each of these.
+    stored_after: frozenset[int] = frozenset()
+    groups_after: frozenset[int] = frozenset()
+    holdings_after: frozenset[int] = frozenset()
+    revisions: Revisions | None = None  # as new as `holdings`, while any copy is in doubt
+    awaited: str = ""  # what keeps its server from starting or voting, in words for an operator
 
 
 def agreed_present(own: Presence, peers: Sequence[Presence]) -> frozenset[str]:
@@ -231,14 +208,14 @@ def _is_orphaned(views: list[RaftGroup], servers: set[str]) -> bool:
     )
 
 
-def losing_log(group: str, own: Presence, peers: Sequence[Presence]) -> tuple[int, int]:
+def losing_log(group: str, own: Presence, peers: Sequence[Presence]) -> EntryId:
     """The last term and index of the shorter log, if only two can vote and they differ. Or zeros.
 
     That member cannot win. If it stood first, the other would begin its wait all over again.
     """
     views = [each.groups[group] for each in _witnesses(own, peers) if group in each.groups]
-    logs = {(view.pterm, view.pindex) for view in views}
-    return min(logs) if len(views) == len(logs) == 2 else (0, 0)
+    logs = {view.last_entry for view in views}
+    return min(logs) if len(views) == len(logs) == 2 else NO_ENTRY
 
 
 class Backtracking:

@@ -1,8 +1,7 @@
 """Looking into one NATS server's Raft groups, hurrying elections, and asking for handovers.
 
-This is the only module that knows anything of NATS's internals, and all it can do with them is
-ask for votes, for a candidate that does not exist and so never leads. If a later version of the
-server changes the format, elections take their usual time.
+Only this module and `files` know anything of NATS's internals. A request for votes that is made
+here is for a candidate that does not exist, and so never leads.
 """
 
 import asyncio
@@ -14,13 +13,13 @@ import msgspec
 
 from graphtide.log.nats.accounts import ACCOUNT
 from graphtide.log.nats.connection import Log, NoAnswer
-from graphtide.log.nats.quorum import Holding, RaftGroup
-from graphtide.log.nats.setup import SYSTEM_ACCOUNT
+from graphtide.log.nats.quorum import NOBODY, EntryId, Holding, RaftGroup
+from graphtide.log.nats.setup import SYSTEM_ACCOUNT, VOTE_REQUESTS
 from graphtide.log.nats.streams import STREAMS
 
+NO_REPLY = "_INBOX.nobody"
+
 _VOTE_REQUEST = struct.Struct("<QQQ8s")  # term, last term, last index, candidate
-_NOBODY = b"graphtid"
-_NO_REPLY = "_INBOX.nobody"
 _PATIENCE_S = 1.0
 
 
@@ -88,12 +87,19 @@ async def _groups_if_any(system: Log, node: str) -> dict[str, RaftGroup]:
         return {}
 
 
-def call_election(system: Log, group: str, term: int, last_entry: tuple[int, int]) -> None:
+def call_election(system: Log, group: str, term: int, last_entry: EntryId) -> None:
     """Ask for votes, as a candidate whose log ends at this term and index.
 
     Members who have more refuse, and soon stand themselves. The others grant it, and do not.
     """
-    system.publish(f"$NRG.V.{group}", _VOTE_REQUEST.pack(term, *last_entry, _NOBODY), _NO_REPLY)
+    request = _VOTE_REQUEST.pack(term, *last_entry, NOBODY)
+    system.publish(f"{VOTE_REQUESTS}.{group}", request, NO_REPLY)
+
+
+def last_entry_of_candidate(request: bytes) -> EntryId:
+    """Where the log ends that a request for votes speaks for."""
+    _, term, index, _ = _VOTE_REQUEST.unpack_from(request)
+    return term, index
 
 
 def end_term(system: Log, group: str, term: int) -> None:
@@ -107,12 +113,12 @@ def hand_over_streams(log: Log, heirs: Sequence[str]) -> None:
     Each stream has its own one of the `heirs`, so a request that comes late or twice moves nothing.
     """
     for stream, heir in zip(STREAMS, cycle(heirs)):
-        log.publish(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream.name}", _preferring(heir), _NO_REPLY)
+        log.publish(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream.name}", _preferring(heir), NO_REPLY)
 
 
 def hand_over_metadata(system: Log, heir: str) -> None:
     """Likewise for JetStream's own group. While that has no leader, no stream is handed over."""
-    system.publish("$JS.API.META.LEADER.STEPDOWN", _preferring(heir), _NO_REPLY)
+    system.publish("$JS.API.META.LEADER.STEPDOWN", _preferring(heir), NO_REPLY)
 
 
 def _preferring(node: str) -> bytes:

@@ -18,6 +18,7 @@ from graphtide.protocol.tokens import password
 
 SYSTEM_ACCOUNT = "SYSTEM"
 MAX_PAYLOAD_BYTES = 8 << 20
+VOTE_REQUESTS = "$NRG.V"  # followed by a Raft group
 
 _NO_QUOTA_BYTES = 1 << 50  # the default is a share of what was free at the server's start
 _CATCH_UP_S = 0.2
@@ -87,6 +88,8 @@ def server_settings(config: ServerConfig, tls_files: TlsFiles | None) -> bytes:
             ],
             "ping_interval": "500ms",  # until a paused peer is dropped, it gets a third of reads
             "ping_max": 2,
+            # The servers' parents carry these, and check each: see `rejoin`.
+            "permissions": {way: {"deny": [f"{VOTE_REQUESTS}.*"]} for way in ("import", "export")},
         },
         "jetstream": {
             "store_dir": config.folder,

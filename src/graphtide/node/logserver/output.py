@@ -4,13 +4,57 @@ JetStream carries on after a write has failed for lack of room. It skips that en
 out of order, and then deletes the stream's Raft log, which may alone hold acknowledged records. But
 it prints several lines on the way. Its output is therefore a pipe that holds one line: until the
 reader asks for more, the server can print one line after the last that was read, and no more.
+
+A *line* is all that the server printed at once. It may quote a caller, line breaks and all, but no
+caller can begin one. So only its beginning says who is speaking.
 """
 
 import asyncio
 import fcntl
 import mmap
 import os
+import re
 from collections.abc import AsyncIterator
+from enum import Enum, auto
+from pathlib import Path
+
+_WARNING = re.compile(rb"\[\d+\] \[(?:WRN|ERR|FTL)\] +(.*)", re.DOTALL)
+_LISTENING = re.compile(rb"\[\d+\] \[INF\] Listening for ")
+_FROM_RAFT = re.compile(rb"RAFT \[|Filestore \[(S-|_meta_)|Error creating (raft|filestore)")
+_FROM_STORAGE = re.compile(rb"Filestore \[")
+_DAMAGE = re.compile(rb"corrupt|checksum|Error unmarshal|will reset", re.IGNORECASE)
+_NO_ROOM = re.compile(rb"no space left on device|disk quota exceeded")
+
+
+class Trouble(Enum):
+    """What a line tells of."""
+
+    DAMAGED_RAFT_LOG = auto()
+    DAMAGED_STREAM = auto()
+    FULL_DISK = auto()
+    RUMOUR_OF_FULL_DISK = auto()  # in words that may be a caller's
+
+
+class Complaints:
+    """Reads the lines of one run of the server that has this folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = bytes(folder)
+        self._has_callers = False
+
+    def trouble_in(self, line: bytes) -> Trouble | None:
+        """Damage is believed only from before the server listens, or from its storage."""
+        self._has_callers |= bool(_LISTENING.match(line))
+        if not (warning := _WARNING.match(line)):
+            return None
+        words = warning[1].replace(self._folder, b"")
+        is_raft = bool(_FROM_RAFT.match(words))
+        is_own = is_raft or bool(_FROM_STORAGE.match(words)) or not self._has_callers
+        if _NO_ROOM.search(words):
+            return Trouble.FULL_DISK if is_own else Trouble.RUMOUR_OF_FULL_DISK
+        if is_own and _DAMAGE.search(words):
+            return Trouble.DAMAGED_RAFT_LOG if is_raft else Trouble.DAMAGED_STREAM
+        return None
 
 
 def one_line_pipe() -> tuple[int, int]:
@@ -32,6 +76,7 @@ async def lines(read_end: int) -> AsyncIterator[bytes]:
             loop.remove_reader(read_end)
         if not (piece := os.read(read_end, mmap.PAGESIZE)):
             return
-        *whole, line = (line + piece).split(b"\n")
-        for each in whole:
-            yield each
+        line += piece
+        if len(piece) < mmap.PAGESIZE:  # a longer write comes in several
+            yield line.removesuffix(b"\n")
+            line = b""

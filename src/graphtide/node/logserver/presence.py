@@ -20,6 +20,8 @@ from graphtide.protocol.access import Address
 SILENCE_S = 0.4
 RESOLVING_INTERVAL_S = 1.0
 
+_ONE_RUN_HEARTBEATS = 1 << 32
+
 logger = logging.getLogger(__name__)
 
 
@@ -61,6 +63,10 @@ class Neighbours:
         now_s = self._now()
         return [presence for presence, at_s in self._heard.values() if now_s - at_s < SILENCE_S]
 
+    def heartbeats(self) -> frozenset[int]:
+        """The last that was heard of each peer. What is found out from now on is newer."""
+        return frozenset(presence.heartbeat for presence, _ in self._heard.values())
+
     def bad_links(self) -> dict[str, LinkTrouble]:
         """By the peer at the other end."""
         found = {node: meter.trouble(self._now()) for node, meter in self._meters.items()}
@@ -75,10 +81,15 @@ class Neighbours:
             for message in [presence, *[Ping(self._now())] * BURST_PINGS]:
                 self._socket.send(message, address)
 
+    def _is_overtaken(self, presence: Presence) -> bool:
+        """A peer that has restarted counts from somewhere else altogether."""
+        last, _ = self._heard.get(presence.node, (presence, 0.0))
+        return 0 < last.heartbeat - presence.heartbeat < _ONE_RUN_HEARTBEATS
+
     def _hear(self, message: Presence | Ping | Echo, sender: Any) -> None:
         if isinstance(message, Ping):
             self._socket.send(Echo(message.sent_s, self._node), sender)
         elif isinstance(message, Echo):
             self._meters[message.node].note(message, self._now())
-        else:
+        elif not self._is_overtaken(message):
             self._heard[message.node] = message, self._now()

@@ -10,13 +10,13 @@ import contextlib
 import logging
 import math
 import os
-import re
+import secrets
 import time
 from pathlib import Path
 
 from graphtide.log.health import HealthReport, publish_report
 from graphtide.log.nats.connection import SYSTEM_USER, Log, NoAnswer
-from graphtide.log.nats.disk import TRUST_FILE, LogDisk, is_out_of_room
+from graphtide.log.nats.disk import LogDisk, is_out_of_room
 from graphtide.log.nats.inspection import Inspector, may_discard, may_step_out, would_fit_afresh
 from graphtide.log.nats.leadership import SyncTimer
 from graphtide.log.nats.quorum import (
@@ -24,11 +24,12 @@ from graphtide.log.nats.quorum import (
     Backtracking,
     Holding,
     Presence,
+    Question,
     RaftGroup,
-    RejoinGate,
-    Start,
+    Revisions,
 )
 from graphtide.log.nats.raft import holdings, raft_groups
+from graphtide.log.nats.rejoin import Cover
 from graphtide.log.nats.setup import (
     ServerConfig,
     TlsFiles,
@@ -40,8 +41,10 @@ from graphtide.log.nats.verification import answering_verification
 from graphtide.node.linux import bound_to_this_process
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver.elections import Steering
-from graphtide.node.logserver.output import lines, one_line_pipe
+from graphtide.node.logserver.gate import Gatekeeper
+from graphtide.node.logserver.output import Complaints, Trouble, lines, one_line_pipe
 from graphtide.node.logserver.presence import SILENCE_S, Neighbours
+from graphtide.node.logserver.votes import VoteRelay
 from graphtide.node.startup import read_config
 from graphtide.protocol import tls
 from graphtide.protocol.certificates import host_identity, timeless_authority
@@ -56,10 +59,9 @@ _SHORT_LIFE_S = 20.0
 _SUSPECT_AFTER_FAILURES = 3
 _STUCK_AFTER_QUESTIONS = 4
 _ROOM_INTERVAL_S = 0.5
-_COMPLAINT_INTERVAL_S = 10.0
-_DAMAGE = re.compile(rb"\[(WRN|ERR)\].*(corrupt|checksum|Error unmarshal)", re.IGNORECASE)
-_FULL_DISK = re.compile(rb"\[(WRN|ERR|FTL)\].*(no space left on device|disk quota exceeded)")
-_ABOUT_A_CONNECTION = re.compile(rb" - [cr]id:\d+ - ")
+_COVER_PATIENCE_S = 10.0
+_FOLLOW_INTERVAL_S = 0.2
+_SCRUB_BYTES_PER_S = 8 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -85,13 +87,17 @@ class LogServer:
         self._space = self._disk.space()
         self._progress = self._disk.read_progress()
         self._is_suspect = False
+        self._has_rot = False  # that the running server knows nothing of
         self._refills = 0
         self._system: Log | None = None  # the connection to the server, while that is started
         self._groups: dict[str, RaftGroup] = {}
         self._holdings: dict[str, Holding] = {}
-        self._inspector = Inspector()
+        self._revisions: Revisions | None = None
+        self._groups_after = self._holdings_after = frozenset[int]()
         self._answered_s = 0.0
-        self._heartbeat = 0
+        self._heartbeat = secrets.randbits(62)  # so that no answer to an earlier process fits
+        self._inspector = Inspector(self._ask())
+        self._keeper = Gatekeeper(self._disk, neighbours, len(config.peers), self._ask())
         self._steering = Steering()
         self._syncs = SyncTimer()
 
@@ -101,6 +107,7 @@ class LogServer:
             tasks.create_task(self._neighbours.keep_resolving())
             tasks.create_task(self._keep_in_touch())
             tasks.create_task(self._watch_space())
+            tasks.create_task(self._keeper.run(self._presence))
             failures = unexplained = 0
             while True:
                 await self._prepare()
@@ -113,11 +120,15 @@ class LogServer:
                 self._is_suspect |= unexplained >= _SUSPECT_AFTER_FAILURES
                 await asyncio.sleep(min(failures / 2, 5))
 
+    def _ask(self) -> Question:
+        return Question(self._heartbeat + 1)
+
     def _presence(self) -> Presence:
         node = self._config.node
         answers = self._now() - self._answered_s < SILENCE_S and not self._steering.is_paused
         groups = self._groups if answers else {}
         hears = {peer.node for peer in self._neighbours.present() if peer.groups}
+        stored, stored_after = self._keeper.answer
         return Presence(
             node=node,
             progress=self._progress,
@@ -126,16 +137,24 @@ class LogServer:
             groups=groups,
             holdings=self._holdings if groups else {},
             hears=frozenset(hears | {node} if groups else hears),
-            is_whole=bool(groups) and self._inspector.is_whole,
+            is_whole=bool(groups) and self._inspector.is_whole and not self._has_rot,
             refills=self._refills,
             disk=self._space,
             syncs=self._syncs.times(time.monotonic()),
             heartbeat=self._heartbeat,
             bad_links=self._neighbours.bad_links(),
+            question=self._keeper.question(self._groups),
+            stored=stored,
+            stored_after=stored_after,
+            groups_after=self._groups_after,
+            holdings_after=self._holdings_after,
+            revisions=self._revisions,
+            awaited=self._keeper.awaited,
         )
 
     def _is_verified(self) -> bool:
-        return self._inspector.is_whole and not self._is_suspect
+        is_through_gate = self._keeper.question(self._groups) is None
+        return is_through_gate and self._inspector.is_whole and not self._is_suspect
 
     def _hears_all(self) -> bool:
         """Whether all three servers answer, so that this one could be restarted."""
@@ -151,9 +170,13 @@ class LogServer:
             self._neighbours.tell(self._presence())
             if self._system:
                 self._system.ping(self._note_answer)
-            disks = {each.node: each.disk for each in [own, *peers]}
-            publish_report(log, HealthReport(disks, self._steering.fault, own.node))
+            publish_report(log, self._report([own, *peers]))
             await asyncio.sleep(TICK_S)
+
+    def _report(self, nodes: list[Presence]) -> HealthReport:
+        disks = {each.node: each.disk for each in nodes}
+        awaited = {each.node: each.awaited for each in nodes if each.awaited}
+        return HealthReport(disks, self._steering.fault, self._config.node, awaited)
 
     async def _watch_space(self) -> None:
         while True:
@@ -169,16 +192,20 @@ class LogServer:
     async def _prepare(self) -> None:
         """Wait until the server may start, and get its disk ready."""
         await self._wait_for_room()
-        is_covered = await self._wait_for_turn() is Start.COVERED
-        if self._is_suspect and is_covered and may_discard(self._neighbours.present()):
+        await self._wait_at_gate()
+        if self._is_suspect and await self._is_replaceable():
             await self._discard()
+            await self._wait_at_gate()
+        await asyncio.to_thread(self._disk.raise_terms, self._keeper.gate.terms)
         self._disk.force_check()
+        logger.info("starting the server")
 
     async def _discard(self) -> None:
         logger.warning("discarding this copy of the log, and fetching it from the others")
         await asyncio.to_thread(self._disk.discard)
         self._progress, self._is_suspect = 0, False
         self._refills += 1
+        self._keeper.note_discarded()
 
     async def _wait_for_room(self) -> None:
         """However long that takes: a server that starts without room stores nothing."""
@@ -187,89 +214,100 @@ class LogServer:
         logger.warning("the disk is full: releasing its reserve, and waiting for room")
         await asyncio.to_thread(self._disk.release_reserve)
         log_bytes = await asyncio.to_thread(self._disk.log_bytes)
-        gate = RejoinGate(len(self._config.peers))
+        cover = Cover(len(self._config.peers), self._ask())
         while not await asyncio.to_thread(self._disk.has_room_to_start):
             own, peers = self._presence(), self._neighbours.present()
-            is_covered = gate.decide(own, peers, self._now()) is Start.COVERED
-            if is_covered and log_bytes and would_fit_afresh(own, log_bytes, peers):
+            if (
+                cover.is_complete(own, peers)
+                and log_bytes
+                and would_fit_afresh(own, log_bytes, peers)
+            ):
                 await self._discard()
                 log_bytes = 0
             await asyncio.sleep(_ROOM_INTERVAL_S)
 
-    async def _wait_for_turn(self) -> Start:
-        gate = RejoinGate(len(self._config.peers))
-        complained_s = self._now()
-        while not self._disk.take_trust():
-            peers = self._neighbours.present()
-            if (start := gate.decide(self._presence(), peers, self._now())) is not Start.WAIT:
-                logger.info("starting the server: %s", start.name.lower())
-                return start
-            if self._now() - complained_s > _COMPLAINT_INTERVAL_S:
-                complained_s = self._now()
-                self._complain_of_waiting([peer.node for peer in peers])
-            await asyncio.sleep(TICK_S / 2)
-        return Start.NEEDED
+    async def _wait_at_gate(self) -> None:
+        while not self._keeper.gate.may_start:  # noqa: ASYNC110
+            await asyncio.sleep(TICK_S / 5)
 
-    def _complain_of_waiting(self, heard: list[str]) -> None:
-        if len(heard) == len(self._config.peers):
-            logger.warning("waiting for %s to catch up with each other", " and ".join(heard))
-        else:
-            logger.warning(
-                "waiting for both other log nodes, and hearing %s. If one is gone for good "
-                "and this disk is not an old copy, create %s",
-                heard,
-                self._disk.folder / TRUST_FILE,
-            )
+    async def _is_replaceable(self) -> bool:
+        """Whether the others hold everything. If that is not soon shown, the copy is kept."""
+        cover = Cover(len(self._config.peers), self._ask())
+        deadline_s = self._now() + _COVER_PATIENCE_S
+        while self._now() < deadline_s:
+            peers = self._neighbours.present()
+            if cover.is_complete(self._presence(), peers):
+                return may_discard(peers)
+            if sum(peer.is_started for peer in peers) < len(self._config.peers):
+                break
+            await asyncio.sleep(TICK_S / 2)
+        return False
 
     async def _serve(self) -> Exception:
         """Run the server until it fails, and return why."""
-        config = self._config
-        self._system = Log([self._url], config.token, SYSTEM_USER)
+        self._system = Log([self._url], self._config.token, SYSTEM_USER)
         output, servers_end = one_line_pipe()
-        server = await _spawn(config, servers_end)
-        os.close(servers_end)
-        try:
-            with (
-                answering_verification(self._system, config.node, self._is_verified),
-                self._steering.running(server, self._system),
-            ):
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._relay_output(server, output))
-                    tasks.create_task(self._sample(self._system))
-                    tasks.create_task(self._inspect(self._system))
-                    tasks.create_task(self._keep_saving_progress())
-        except* _ServerFailed as failed:
-            failure = failed.exceptions[0]
-        finally:
-            self._inspector = Inspector()
-            with contextlib.suppress(ProcessLookupError):  # it has ended by itself
-                server.kill()
-            await server.wait()
-            os.close(output)
-            await self._system.close()
-            self._system, self._groups, self._holdings = None, {}, {}
+        with self._disk.pinned() as is_same_disk:
+            server = await _spawn(self._config, servers_end)
+            os.close(servers_end)
+            try:
+                await self._watch(server, self._system, output)
+            except* _ServerFailed as failed:
+                failure = failed.exceptions[0]
+            finally:
+                self._groups, self._holdings = {}, {}
+                with contextlib.suppress(ProcessLookupError):  # it has ended by itself
+                    server.kill()
+                await server.wait()
+                os.close(output)
+                await self._system.close()
+            self._system, self._has_rot, self._inspector = None, False, Inspector(self._ask())
+            await self._keeper.close_gate(self._ask(), is_same_disk())
         return failure
 
+    async def _watch(self, server: asyncio.subprocess.Process, system: Log, output: int) -> None:
+        """Raises a group with `_ServerFailed`."""
+        node = self._config.node
+        with (
+            VoteRelay(system, node, self._keeper.gate).relaying(),
+            answering_verification(system, node, self._is_verified),
+            self._steering.running(server, system),
+        ):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._relay_output(server, output))
+                tasks.create_task(self._sample(system))
+                tasks.create_task(self._inspect(system))
+                tasks.create_task(self._scrub())
+                tasks.create_task(self._keep_saving_progress())
+
     async def _relay_output(self, server: asyncio.subprocess.Process, output: int) -> None:
+        complaints = Complaints(self._disk.folder)
         async for line in lines(output):
             logger.info("%s", line.decode(errors="replace").rstrip())
-            if _tells_of(_FULL_DISK, line, self._disk.folder):
-                raise _DiskFull("its disk is full")
-            if _tells_of(_DAMAGE, line, self._disk.folder) and not self._is_suspect:
-                self._is_suspect = True
-                raise _ServerFailed("its disk is damaged")
+            match complaints.trouble_in(line):
+                case Trouble.FULL_DISK:
+                    raise _DiskFull("its disk is full")
+                case Trouble.RUMOUR_OF_FULL_DISK if await asyncio.to_thread(self._disk.is_full):
+                    raise _DiskFull("its disk is full")
+                case Trouble.DAMAGED_RAFT_LOG if not self._keeper.has_lost_entries:
+                    self._is_suspect = self._keeper.has_lost_entries = True
+                    raise _ServerFailed("its disk is damaged")  # it must pass the gate again
+                case Trouble.DAMAGED_STREAM:
+                    self._suspect("the server has found a bad file")
         raise _ServerFailed(f"it ended with status {await server.wait()}")
 
     async def _sample(self, system: Log) -> None:
         """Keep `_groups` up to date."""
         most_groups, whole_s = 1, math.inf  # JetStream always has a group of its own
-        backtracking = Backtracking()
+        backtracking, node = Backtracking(), self._config.node
         while True:
             try:
-                self._groups = await raft_groups(system, self._config.node)
+                heard = self._neighbours.heartbeats()
+                self._groups, self._groups_after = await raft_groups(system, node), heard
             except NoAnswer as error:
                 logger.debug("the server does not answer: %s", error)
                 continue
+            self._keeper.note_groups(self._groups)
             whole_s = min(whole_s, self._now())
             if len(self._groups) >= most_groups:
                 most_groups, whole_s = len(self._groups), self._now()
@@ -288,23 +326,53 @@ class LogServer:
             is_whole = self._inspector.is_whole
             await asyncio.sleep(_HOLDINGS_INTERVAL_S if is_whole else _DOUBTFUL_INTERVAL_S)
             try:
-                self._holdings = await holdings(system, self._config.node)
+                heard = self._neighbours.heartbeats()
+                held = await holdings(system, self._config.node)
             except NoAnswer as error:
                 logger.debug("the server does not answer: %s", error)
                 self._holdings = {}
                 unanswered = unanswered + 1 if self._hears_all() else 0
             else:
-                unanswered = 0
+                self._revisions = await self._read_revisions()
+                unanswered, self._holdings, self._holdings_after = 0, held, heard
                 self._judge_copy()
             if unanswered >= _STUCK_AFTER_QUESTIONS:
                 raise _ServerFailed("it answers pings, but a stream is stuck")
 
+    async def _read_revisions(self) -> Revisions | None:
+        """It reads all of the registry, so not while all copies are known to be whole."""
+        if all(each.is_whole for each in [self._presence(), *self._neighbours.present()]):
+            return None
+        return await asyncio.to_thread(self._disk.registry_revisions)
+
+    async def _scrub(self) -> None:
+        scrubber, due_s = self._disk.scrubber(), self._now()
+        while not self._has_rot:
+            try:
+                await asyncio.to_thread(scrubber.follow)
+                if self._now() >= due_s:
+                    rotten, read = await asyncio.to_thread(scrubber.find_rot, _SCRUB_BYTES_PER_S)
+                    due_s = self._now() + max(1.0, read / _SCRUB_BYTES_PER_S)
+                    if rotten:
+                        self._note_rot(f"{rotten} has changed")
+            except OSError as error:
+                self._note_rot(f"it cannot be read: {error}")
+            await asyncio.sleep(_FOLLOW_INTERVAL_S)
+
+    def _note_rot(self, damage: str) -> None:
+        self._has_rot = True
+        self._suspect(damage)
+
+    def _suspect(self, damage: str) -> None:
+        if not self._is_suspect:
+            logger.warning("this copy of the log is damaged: %s", damage)
+            self._is_suspect = True
+
     def _judge_copy(self) -> None:
         peers = self._neighbours.present()
         self._inspector.look(self._presence(), peers, self._now())
-        if self._inspector.damage and not self._is_suspect:
-            logger.warning("this copy of the log is damaged: %s", self._inspector.damage)
-            self._is_suspect = True
+        if self._inspector.damage:
+            self._suspect(self._inspector.damage)
         if self._is_suspect and may_step_out(self._presence(), peers):
             raise _ServerFailed("its copy is suspect, and the others can do without it")
 
@@ -322,12 +390,6 @@ class LogServer:
     def _save_progress(self) -> None:
         with self._syncs.timing(time.monotonic):
             self._disk.save_progress(self._progress)
-
-
-def _tells_of(trouble: re.Pattern[bytes], line: bytes, folder: Path) -> bool:
-    """Only the server's own words count: it also quotes its folder's name, and any caller."""
-    own_words = line.replace(bytes(folder), b"")
-    return bool(trouble.search(own_words)) and not _ABOUT_A_CONNECTION.search(own_words)
 
 
 async def _spawn(config: ServerConfig, output: int) -> asyncio.subprocess.Process:

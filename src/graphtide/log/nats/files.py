@@ -1,0 +1,114 @@
+"""Reading JetStream's own files, and setting a Raft group's term.
+
+The layouts are those of the release of nats-server that Graphtide pins, and a test compares what is
+read here with what a real server says. Checksums are not verified: the server does that as it
+starts. Files may be read while the server runs, and so may end early, or vanish.
+"""
+
+import contextlib
+import re
+import struct
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from graphtide.log.nats.quorum import NO_ENTRY, NOBODY, EntryId, Revisions, StoredGroup
+
+_RECORD = struct.Struct("<IQQH")  # length, sequence, time, length of the subject
+_CHECKSUM_BYTES = 8
+_HAS_HEADERS = 1 << 31  # in the length
+_ERASED, _TOMBSTONE = 1 << 63, 1 << 62  # in the sequence
+_ENTRY = struct.Struct("<8sQQQQ")  # leader, term, commit, and the term and index before it
+_TERM = struct.Struct("<Q")  # which the vote follows
+_TERM_FILE = "tav.idx"
+_SNAPSHOT_NAME = re.compile(r"snap\.(\d+)\.(\d+)")
+_ABSURD_TERM = 1 << 48  # no elections lead there, and after 2^64 - 1 there could be none
+
+
+class _Record(NamedTuple):
+    sequence: int  # with its flags
+    subject: bytes
+    body: memoryview  # headers included
+
+
+def stored_groups(groups: Path) -> dict[str, StoredGroup]:
+    """The Raft groups in that folder. A sound log never goes further than this says."""
+    return {group.name: _stored_group(group) for group in groups.glob("*/")}
+
+
+def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
+    """Move each group on to at least its term, with the vote spent. The server must be stopped.
+
+    That also mends a damaged term. Nothing is synced, since it is done again before each start.
+    """
+    own = {name: group.term for name, group in stored_groups(groups).items()}
+    for name in {*own, *terms}:
+        (groups / name).mkdir(mode=0o700, parents=True, exist_ok=True)
+        term = max(own.get(name, 0), terms.get(name, 0))
+        (groups / name / _TERM_FILE).write_bytes(_TERM.pack(term) + NOBODY)
+
+
+def latest_values(stream: Path) -> Revisions:
+    """Of the stream in that folder, which keeps the last value of each key."""
+    latest: dict[bytes, int] = {}
+    deleted, last = set(), 0
+    for record in (record for block in _blocks(stream) for record in _records(block)):
+        sequence = record.sequence & ~(_ERASED | _TOMBSTONE)
+        last = max(last, sequence)
+        if sequence == record.sequence:
+            latest[record.subject] = sequence
+        else:
+            deleted.add(sequence)
+    live = set(latest.values()) - deleted
+    return Revisions(last, len(live), sum(live))
+
+
+def _read_term(group: Path) -> int:
+    """The file has no checksum. One that is missing, short or absurd counts as 0."""
+    data = _read(group / _TERM_FILE)
+    term: int = _TERM.unpack_from(data)[0] if len(data) >= _TERM.size else 0
+    return term if term < _ABSURD_TERM else 0
+
+
+def _stored_group(group: Path) -> StoredGroup:
+    """The snapshot is looked at after the log, since it is saved before the log is shortened."""
+    in_log = next(filter(None, map(_last_entry, reversed(_blocks(group)))), NO_ENTRY)
+    names = (_SNAPSHOT_NAME.fullmatch(path.name) for path in group.glob("snapshots/*"))
+    in_snapshots = [(int(name[1]), int(name[2])) for name in names if name]
+    last_entry = max([in_log, *in_snapshots])
+    return StoredGroup(max(_read_term(group), last_entry[0]), last_entry)
+
+
+def _last_entry(block: Path) -> EntryId | None:
+    last = None
+    for record in _records(block):
+        if len(record.body) >= _ENTRY.size:
+            _, term, _, _, index_before = _ENTRY.unpack_from(record.body)
+            if record.sequence == index_before + 1 and term < _ABSURD_TERM:
+                last = term, record.sequence
+    return last
+
+
+def _blocks(store: Path) -> list[Path]:
+    """Of a stream or a Raft log, oldest first."""
+    numbered = (path for path in store.glob("msgs/*.blk") if path.stem.isdigit())
+    return sorted(numbered, key=lambda path: int(path.stem))
+
+
+def _records(block: Path) -> Iterator[_Record]:
+    """Up to the first that is cut short, or makes no sense."""
+    data, start = memoryview(_read(block)), 0
+    while start + _RECORD.size <= len(data):
+        length, sequence, _, subject_bytes = _RECORD.unpack_from(data, start)
+        subject, end = start + _RECORD.size, start + (length & ~_HAS_HEADERS)
+        body = subject + subject_bytes
+        if not body + _CHECKSUM_BYTES <= end <= len(data):
+            return
+        yield _Record(sequence, bytes(data[subject:body]), data[body : end - _CHECKSUM_BYTES])
+        start = end
+
+
+def _read(path: Path) -> bytes:
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return b""

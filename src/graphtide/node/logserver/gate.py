@@ -1,0 +1,119 @@
+"""A node's two parts in `log.nats.rejoin`: it waits at its own gate, and answers the others'."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping, Sequence
+
+from graphtide.log.nats.disk import TRUST_FILE, LogDisk
+from graphtide.log.nats.quorum import NO_ENTRY, Presence, Question, RaftGroup, StoredGroup
+from graphtide.log.nats.rejoin import RejoinGate, is_asked
+from graphtide.log.nats.streams import STREAMS
+from graphtide.node.logserver.presence import Neighbours
+
+_LOOK_INTERVAL_S = 0.05
+_USUAL_WAIT_S = 3.0
+_COMPLAINT_INTERVAL_S = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+class Gatekeeper:
+    """Keeps the gate of the server's present or next run. Keep `run` running."""
+
+    def __init__(
+        self, disk: LogDisk, neighbours: Neighbours, peer_count: int, question: Question
+    ) -> None:
+        self.gate = RejoinGate(peer_count, question)
+        self.awaited = ""  # for an operator, once the wait is longer than usual
+        self.has_lost_entries = False  # by the server's own word, so its Raft logs prove nothing
+        self.answer: tuple[dict[str, StoredGroup], frozenset[int]] = {}, frozenset()
+        self._disk = disk
+        self._neighbours = neighbours
+        self._peer_count = peer_count
+        self._seen: dict[str, RaftGroup] = {}  # in this run
+
+    def question(self, groups: Mapping[str, RaftGroup]) -> Question | None:
+        """None once the server, which runs these groups, has caught up with the answers."""
+        is_through = len(groups) > len(STREAMS) and all(
+            self.gate.may_vote_for(name, group.last_entry) for name, group in groups.items()
+        )
+        return None if is_through else self.gate.question
+
+    def note_groups(self, groups: Mapping[str, RaftGroup]) -> None:
+        """Call it with each sample of the server's. A log that has been reset is not forgotten."""
+        for name, group in groups.items():
+            if group.applied >= self._seen.get(name, group).applied:
+                self._seen[name] = group
+
+    async def close_gate(self, question: Question, is_same_disk: bool) -> None:
+        """The server has stopped. A disk that still holds all that was seen needs nobody's word."""
+        before, self.gate = self.gate, RejoinGate(self._peer_count, question)
+        seen, self._seen, self.answer = self._seen, {}, ({}, frozenset())
+        stored = await self._read_disk()
+        if is_same_disk and not self.has_lost_entries and seen and _holds_all(stored, seen):
+            ends = {name: group.last_entry for name, group in stored.items()}
+            self.gate.trust(before.floors_after(ends))
+
+    def note_discarded(self) -> None:
+        """Only the others' answers can make up for what is gone."""
+        self.gate.trust(None)
+        self.has_lost_entries, self.answer = False, ({}, frozenset())
+
+    async def run(self, presence: Callable[[], Presence]) -> None:
+        """Never returns."""
+        now = asyncio.get_running_loop().time
+        content_s = complained_s = now()
+        while True:
+            own, peers = presence(), self._neighbours.present()
+            self.gate.hear(own, peers)
+            if not (awaited := self._awaited(own, peers)):
+                content_s = now()
+            elif await asyncio.to_thread(self._disk.take_trust):
+                logger.warning("trusting this disk, as an operator has asked")
+                self.gate.trust({})
+            self.awaited = awaited if now() - content_s > _USUAL_WAIT_S else ""
+            if self.awaited and now() - complained_s > _COMPLAINT_INTERVAL_S:
+                complained_s = now()
+                logger.warning("waiting for %s", self.awaited)
+            await self._keep_answering(peers)
+            await asyncio.sleep(_LOOK_INTERVAL_S)
+
+    async def _keep_answering(self, peers: Sequence[Presence]) -> None:
+        if is_asked(peers, self.answer[1]):
+            heard = self._neighbours.heartbeats()
+            self.answer = await self._read_disk(), heard
+        elif not any(peer.question for peer in peers):
+            self.answer = {}, frozenset()
+
+    async def _read_disk(self) -> dict[str, StoredGroup]:
+        stored = await asyncio.to_thread(self._disk.stored_groups)
+        if self.has_lost_entries:  # or the others would wait for entries that it cannot give
+            return {name: StoredGroup(group.term, NO_ENTRY) for name, group in stored.items()}
+        return stored
+
+    def _awaited(self, own: Presence, peers: Sequence[Presence]) -> str:
+        trust = f"create {self._disk.folder / TRUST_FILE} on {own.node}"
+        if not self.gate.may_start:
+            applied = ", ".join(f"{each.node} {each.progress:,}" for each in [own, *peers])
+            return (
+                f"both other log nodes to answer {own.node}, before it starts its server "
+                f"(answers: {' and '.join(self.gate.answered) or 'none'}; entries applied: "
+                f"{applied}). Start a missing node, with an empty disk if its own is lost. If it "
+                f"is gone for good, and the disk of {own.node} is not an old copy, {trust}"
+            )
+        if not own.groups or self.gate.is_reached([own, *peers]):
+            return ""
+        holders = " or ".join(self.gate.holders([own, *peers])) or "another log node"
+        return (
+            f"the server of {holders}, which may alone hold acknowledged writes, before {own.node} "
+            f"votes. Start or resume it. To go on without what only it holds, {trust}"
+        )
+
+
+def _holds_all(stored: Mapping[str, StoredGroup], seen: Mapping[str, RaftGroup]) -> bool:
+    return all(
+        name in stored
+        and stored[name].term >= group.term
+        and stored[name].last_entry >= group.last_entry
+        for name, group in seen.items()
+    )

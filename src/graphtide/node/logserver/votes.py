@@ -1,0 +1,57 @@
+"""Carrying requests for votes between the servers, whose routes do not: see `log.nats.rejoin`.
+
+Each request passes the candidate's own node, and then the voter's. Either may find the candidate's
+log too short. The request then still arrives, so that a server with a longer log stands at once,
+but it has lost its reply subject, and so the vote is never counted.
+"""
+
+import contextlib
+from collections import Counter
+from collections.abc import Iterator
+
+from graphtide.log.nats.connection import Log
+from graphtide.log.nats.link import Message
+from graphtide.log.nats.raft import NO_REPLY, last_entry_of_candidate
+from graphtide.log.nats.rejoin import RejoinGate
+from graphtide.log.nats.setup import VOTE_REQUESTS
+
+_RELAYED = "votes"  # followed by the node that sends it on, and the group
+
+
+class VoteRelay:
+    """For one run of one server. `system` is a connection to that server alone."""
+
+    def __init__(self, system: Log, node: str, gate: RejoinGate) -> None:
+        self._system = system
+        self._prefix = f"{_RELAYED}.{node.encode().hex()}."
+        self._gate = gate
+        self._echoes = Counter[tuple[str, bytes]]()  # what was delivered is also heard here
+
+    @contextlib.contextmanager
+    def relaying(self) -> Iterator[None]:
+        """For as long as the block runs."""
+        with (
+            self._system.subscription(f"{VOTE_REQUESTS}.*", self._send_on),
+            self._system.subscription(f"{_RELAYED}.*.*", self._deliver),
+        ):
+            yield
+
+    def _send_on(self, request: Message) -> None:
+        if self._echoes[key := (_group(request), request.body)]:
+            self._echoes -= Counter([key])
+        else:
+            self._pass_to(self._prefix, request)
+
+    def _deliver(self, request: Message) -> None:
+        if not request.subject.startswith(self._prefix):
+            self._echoes[_group(request), request.body] += 1
+            self._pass_to(f"{VOTE_REQUESTS}.", request)
+
+    def _pass_to(self, prefix: str, request: Message) -> None:
+        group = _group(request)
+        counts = self._gate.may_vote_for(group, last_entry_of_candidate(request.body))
+        self._system.publish(prefix + group, request.body, request.reply if counts else NO_REPLY)
+
+
+def _group(request: Message) -> str:
+    return request.subject.rpartition(".")[2]
