@@ -43,6 +43,7 @@ from graphtide.metadata import (
     topology,
 )
 from graphtide.node.exchange import link
+from graphtide.node.logserver.presence import Inquiry
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.store.status import StoreStatus
 from graphtide.node.worker import audits, dumps, read_index
@@ -230,7 +231,7 @@ def _packed_list() -> np.ndarray:
 def _peers() -> Format:
     """The rounds are arrays that kernels pack, and are not recorded."""
     sent = {
-        "presence": Presence | Ping | Echo,
+        "presence": Presence | Ping | Echo | Inquiry,
         "read-index": read_index._Question | read_index._ReadIndex,
         "store-request": wire.Opening,
         "store-answer": wire.Reply,

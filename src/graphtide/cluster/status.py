@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from graphtide.cluster.settings import LOG_NAMES, log_addresses
+from graphtide.cluster.settings import LOG_NAMES, ROUTE_OFFSET, log_addresses
 from graphtide.log.health import HealthReport, gather_reports
 from graphtide.log.nats.connection import SYSTEM_USER, Log
 from graphtide.log.nats.raft import caught_up_nodes
@@ -18,6 +18,7 @@ from graphtide.log.nats.setup import stream_health
 from graphtide.log.nats.streams import STREAMS, StreamHealth
 from graphtide.log.nats.verification import verified_nodes
 from graphtide.log.registry import Registry
+from graphtide.log.rollback import hearing_alarms
 from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer_client import SequencerStatus, sequencer_status
 from graphtide.metadata.description import Description, read_description
@@ -26,6 +27,7 @@ from graphtide.metadata.skipped import read_skipped, skipped_warnings
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.summary import ModelSummary, summarise_model
 from graphtide.metadata.topology import Topology, current_topology, read_topology
+from graphtide.node.logserver.presence import inquire
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.worker.status import (
     WorkerStatus,
@@ -102,6 +104,7 @@ class Answers(msgspec.Struct):
     caught_up: set[str] = set()  # names of log nodes
     verified: set[str] = set()  # likewise
     health: HealthReport = HealthReport()
+    alarm: str | None = None  # that the log has been rolled back
     workers: list[WorkerStatus] = []
     relays: list[RelayStatus] = []
     snapshots: list[SnapshotStatus | None] = []
@@ -118,7 +121,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     amiss = next(iter(answers.health.problems().values()), None) or _amiss(answers, roster)
     return ClusterStatus(
         position=max(positions),
-        amiss=amiss or _amiss_in_graph(answers),
+        amiss=answers.alarm or amiss or _amiss_in_graph(answers),
         skipped=answers.skipped,
         warnings=skipped_warnings(answers.skipped)
         + warnings_of(answers.sequencer, answers.workers)
@@ -144,7 +147,7 @@ async def what_is_amiss(access: Access, roster: Roster) -> str | None:
     A log node's problem, such as a disk that is nearly full, counts only as a likely cause.
     """
     answers = await _connect_and_ask(access, roster)
-    if amiss := _amiss(answers, roster):
+    if amiss := answers.alarm or _amiss(answers, roster):
         return ", and ".join([amiss, *answers.health.problems().values()])
     return None
 
@@ -367,15 +370,25 @@ async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
                 _ask_stores(log, answers),
                 _ask_whether_loaded(log, answers),
             )
+        else:
+            answers.health = await _ask_without_servers(access, token)
         return answers
     finally:
         await asyncio.gather(log.close(), system.close())
 
 
+async def _ask_without_servers(access: Access, token: str) -> HealthReport:
+    """Log nodes can still say why they start none."""
+    asking = (inquire((host, port + ROUTE_OFFSET), token) for host, port in log_addresses(access))
+    nodes = filter(None, await asyncio.gather(*asking))
+    return HealthReport(awaited={each.node: each.awaited for each in nodes if each.awaited})
+
+
 async def _ask_log(log: Log, answers: Answers) -> None:
-    answers.sequencer, answers.streams, answers.health = await asyncio.gather(
-        if_answered(sequencer_status(log)), stream_health(log), gather_reports(log)
-    )
+    with hearing_alarms(log, lambda alarm: setattr(answers, "alarm", alarm)):
+        answers.sequencer, answers.streams, answers.health = await asyncio.gather(
+            if_answered(sequencer_status(log)), stream_health(log), gather_reports(log)
+        )
 
 
 async def _ask_log_nodes(system: Log, answers: Answers) -> None:

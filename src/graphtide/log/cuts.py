@@ -15,8 +15,16 @@ import msgspec
 from graphtide.log.messages import HEARTBEAT_S, Cut, decode_cut
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, happens_within
 from graphtide.log.nats.link import Message
-from graphtide.log.nats.streams import ORDER, PATIENCE_S, READ_PATIENCE_S, SCAN_BYTES, as_record
+from graphtide.log.nats.streams import (
+    ORDER,
+    PATIENCE_S,
+    READ_PATIENCE_S,
+    SCAN_BYTES,
+    Conflict,
+    as_record,
+)
 from graphtide.log.registry import Entry, Registry
+from graphtide.log.rollback import RolledBack
 
 CUT_KEY = "cut"
 LOG_START_KEY = "horizon"
@@ -68,6 +76,32 @@ async def read_cuts(
     if records and not cuts and (await read_log_start(log)).index > index:
         raise Trimmed(f"cut {index} has been trimmed")
     return cuts
+
+
+def only_after(index: int) -> dict[str, str]:
+    """The headers of an append that succeeds only if the order stream ends at `index`."""
+    return {"Nats-Expected-Last-Sequence": str(index)}
+
+
+async def confirm_cut(log: Log, index: int, clock_ms: int) -> None:
+    """Make sure that the log still has the cut that was seen. Raises `RolledBack` or `NoAnswer`.
+
+    A deposed leader may well say that the stream ends before it. The proof is that a majority
+    stores a record there, which every reader takes for garbage.
+    """
+    with contextlib.suppress(Trimmed):
+        if found := await read_cuts(log, index, 1, READ_PATIENCE_S):
+            if found[0] and found[0].clock_ms != clock_ms:
+                raise RolledBack(f"another cut has taken the place of cut {index}")
+            return
+        stream = await ORDER.health(log)
+        if stream.first_sequence > index:
+            return
+        if (end := stream.last_sequence) < index:
+            with contextlib.suppress(Conflict):
+                await ORDER.append(log, CUT_KEY, b"not a cut", only_after(end))
+                raise RolledBack(f"it ended at cut {end}, and not at cut {index}")
+        raise NoAnswer(f"cut {index} has not been found yet")
 
 
 async def follow(
@@ -140,7 +174,10 @@ class CutReader:
         index: int,
         note_newest: Callable[[Cut], None] = lambda _: None,
         scan_bytes: int = SCAN_BYTES,
+        previous_ms: int = 0,
     ) -> None:
+        """`previous_ms` is the time of the last cut before `index`, if that is known."""
+        self._previous_ms = previous_ms
         self._note_newest = note_newest
         self._scan_bytes = scan_bytes
         self._log = log
@@ -157,12 +194,20 @@ class CutReader:
             yield self
 
     async def read(self) -> list[Cut | None]:
-        """The next records, with None for garbage. Empty if none came soon. Raises `Trimmed`."""
+        """The next records, with None for garbage. Empty if none came soon.
+
+        Raises `Trimmed` or `RolledBack`.
+        """
         if not self._announced and not self._may_lag:
             self._arrival.clear()
             if not await happens_within(self._arrival, 2 * HEARTBEAT_S):
                 self._log.doubt()  # a server that is cut off from the others is silent, too
-        return self._take_announced() or await self._ask()
+        cuts = self._take_announced() or await self._ask()
+        for cut in filter(None, cuts):
+            if cut.previous_ms and self._previous_ms not in (0, cut.previous_ms):
+                raise RolledBack(f"cut {cut.index} follows another cut than the one that was read")
+            self._previous_ms = cut.clock_ms
+        return cuts
 
     def _take_announced(self) -> list[Cut | None]:
         cuts: list[Cut | None] = []

@@ -226,6 +226,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     room: int = ANY_ROOM  # for additions after `end`
     bookmarks: dict[str, bytes] = {}  # by writer; before any is forgotten
     has_size_limits: bool = False  # before format 5, larger batches were acknowledged and applied
+    previous_ms: int = 0  # the `clock_ms` of the cut before, which tells it from any other
 
     @property
     def first_batch(self) -> int:

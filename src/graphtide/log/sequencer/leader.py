@@ -252,6 +252,7 @@ class Leader:
             sessions_from_ms=state.early_expiry_ms(),
             room=self._admission.last_room - draft.additions,
             bookmarks=draft.bookmarks,
+            previous_ms=state.clock_ms,
             has_size_limits=True,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions

@@ -1,11 +1,13 @@
 """How log nodes hear from each other while their servers are down: signed datagrams.
 
 They use the UDP port with the same number as the servers' route port. The same socket carries the
-pings that measure each link.
+pings that measure each link, and the inquiries of `status` while no server runs.
 """
 
 import asyncio
+import contextlib
 import logging
+import socket
 from collections import defaultdict
 from typing import Any
 
@@ -20,9 +22,30 @@ from graphtide.protocol.access import Address
 SILENCE_S = 0.4
 RESOLVING_INTERVAL_S = 1.0
 
+_INQUIRY_PATIENCE_S = 0.5
 _ONE_RUN_HEARTBEATS = 1 << 32
 
 logger = logging.getLogger(__name__)
+
+
+class Inquiry(msgspec.Struct, frozen=True, tag=True):
+    """The receiver answers with its presence."""
+
+
+async def inquire(address: Address, token: str) -> Presence | None:
+    """Ask the log node whose route port that is. None if it does not answer."""
+    loop = asyncio.get_running_loop()
+    answers = asyncio.Queue[Presence]()
+    decoder = msgspec.msgpack.Decoder(Presence)
+    port = SignedDatagrams(token, decoder, lambda presence, _: answers.put_nowait(presence))
+    with contextlib.suppress(OSError):  # which timeouts are, too
+        async with asyncio.timeout(_INQUIRY_PATIENCE_S):
+            [(family, *_, found), *_] = await loop.getaddrinfo(*address, type=socket.SOCK_DGRAM)
+            await port.bind("::" if family == socket.AF_INET6 else "0.0.0.0", 0)
+            with contextlib.closing(port.transport):
+                port.send(Inquiry(), found)
+                return await answers.get()
+    return None
 
 
 class Neighbours:
@@ -32,8 +55,9 @@ class Neighbours:
         self._now = asyncio.get_running_loop().time
         self._heard: dict[str, tuple[Presence, float]] = {}
         self._node = config.node
+        self._told: Presence | None = None
         self._meters = defaultdict[str, LinkMeter](LinkMeter)
-        decoder = msgspec.msgpack.Decoder(Presence | Ping | Echo)
+        decoder = msgspec.msgpack.Decoder(Presence | Ping | Echo | Inquiry)
         self._socket = SignedDatagrams(config.token, decoder, self._hear)
         self._peers = config.peers
         self._addresses: dict[Address, Any] = {}
@@ -77,6 +101,7 @@ class Neighbours:
 
     def tell(self, presence: Presence) -> None:
         """Send to all peers, and ping them."""
+        self._told = presence
         for address in self._addresses.values():
             for message in [presence, *[Ping(self._now())] * BURST_PINGS]:
                 self._socket.send(message, address)
@@ -86,10 +111,13 @@ class Neighbours:
         last, _ = self._heard.get(presence.node, (presence, 0.0))
         return 0 < last.heartbeat - presence.heartbeat < _ONE_RUN_HEARTBEATS
 
-    def _hear(self, message: Presence | Ping | Echo, sender: Any) -> None:
+    def _hear(self, message: Presence | Ping | Echo | Inquiry, sender: Any) -> None:
         if isinstance(message, Ping):
             self._socket.send(Echo(message.sent_s, self._node), sender)
         elif isinstance(message, Echo):
             self._meters[message.node].note(message, self._now())
+        elif isinstance(message, Inquiry):
+            if self._told:
+                self._socket.send(self._told, sender)
         elif not self._is_overtaken(message):
             self._heard[message.node] = message, self._now()

@@ -3,18 +3,30 @@
 Each cut is appended on condition that it is the next record of the order stream. That one rule is
 the whole fence: there are no leases, and taking over too early costs only time. The decisions are
 in `graphtide.log.sequencer.leader`; this module gives them sockets and a clock.
+
+In case the log has been rolled back, each cut also names the one before it, and after any long gap
+the sequencer looks that one up before it appends.
 """
 
 import asyncio
 import contextlib
 import functools
 import logging
+import math
 import random
 from collections.abc import Iterator
 
 import uvloop
 
-from graphtide.log.cuts import CUT_KEY, CutReader, Trimmed, read_cuts, read_log_start
+from graphtide.log.cuts import (
+    CUT_KEY,
+    CutReader,
+    Trimmed,
+    confirm_cut,
+    only_after,
+    read_cuts,
+    read_log_start,
+)
 from graphtide.log.health import Growth, HealthReport, LogHealth, watching_growth, watching_reports
 from graphtide.log.messages import (
     NODES_SUBJECT,
@@ -34,6 +46,7 @@ from graphtide.log.nats.streams import ORDER, SHARDS, Conflict
 from graphtide.log.nats.syncing import SyncCheck
 from graphtide.log.record_batches import additions_in, announced_location
 from graphtide.log.registry import Registry
+from graphtide.log.rollback import ALARM_LIFE_S, RolledBack, hearing_alarms, raise_alarm
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.leader import Leader
@@ -57,6 +70,7 @@ _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
 _SYNC_CHECK_INTERVAL_S = 1.0
 _APPEND_PATIENCE_S = 0.2
+_LONG_GAP_S = 2.0  # between cuts; longer than a failover, which is not to be slowed down
 
 logger = logging.getLogger(__name__)
 
@@ -73,11 +87,19 @@ class Sequencer:
         self._health = LogHealth()
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
+        self._cut_s = self._alarm_s = -math.inf  # when it last learned of one
 
     async def run(self) -> None:
         """Never returns."""
+        try:
+            await self._alternate()
+        except* RolledBack as proofs:
+            await raise_alarm(self._log, f"the sequencer of {self._config.node}", proofs)
+
+    async def _alternate(self) -> None:
         with (
             watching_reports(self._log, self._on_report),
+            hearing_alarms(self._log, self._on_alarm),
             watching_growth(self._log, self._on_growth),
         ):
             await self._knows_disks.wait()  # or it might admit writes that are not safe
@@ -111,12 +133,14 @@ class Sequencer:
                 return takeover_s + _LAST_RESORT_S
             return 0.0 if leader and self._log.is_unfit(leader) else takeover_s
 
-        with CutReader(self._log, self._state.index + 1).listening() as reader:
+        reader = CutReader(self._log, self._state.index + 1, previous_ms=self._state.clock_ms)
+        with reader.listening():
             while self._now() - heard_s < patience_s():
                 for cut in await reader.read():
                     self._state.apply(cut)
                     if cut:
                         heard_s, leader = self._now(), cut.sequencer
+                        self._cut_s = heard_s
 
     async def _lead(self) -> None:
         """Claim the next cut, and if that succeeds, serve until another sequencer does the same."""
@@ -179,6 +203,9 @@ class Sequencer:
     def _on_growth(self, growth: Growth) -> None:
         self._health.note_growth(growth, self._now())
 
+    def _on_alarm(self, _: str) -> None:
+        self._alarm_s = self._now()
+
     def _on_stored(self, leader: Leader, shard: int, announcement: Message) -> None:
         location = announced_location(shard, announcement)
         leader.note_stored(location, self._now(), additions_in(announcement.body))
@@ -198,6 +225,7 @@ class Sequencer:
         cut, answers = leader.propose(self._now())
         if not await self._append(cut):
             return False
+        self._cut_s = self._now()
         leader.confirm(cut, self._now())
         for reply, answer in answers:
             self._log.publish(reply.subject, encode_answer(answer, reply.nonce))
@@ -209,10 +237,11 @@ class Sequencer:
         False also once this node is unfit to lead. The cut may then be stored, as after a crash.
         """
         record = encode_cut(cut)
-        condition = {"Nats-Expected-Last-Sequence": str(cut.index - 1)}
+        condition = only_after(cut.index - 1)
 
         while self._is_last_resort or not self._log.is_unfit(self._config.node):
             try:
+                await self._make_sure_of_log()
                 await ORDER.append(self._log, CUT_KEY, record, condition, _APPEND_PATIENCE_S)
             except NoAnswer as error:
                 logger.debug("appending cut %d again: %s", cut.index, error)
@@ -228,6 +257,14 @@ class Sequencer:
             else:
                 return True
         return False
+
+    async def _make_sure_of_log(self) -> None:
+        """Raises `RolledBack`, or `NoAnswer` if it cannot yet."""
+        if self._now() - self._alarm_s < ALARM_LIFE_S:
+            await asyncio.sleep(RETRY_PAUSE_S)
+            raise NoAnswer("another node has found the log rolled back")
+        if self._state.index and self._now() - self._cut_s > _LONG_GAP_S:
+            await confirm_cut(self._log, self._state.index, self._state.clock_ms)
 
     async def _keep_trimmed(self, admission: Admission) -> None:
         admission.trimmed_bytes = (await read_log_start(self._log)).stored_bytes

@@ -24,6 +24,7 @@ from graphtide.dataflow.worker import Worker
 from graphtide.log.feed import LogFeed, log_readers
 from graphtide.log.nats.connection import Log, connect
 from graphtide.log.registry import Registry
+from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.rpc import answering
 from graphtide.log.sequencer_client import probe
 from graphtide.metadata.description import Description, join_cluster, read_description
@@ -150,7 +151,8 @@ class WorkerProcess:
         )
         model_file = await read_model(self._registry, replica.model)
         model = load_model(model_file, self._description.schema.feature_limit)
-        worker = self._view.worker = await self._load(model, replica, assignment.partition)
+        worker = await self._load(model, replica, assignment.partition)
+        self._view.show(worker)
         worker.is_compared = self._is_compared
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
         tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
@@ -311,6 +313,8 @@ async def _run(config: WorkerConfig) -> None:
     except* (StartOver, AnotherCluster) as reasons:
         logger.warning("starting over: %s", reasons.exceptions[0])
         os._exit(os.EX_TEMPFAIL)  # without waiting for the dataflow thread
+    except* RolledBack as proofs:  # its rows are marked from now on, for lack of read indexes
+        await raise_alarm(log, config.node, proofs)
     except* Exception as errors:  # noqa: BLE001
         crash("the worker has failed", errors)
 

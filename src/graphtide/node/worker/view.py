@@ -3,6 +3,7 @@
 import math
 
 from graphtide.dataflow.worker import Worker
+from graphtide.log.rollback import RolledBack
 from graphtide.node.worker.freshness import Freshness, Lags, boot_time_s
 
 
@@ -15,8 +16,13 @@ class ServedView:
 
     def __init__(self) -> None:
         self.worker: Worker | None = None  # set once its snapshot is loaded
+        self._seen = 0  # the newest position that it knew of before it last asked
         self._freshness = Freshness()
         self.fresh_until_s = self._freshness.fresh_until_s  # follows each call here
+
+    def show(self, worker: Worker) -> None:
+        """Its snapshot has been loaded, and no read index has been asked for yet."""
+        self.worker, self._seen = worker, worker.position
 
     @property
     def published(self) -> int | None:
@@ -39,6 +45,12 @@ class ServedView:
         return Lags(lag_s, read_index_age_s, lag_s if has_nothing_to_do else 0.0)
 
     def record_read_index(self, asked_s: float, position: int) -> float:
-        """Take in the answer to a probe, and return how long after it to ask the next."""
+        """Take in the answer to a probe, and return how long after it to ask the next.
+
+        Raises `RolledBack`, since the log's end never moves back.
+        """
+        if position < self._seen:
+            raise RolledBack(f"it ends at position {position}, and not at {self._seen}")
+        self._seen = max(position, self.worker.position if self.worker else 0)
         self._freshness.record(asked_s, position)
         return self._freshness.probe_interval_s(self.lag_s())
