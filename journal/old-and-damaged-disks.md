@@ -2,6 +2,7 @@
 
 "A node that comes back with an old or empty disk catches up before it votes." We tried what
 JetStream 2.15.1 does by itself, with real servers, and built what was missing around it.
+The gate described here has since been [replaced](votes-and-floors.md), and most of what is "not covered" has been.
 
 | the disk is | JetStream alone | now |
 |---|---|---|

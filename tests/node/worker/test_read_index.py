@@ -2,12 +2,12 @@
 
 import asyncio
 import itertools
-import socket
 from collections import Counter
 
 import msgspec
 
 from graphtide.log.messages import Progress
+from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.node.worker.read_index import FAN_OUT, ROOTS, Duties, ReadIndexNode, parent_of
 
@@ -92,19 +92,27 @@ def test_read_indexes_come_down_never_older_than_their_questions_and_progress_go
     asyncio.run(scenario())
 
 
+class Stranger(SignedDatagrams):
+    """Lacks the token, but reads all that it is sent, and keeps to the protocol."""
+
+    def datagram_received(self, data, addr):
+        super().datagram_received(self._sign(data[32:]) + data[32:], addr)
+
+    def _admit(self, _header, _sender):
+        return True
+
+
 def test_a_stranger_can_give_no_read_index():
     async def scenario():
-        with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-            stranger.bind((HOST, 0))
-            stranger.setblocking(False)
-            tree = Tree({1: 0})
-            tree.ports[0] = stranger.getsockname()[1]
-            await tree.start(1)
-            for _ in range(3):
-                question, sender = await asyncio.get_running_loop().sock_recvfrom(stranger, 999)
-                _, nonce, _ = msgspec.msgpack.decode(question[32:])
-                stranger.sendto(question[:32] + msgspec.msgpack.encode([1, nonce, 0, 0.0]), sender)
-            assert tree.read_indexes[1]
-            tree.check()
+        tree, questions = Tree({1: 0}), asyncio.Queue()
+        stranger = Stranger("?", msgspec.msgpack.Decoder(), lambda *to: questions.put_nowait(to))
+        tree.ports[0] = await stranger.bind(HOST, 0)
+        await tree.start(1)
+        for _ in range(3):
+            (_, nonce, _), sender = await questions.get()
+            stranger.send([1, nonce, 0, 0.0], sender)
+        assert tree.read_indexes[1]
+        tree.check()
+        stranger.transport.close()
 
     asyncio.run(scenario())

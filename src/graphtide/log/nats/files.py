@@ -5,7 +5,7 @@ read here with what a real server says. Checksums are not verified: the server d
 starts. Files may be read while the server runs, and so may end early, or vanish.
 """
 
-import contextlib
+import errno
 import re
 import struct
 from collections.abc import Iterator, Mapping
@@ -109,6 +109,10 @@ def _records(block: Path) -> Iterator[_Record]:
 
 
 def _read(path: Path) -> bytes:
-    with contextlib.suppress(FileNotFoundError):
+    """A file that the disk has lost is as good as empty."""
+    try:
         return path.read_bytes()
-    return b""
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.EIO):
+            raise
+        return b""

@@ -36,7 +36,7 @@ async def inquire(address: Address, token: str) -> Presence | None:
     """Ask the log node whose route port that is. None if it does not answer."""
     loop = asyncio.get_running_loop()
     answers = asyncio.Queue[Presence]()
-    decoder = msgspec.msgpack.Decoder(Presence)
+    decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Presence)
     port = SignedDatagrams(token, decoder, lambda presence, _: answers.put_nowait(presence))
     with contextlib.suppress(OSError):  # which timeouts are, too
         async with asyncio.timeout(_INQUIRY_PATIENCE_S):

@@ -51,6 +51,6 @@ class ServedView:
         """
         if position < self._seen:
             raise RolledBack(f"it ends at position {position}, and not at {self._seen}")
-        self._seen = max(position, self.worker.position if self.worker else 0)
+        self._seen = max(position, self.published or 0)
         self._freshness.record(asked_s, position)
         return self._freshness.probe_interval_s(self.lag_s())
