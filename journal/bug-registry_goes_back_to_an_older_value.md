@@ -1,14 +1,14 @@
-# A key of the registry could go back to an older value
+# Can a key of the registry go back to an older value?
 
-**How it showed.** With a key's newest record and the tombstone of the one before it taken out of a
-block, the server served the older value, and its copy was called whole.
+**How it showed.** It did not. It was feared, because copies are compared by their last record and
+their number of keys, and an older value in the place of a lost one would change neither.
 
-**Cause.** Copies were compared by their last record and their number of keys, and both were
-unchanged.
+**Cause.** There is none. A server that starts cuts each stream back to its Raft snapshot, drops all
+that the snapshot lists as deleted, and replays its Raft log. So a lost value is either stored
+again, or its key is missing, which the count shows.
 
-**Fix.** While any copy is in doubt, each node also adds up the sequences of the values in its
-files. Of two copies with the same last record and number of keys, the one with the lower sum is
-replaced. A registry that never stands still for a moment cannot be compared in this way.
+**Fix.** None is needed. A comparison of the values' sequences was built, never found anything that
+the counts did not, and was removed.
 
-**Test.** `test_a_registry_that_has_gone_back_to_an_older_value_is_replaced` in
-`tests/log/nats/test_rot.py`.
+**Test.** `test_a_key_does_not_go_back_to_an_older_value` in `tests/log/nats/test_rot.py` puts an
+older value back into a block, with a snapshot that covers it and without.

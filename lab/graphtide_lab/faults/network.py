@@ -51,10 +51,11 @@ class Network:
     def placement(self, name: str) -> Placement:
         return Placement(f"{self._subnets[name]}.2", ("nsenter", f"--net=/run/netns/{name}"))
 
-    def cut(self, senders: Iterable[str], receivers: list[str]) -> None:
-        """Lose whatever any of the senders sends to any of the receivers."""
+    def cut(self, senders: Iterable[str], receivers: list[str], protocol: str = "") -> None:
+        """Lose whatever any of the senders sends to any of the receivers, or one protocol of it."""
+        only = f"ipproto {protocol}" if protocol else ""
         rules = [
-            f"iif {sender} to {self.placement(receiver).host} blackhole"
+            f"iif {sender} to {self.placement(receiver).host} {only} blackhole"
             for sender in senders
             for receiver in receivers
         ]

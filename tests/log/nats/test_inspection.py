@@ -9,7 +9,7 @@ from graphtide.log.nats.inspection import (
     may_discard,
     may_step_out,
 )
-from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question, RaftGroup, Revisions
+from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question, RaftGroup
 from graphtide.log.nats.streams import STREAMS
 
 
@@ -135,20 +135,6 @@ def test_a_copy_that_stalls_after_it_was_whole_is_damaged_unless_it_is_cut_off()
     for own, is_damaged in (node("a"), True), (cut_off, False):
         inspector = inspected([node("a"), *PEERS], *[[own, *ahead]] * 3, step_s=STUCK_S)
         assert bool(inspector.damage) == is_damaged
-
-
-@pytest.mark.parametrize(
-    ("own", "is_older"),
-    [
-        (Revisions(50, 8, 299), True),
-        (Revisions(50, 8, 300), False),
-        (Revisions(50, 8, 301), False),  # it is the peers that have it
-        (Revisions(49, 8, 299), False),  # its files were read a moment before its server was asked
-    ],
-)
-def test_an_older_value_of_a_key_is_damage_though_all_counts_agree(own, is_older):
-    peers = [replace(peer, revisions=Revisions(50, 8, 300)) for peer in PEERS]
-    assert inspected([replace(node("a"), revisions=own), *peers]).is_whole != is_older
 
 
 def holes(own, peers):

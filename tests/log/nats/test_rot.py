@@ -2,6 +2,9 @@
 
 import asyncio
 import os
+import struct
+
+import pytest
 
 from graphtide.log.nats.scrub import Scrubber
 from graphtide.log.registry import Registry
@@ -50,9 +53,9 @@ def test_a_block_that_rots_under_a_running_server_is_replaced(tmp_path):
     async def scenario(cluster, history):
         await until_all_verified(cluster)
         block = max((tmp_path / NODE).rglob("streams/shard*/msgs/*.blk"), key=os.path.getsize)
-        cluster_says = tmp_path / f"{NODE}-logserver.log"
+        output = tmp_path / f"{NODE}-logserver.log"
         offset = 100
-        while "has changed" not in cluster_says.read_text():  # it may not have been hashed yet
+        while "has changed" not in output.read_text():  # it may not have been hashed yet
             flip(block, offset := offset + 1)
             await asyncio.sleep(1)
         await until_refilled(cluster)
@@ -60,30 +63,53 @@ def test_a_block_that_rots_under_a_running_server_is_replaced(tmp_path):
     run(tmp_path, scenario)
 
 
-def test_a_registry_that_has_gone_back_to_an_older_value_is_replaced(tmp_path):
+def test_a_server_that_cuts_its_streams_back_as_it_starts_is_not_taken_for_rotten(tmp_path):
+    async def scenario(cluster, history):
+        cluster.kill(*NODES)
+        cluster.start(*NODES)
+        await until_all_verified(cluster)
+        await asyncio.sleep(2)
+
+    run(tmp_path, scenario)
+    assert not any("is damaged" in path.read_text() for path in tmp_path.glob("*.log"))
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_a_key_does_not_go_back_to_an_older_value(tmp_path, has_snapshot):
+    """No count would show that. But a server that starts drops the older value again."""
+
     async def scenario(cluster, history):
         registry = Registry(history.log)
+        await registry.put("first", b"stays")
         await registry.put("kept", b"older")
+        await until_all_verified(cluster)
+        [block] = (tmp_path / NODE).rglob("streams/registry/msgs/*.blk")
+        while b"older" not in (earlier := block.read_bytes()):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
         await registry.put("kept", b"newer")
         await registry.put("other", b"last")
-        await until_all_verified(cluster)
-        await stop_cleanly(cluster, NODE)
-        [block] = (tmp_path / NODE).rglob("streams/registry/msgs/*.blk")
-        block.write_bytes(without_newer_value(block.read_bytes()))
+        while b"last" not in block.read_bytes():  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        if has_snapshot:
+            await stop_cleanly(cluster, NODE)
+        cluster.kill(NODE)
+        records = records_in(earlier) | records_in(block.read_bytes())
+        kept = (each for _, each in sorted(records.items()) if b"newer" not in each)
+        block.write_bytes(b"".join(kept))
         cluster.start(NODE)
-        await until_refilled(cluster)
-        for _ in range(20):  # any copy may answer
+        await until_all_verified(cluster)
+        for _ in range(40):  # any copy may answer
             assert (await registry.peek("kept")).value == b"newer"
 
     run(tmp_path, scenario)
 
 
-def without_newer_value(block):
-    """As when a block's end is lost, and with it the tombstone of the older value."""
-    kept = b""
+def records_in(block):
+    """By sequence. Tombstones are left out, as when the end of a block is lost."""
+    records = {}
     while block:
-        length = int.from_bytes(block[:4], "little") % (1 << 31)
-        record, block = block[:length], block[length:]
-        is_tombstone = record[11] & 0x40
-        kept += b"" if is_tombstone or b"newer" in record else record
-    return kept
+        length, sequence = struct.unpack_from("<IQ", block)
+        record, block = block[: length % (1 << 31)], block[length % (1 << 31) :]
+        if sequence < 1 << 62:
+            records[sequence] = record
+    return records

@@ -1,6 +1,7 @@
 """Real servers, of which one has a disk that is old or damaged while another is away."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
@@ -26,6 +27,15 @@ INTACT, WRONG, LAGGING = NODES
 def server_of(cluster, node):
     [server] = psutil.Process(cluster.processes[node, "logserver"].pid).children()
     return server
+
+
+async def new_server_of(cluster, node):
+    """As soon as there is one."""
+    while True:
+        with contextlib.suppress(ValueError):
+            if (server := server_of(cluster, node)).name() == "nats-server":
+                return server
+        await asyncio.sleep(0.005)
 
 
 def copy_disk(cluster, node):
@@ -101,9 +111,7 @@ def test_a_node_that_crashes_while_another_is_still_empty_does_not_wait_for_it(t
         cluster.kill(WRONG)
         shutil.rmtree(tmp_path / WRONG)
         cluster.start(WRONG)
-        while not psutil.Process(cluster.processes[WRONG, "logserver"].pid).children():  # noqa: ASYNC110
-            await asyncio.sleep(0.005)
-        server_of(cluster, WRONG).suspend()  # so it stays empty
+        (await new_server_of(cluster, WRONG)).suspend()  # so it stays empty
         cluster.kill(INTACT)
         cluster.start(INTACT)
         async with asyncio.timeout(25):
@@ -116,7 +124,9 @@ def test_a_server_restarts_without_a_node_that_is_gone_but_only_on_the_same_disk
     async def scenario(cluster, history):
         await until_all_verified(cluster)
         cluster.kill(LAGGING)
-        server_of(cluster, WRONG).kill()
+        for _ in range(2):  # the second has not yet opened its groups
+            (server := await new_server_of(cluster, WRONG)).kill()
+            await asyncio.to_thread(server.wait)
         await history.write(50)
 
         cluster.signal(signal.SIGSTOP, WRONG)

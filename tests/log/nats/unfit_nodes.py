@@ -48,12 +48,12 @@ def slow_down_a_disk(rig: Rig, node: str) -> None:
             tracer.terminate()
 
 
-def cut_a_link(rig: Rig) -> None:
+def cut_a_link(rig: Rig, protocol: str = "") -> None:
     """Between the leaders of the order stream and the sequencer, if they are two."""
     leaders = [leader_of(rig, "order"), leader_of(rig, "sequencer"), *rig.config.shape.log_names()]
     one, other = sorted(list(dict.fromkeys(leaders))[:2])
-    rig.network.cut([one], [other])
-    rig.network.cut([other], [one])
+    rig.network.cut([one], [other], protocol)
+    rig.network.cut([other], [one], protocol)
     expect(rig, {one, other}, f"the link between {one} and {other}")
     rig.network.heal()
 
@@ -73,6 +73,8 @@ if __name__ == "__main__":
     rig = Rig(Path(sys.argv[1]) / "cluster", Options(workers=1), sandboxed=True)
     with rig.running():
         cut_a_link(rig)
+        expect(rig, set(), amiss=None)
+        cut_a_link(rig, "tcp")
         expect(rig, set(), amiss=None)
         slow_down_a_disk(rig, leader_of(rig, "sequencer"))  # by now it leads everything
         expect(rig, set(), amiss=None)

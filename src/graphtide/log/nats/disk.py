@@ -20,10 +20,9 @@ from graphtide.log.health import LEFT_FOR_LOG_BYTES, DiskSpace
 from graphtide.log.messages import checksum
 from graphtide.log.nats import files
 from graphtide.log.nats.accounts import ACCOUNT
-from graphtide.log.nats.quorum import Revisions, StoredGroup
+from graphtide.log.nats.quorum import StoredGroup
 from graphtide.log.nats.scrub import Scrubber
 from graphtide.log.nats.setup import SYSTEM_ACCOUNT
-from graphtide.log.nats.streams import REGISTRY
 
 TRUST_FILE = "trust-this-disk"
 RESERVE_BYTES = 16 << 20
@@ -40,7 +39,6 @@ class LogDisk:
         self._reserve = folder / "reserve"
         self._streams = folder / "jetstream"
         self._groups = self._streams / SYSTEM_ACCOUNT / "_js_"
-        self._records = self._streams / ACCOUNT / "streams"
         self._note = folder / "progress"
 
     def read_progress(self) -> int:
@@ -66,11 +64,8 @@ class LogDisk:
     def raise_terms(self, terms: Mapping[str, int]) -> None:
         files.raise_terms(self._groups, terms)
 
-    def registry_revisions(self) -> Revisions:
-        return files.latest_values(self._records / REGISTRY.name)
-
     def scrubber(self) -> Scrubber:
-        return Scrubber(self._records)
+        return Scrubber(self._streams / ACCOUNT / "streams")
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[Callable[[], bool]]:

@@ -12,12 +12,11 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from graphtide.log.nats.quorum import NO_ENTRY, NOBODY, EntryId, Revisions, StoredGroup
+from graphtide.log.nats.quorum import NO_ENTRY, NOBODY, EntryId, StoredGroup
 
 _RECORD = struct.Struct("<IQQH")  # length, sequence, time, length of the subject
 _CHECKSUM_BYTES = 8
 _HAS_HEADERS = 1 << 31  # in the length
-_ERASED, _TOMBSTONE = 1 << 63, 1 << 62  # in the sequence
 _ENTRY = struct.Struct("<8sQQQQ")  # leader, term, commit, and the term and index before it
 _TERM = struct.Struct("<Q")  # which the vote follows
 _TERM_FILE = "tav.idx"
@@ -26,8 +25,7 @@ _ABSURD_TERM = 1 << 48  # no elections lead there, and after 2^64 - 1 there coul
 
 
 class _Record(NamedTuple):
-    sequence: int  # with its flags
-    subject: bytes
+    sequence: int  # with flags in its highest bits, if it is erased or a tombstone
     body: memoryview  # headers included
 
 
@@ -46,21 +44,6 @@ def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
         (groups / name).mkdir(mode=0o700, parents=True, exist_ok=True)
         term = max(own.get(name, 0), terms.get(name, 0))
         (groups / name / _TERM_FILE).write_bytes(_TERM.pack(term) + NOBODY)
-
-
-def latest_values(stream: Path) -> Revisions:
-    """Of the stream in that folder, which keeps the last value of each key."""
-    latest: dict[bytes, int] = {}
-    deleted, last = set(), 0
-    for record in (record for block in _blocks(stream) for record in _records(block)):
-        sequence = record.sequence & ~(_ERASED | _TOMBSTONE)
-        last = max(last, sequence)
-        if sequence == record.sequence:
-            latest[record.subject] = sequence
-        else:
-            deleted.add(sequence)
-    live = set(latest.values()) - deleted
-    return Revisions(last, len(live), sum(live))
 
 
 def _read_term(group: Path) -> int:
@@ -89,9 +72,9 @@ def _last_entry(block: Path) -> EntryId | None:
     return last
 
 
-def _blocks(store: Path) -> list[Path]:
-    """Of a stream or a Raft log, oldest first."""
-    numbered = (path for path in store.glob("msgs/*.blk") if path.stem.isdigit())
+def _blocks(group: Path) -> list[Path]:
+    """Of its log, oldest first."""
+    numbered = (path for path in group.glob("msgs/*.blk") if path.stem.isdigit())
     return sorted(numbered, key=lambda path: int(path.stem))
 
 
@@ -100,11 +83,10 @@ def _records(block: Path) -> Iterator[_Record]:
     data, start = memoryview(_read(block)), 0
     while start + _RECORD.size <= len(data):
         length, sequence, _, subject_bytes = _RECORD.unpack_from(data, start)
-        subject, end = start + _RECORD.size, start + (length & ~_HAS_HEADERS)
-        body = subject + subject_bytes
+        body, end = start + _RECORD.size + subject_bytes, start + (length & ~_HAS_HEADERS)
         if not body + _CHECKSUM_BYTES <= end <= len(data):
             return
-        yield _Record(sequence, bytes(data[subject:body]), data[body : end - _CHECKSUM_BYTES])
+        yield _Record(sequence, data[body : end - _CHECKSUM_BYTES])
         start = end
 
 

@@ -9,14 +9,13 @@ A peer's holdings count only if it looked at them after the moment that they are
 
 from collections.abc import Sequence
 
-from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question, Revisions
+from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS
 
 HOLE_CHECK_S = 3.0
 STUCK_S = 15.0  # JetStream repeats a catch-up that has stalled after 5 or 10 s
 
 _TRIM_HEARTBEATS = 15  # by when a peer has made a trim that this server was seen to have made
-_STATES_KEPT = 64
 
 
 class Inspector:
@@ -28,7 +27,6 @@ class Inspector:
         self.damage: str | None = None  # once found, it stays
         self._question = question
         self._holes = HoleFinder()
-        self._values = ValueChecker()
         self._targets: dict[tuple[str, str], Holding] = {}  # by peer and stream, as first seen
         self._trimmed_alike: set[str] = set()
         self._fewest_keys: dict[str, int] = {}  # in the registry, by peer: keys can be deleted
@@ -51,8 +49,6 @@ class Inspector:
         }
         if streams := self._holes.damaged(own, peers, now_s):
             self.damage = f"it lacks records of {', '.join(streams)}"
-        elif self._values.has_older_value(own, peers):
-            self.damage = "its registry has an older value of some key"
         elif self._is_stuck(lagging := behind or self._trailing(own, peers), own, peers, now_s):
             self.damage = f"it is not catching up with {', '.join(lagging)}"
         was_whole = self.is_whole
@@ -106,34 +102,6 @@ class Inspector:
         if not (behind and could_move) or behind != self._behind:
             self._behind, self._moved_s = behind, now_s
         return now_s - self._moved_s >= STUCK_S
-
-
-class ValueChecker:
-    """Notices that a key of the registry has gone back to an older value, which no count shows.
-
-    Copies that end at the same record and have as many keys must have the same values.
-    """
-
-    def __init__(self) -> None:
-        self._totals: dict[tuple[int, int], int] = {}  # this server's, by last record and keys
-
-    def has_older_value(self, own: Presence, peers: Sequence[Presence]) -> bool:
-        """Call it with each sample."""
-        if mine := _confirmed_revisions(own):
-            self._totals[mine.last_seq, mine.keys] = mine.total
-            if len(self._totals) > _STATES_KEPT:
-                del self._totals[min(self._totals)]
-        return any(
-            self._totals.get((theirs.last_seq, theirs.keys), theirs.total) < theirs.total
-            for theirs in filter(None, map(_confirmed_revisions, peers))
-        )
-
-
-def _confirmed_revisions(node: Presence) -> Revisions | None:
-    """None unless its files and its server agree, as they may not while the registry changes."""
-    held, found = node.holdings.get(REGISTRY.name), node.revisions
-    agree = held and found and (held.last_seq, held.num_subjects) == (found.last_seq, found.keys)
-    return found if agree else None
 
 
 class HoleFinder:

@@ -70,14 +70,6 @@ class Holding(msgspec.Struct, frozen=True):
         return self.messages > 0 and self.gone >= self.first_seq
 
 
-class Revisions(msgspec.Struct, frozen=True, array_like=True):
-    """Which values one copy of the registry holds, as its files show it."""
-
-    last_seq: int
-    keys: int
-    total: int  # of the sequences of their values: an older value makes it less
-
-
 class SyncTimes(msgspec.Struct, frozen=True, array_like=True):
     """How long a node's disk takes to sync a small write."""
 
@@ -98,7 +90,7 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
         return any(self.heartbeat <= each <= asker.heartbeat for each in heard)
 
 
-class Presence(msgspec.Struct, frozen=True, tag=True):
+class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     """What a log node tells the others, several times a second."""
 
     node: str
@@ -120,7 +112,6 @@ class Presence(msgspec.Struct, frozen=True, tag=True):
     stored_after: frozenset[int] = frozenset()
     groups_after: frozenset[int] = frozenset()
     holdings_after: frozenset[int] = frozenset()
-    revisions: Revisions | None = None  # as new as `holdings`, while any copy is in doubt
     awaited: str = ""  # what keeps its server from starting or voting, in words for an operator
 
 

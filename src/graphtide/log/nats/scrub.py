@@ -1,10 +1,11 @@
 """Finding a block of a stream that rots while its server runs.
 
-The server verifies its records only as it starts, or when they are read. But it only ever appends
-to a block, or replaces the whole file. So each block's bytes are hashed as they appear, and are
-read again from the disk, slowly and for ever.
+The server verifies its records only as it starts, or when they are read. Once started, it only
+appends to a block, or replaces the whole file. So each block's bytes are hashed as they appear,
+and are read again from the disk, slowly and for ever.
 """
 
+import asyncio
 import contextlib
 import os
 from collections import deque
@@ -14,6 +15,8 @@ from typing import BinaryIO
 
 import xxhash
 
+_BYTES_PER_S = 8 << 20
+_FOLLOW_INTERVAL_S = 0.2
 _CHUNK_BYTES = 1 << 20
 _NEW_BYTES = 64 << 20  # for each call: after a start, all of the log is new
 
@@ -26,12 +29,27 @@ class _Block:
 
 
 class Scrubber:
-    """For one run of one server. Its methods block, and are to be called one at a time."""
+    """For one run of one server."""
 
     def __init__(self, streams: Path) -> None:
         self._streams = streams
         self._blocks: dict[Path, _Block] = {}
         self._due = deque[Path]()
+
+    async def until_rot_is_found(self) -> str:
+        """Returns what is wrong."""
+        now = asyncio.get_running_loop().time
+        rotten, due_s = None, now()
+        try:
+            while rotten is None:
+                await asyncio.to_thread(self.follow)
+                if now() >= due_s:
+                    rotten, read = await asyncio.to_thread(self.find_rot, _BYTES_PER_S)
+                    due_s = now() + max(1.0, read / _BYTES_PER_S)
+                await asyncio.sleep(_FOLLOW_INTERVAL_S)
+        except OSError as error:
+            return f"it cannot be read: {error}"
+        return f"{rotten} has changed"
 
     def follow(self) -> None:
         """Hash what has been appended. Raises `OSError` if the disk fails."""

@@ -13,6 +13,7 @@ from graphtide.node.logserver.presence import Neighbours
 _LOOK_INTERVAL_S = 0.05
 _USUAL_WAIT_S = 3.0
 _COMPLAINT_INTERVAL_S = 10.0
+_NO_ANSWER: tuple[dict[str, StoredGroup], frozenset[int]] = {}, frozenset()
 
 logger = logging.getLogger(__name__)
 
@@ -26,11 +27,11 @@ class Gatekeeper:
         self.gate = RejoinGate(peer_count, question)
         self.awaited = ""  # for an operator, once the wait is longer than usual
         self.has_lost_entries = False  # by the server's own word, so its Raft logs prove nothing
-        self.answer: tuple[dict[str, StoredGroup], frozenset[int]] = {}, frozenset()
+        self.answer = _NO_ANSWER  # what its disk holds, and the heartbeats heard before it looked
         self._disk = disk
         self._neighbours = neighbours
         self._peer_count = peer_count
-        self._seen: dict[str, RaftGroup] = {}  # in this run
+        self._seen: dict[str, RaftGroup] = {}  # on this disk
 
     def question(self, groups: Mapping[str, RaftGroup]) -> Question | None:
         """None once the server, which runs these groups, has caught up with the answers."""
@@ -48,16 +49,17 @@ class Gatekeeper:
     async def close_gate(self, question: Question, is_same_disk: bool) -> None:
         """The server has stopped. A disk that still holds all that was seen needs nobody's word."""
         before, self.gate = self.gate, RejoinGate(self._peer_count, question)
-        seen, self._seen, self.answer = self._seen, {}, ({}, frozenset())
+        seen, self._seen, self.answer = self._seen, {}, _NO_ANSWER
         stored = await self._read_disk()
         if is_same_disk and not self.has_lost_entries and seen and _holds_all(stored, seen):
             ends = {name: group.last_entry for name, group in stored.items()}
             self.gate.trust(before.floors_after(ends))
+            self._seen = seen  # in case the next run ends before it is seen at all
 
     def note_discarded(self) -> None:
         """Only the others' answers can make up for what is gone."""
         self.gate.trust(None)
-        self.has_lost_entries, self.answer = False, ({}, frozenset())
+        self.has_lost_entries, self._seen, self.answer = False, {}, _NO_ANSWER
 
     async def run(self, presence: Callable[[], Presence]) -> None:
         """Never returns."""
@@ -83,7 +85,7 @@ class Gatekeeper:
             heard = self._neighbours.heartbeats()
             self.answer = await self._read_disk(), heard
         elif not any(peer.question for peer in peers):
-            self.answer = {}, frozenset()
+            self.answer = _NO_ANSWER
 
     async def _read_disk(self) -> dict[str, StoredGroup]:
         stored = await asyncio.to_thread(self._disk.stored_groups)

@@ -19,6 +19,7 @@ from graphtide.log.nats.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.disk import LogDisk, is_out_of_room
 from graphtide.log.nats.inspection import Inspector, may_discard, may_step_out, would_fit_afresh
 from graphtide.log.nats.leadership import SyncTimer
+from graphtide.log.nats.link import Message
 from graphtide.log.nats.quorum import (
     META_GROUP,
     Backtracking,
@@ -26,10 +27,10 @@ from graphtide.log.nats.quorum import (
     Presence,
     Question,
     RaftGroup,
-    Revisions,
 )
 from graphtide.log.nats.raft import holdings, raft_groups
 from graphtide.log.nats.rejoin import Cover
+from graphtide.log.nats.routes import BEACON_BYTES, HEARTBEATS_PER_BEACON, RouteWatch
 from graphtide.log.nats.setup import (
     ServerConfig,
     TlsFiles,
@@ -51,6 +52,7 @@ from graphtide.protocol.certificates import host_identity, timeless_authority
 
 TICK_S = 0.1
 
+_BEACON_SUBJECT = "log.beacon"
 _SAMPLE_INTERVAL_S = 0.3
 _HOLDINGS_INTERVAL_S = 1.0
 _DOUBTFUL_INTERVAL_S = 0.25  # someone may be waiting to hear that it is whole
@@ -60,8 +62,6 @@ _SUSPECT_AFTER_FAILURES = 3
 _STUCK_AFTER_QUESTIONS = 4
 _ROOM_INTERVAL_S = 0.5
 _COVER_PATIENCE_S = 10.0
-_FOLLOW_INTERVAL_S = 0.2
-_SCRUB_BYTES_PER_S = 8 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -92,12 +92,12 @@ class LogServer:
         self._system: Log | None = None  # the connection to the server, while that is started
         self._groups: dict[str, RaftGroup] = {}
         self._holdings: dict[str, Holding] = {}
-        self._revisions: Revisions | None = None
         self._groups_after = self._holdings_after = frozenset[int]()
         self._answered_s = 0.0
         self._heartbeat = secrets.randbits(62)  # so that no answer to an earlier process fits
         self._inspector = Inspector(self._ask())
         self._keeper = Gatekeeper(self._disk, neighbours, len(config.peers), self._ask())
+        self._routes = RouteWatch()
         self._steering = Steering()
         self._syncs = SyncTimer()
 
@@ -127,7 +127,7 @@ class LogServer:
         node = self._config.node
         answers = self._now() - self._answered_s < SILENCE_S and not self._steering.is_paused
         groups = self._groups if answers else {}
-        hears = {peer.node for peer in self._neighbours.present() if peer.groups}
+        hears = {peer.node for peer in self._reachable() if peer.groups}
         stored, stored_after = self._keeper.answer
         return Presence(
             node=node,
@@ -148,9 +148,11 @@ class LogServer:
             stored_after=stored_after,
             groups_after=self._groups_after,
             holdings_after=self._holdings_after,
-            revisions=self._revisions,
             awaited=self._keeper.awaited,
         )
+
+    def _reachable(self) -> list[Presence]:
+        return self._routes.reachable(self._neighbours.present())
 
     def _is_verified(self) -> bool:
         is_through_gate = self._keeper.question(self._groups) is None
@@ -164,14 +166,23 @@ class LogServer:
         log = Log([self._url], self._config.token)
         while True:
             self._heartbeat += 1
-            own, peers = self._presence(), self._neighbours.present()
+            self._routes.look(self._presence(), peers := self._neighbours.present())
+            own = self._presence()
             self._steering.round_trip_s = self._neighbours.longest_round_trip_s()
-            self._steering.steer(log, own, peers, self._now())
+            self._steering.steer(log, own, self._reachable(), self._now())
             self._neighbours.tell(self._presence())
             if self._system:
-                self._system.ping(self._note_answer)
+                self._probe(self._system)
             publish_report(log, self._report([own, *peers]))
             await asyncio.sleep(TICK_S)
+
+    def _probe(self, system: Log) -> None:
+        system.ping(self._note_answer)
+        if self._heartbeat % HEARTBEATS_PER_BEACON == 0:
+            system.publish(_BEACON_SUBJECT, self._config.node.encode().ljust(BEACON_BYTES))
+
+    def _note_beacon(self, beacon: Message) -> None:
+        self._routes.note_beacon(beacon.body.rstrip().decode())
 
     def _report(self, nodes: list[Presence]) -> HealthReport:
         disks = {each.node: each.disk for each in nodes}
@@ -217,11 +228,8 @@ class LogServer:
         cover = Cover(len(self._config.peers), self._ask())
         while not await asyncio.to_thread(self._disk.has_room_to_start):
             own, peers = self._presence(), self._neighbours.present()
-            if (
-                cover.is_complete(own, peers)
-                and log_bytes
-                and would_fit_afresh(own, log_bytes, peers)
-            ):
+            is_covered = cover.is_complete(own, peers)
+            if is_covered and log_bytes and would_fit_afresh(own, log_bytes, peers):
                 await self._discard()
                 log_bytes = 0
             await asyncio.sleep(_ROOM_INTERVAL_S)
@@ -270,6 +278,7 @@ class LogServer:
         node = self._config.node
         with (
             VoteRelay(system, node, self._keeper.gate).relaying(),
+            system.subscription(_BEACON_SUBJECT, self._note_beacon),
             answering_verification(system, node, self._is_verified),
             self._steering.running(server, system),
         ):
@@ -333,35 +342,17 @@ class LogServer:
                 self._holdings = {}
                 unanswered = unanswered + 1 if self._hears_all() else 0
             else:
-                self._revisions = await self._read_revisions()
                 unanswered, self._holdings, self._holdings_after = 0, held, heard
                 self._judge_copy()
             if unanswered >= _STUCK_AFTER_QUESTIONS:
                 raise _ServerFailed("it answers pings, but a stream is stuck")
 
-    async def _read_revisions(self) -> Revisions | None:
-        """It reads all of the registry, so not while all copies are known to be whole."""
-        if all(each.is_whole for each in [self._presence(), *self._neighbours.present()]):
-            return None
-        return await asyncio.to_thread(self._disk.registry_revisions)
-
     async def _scrub(self) -> None:
-        scrubber, due_s = self._disk.scrubber(), self._now()
-        while not self._has_rot:
-            try:
-                await asyncio.to_thread(scrubber.follow)
-                if self._now() >= due_s:
-                    rotten, read = await asyncio.to_thread(scrubber.find_rot, _SCRUB_BYTES_PER_S)
-                    due_s = self._now() + max(1.0, read / _SCRUB_BYTES_PER_S)
-                    if rotten:
-                        self._note_rot(f"{rotten} has changed")
-            except OSError as error:
-                self._note_rot(f"it cannot be read: {error}")
-            await asyncio.sleep(_FOLLOW_INTERVAL_S)
-
-    def _note_rot(self, damage: str) -> None:
+        """Not until the copy is whole: as it starts, the server cuts its streams back in place."""
+        while not self._inspector.is_whole:  # noqa: ASYNC110
+            await asyncio.sleep(TICK_S)
+        self._suspect(await self._disk.scrubber().until_rot_is_found())
         self._has_rot = True
-        self._suspect(damage)
 
     def _suspect(self, damage: str) -> None:
         if not self._is_suspect:
