@@ -1,4 +1,4 @@
-"""A broker that speaks Kafka's protocol, and a way to reach it through TLS.
+"""Brokers that speak Kafka's protocol, and proxies that make up for what they lack.
 
 With `GRAPHTIDE_TEST_KAFKA=HOST:PORT`, that broker is used, and none is started. Topics and groups
 have new names in every run.
@@ -19,6 +19,7 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
+from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from tests.cluster.waiting import eventually
@@ -27,6 +28,7 @@ from tests.connectors.following import reserve_port
 OTHER_BROKER = os.environ.get("GRAPHTIDE_TEST_KAFKA")
 
 _BEFORE_LOGIN = (17, 18)  # the requests SaslHandshake and ApiVersions
+_FETCH_VERSIONS = struct.pack(">hhb", 1, 0, 0)  # in ApiVersions, but for the highest's last byte
 _LEAVE_GROUP = struct.pack(">hhi", 13, 0, 0)  # the request, its version, and a correlation id
 _LOGIN_FAILED = struct.pack(">hh14siq", 58, 14, b"wrong password", 0, 0)  # to SaslAuthenticate
 
@@ -37,9 +39,9 @@ class Broker:
         self.settings = {"bootstrap.servers": address}
         self.admin = AdminClient(self.settings)
 
-    def new_topic(self, partitions: int = 1) -> str:
-        name = f"graphtide-test-{secrets.token_hex(4)}"
-        self.admin.create_topics([NewTopic(name, partitions)])[name].result()
+    def new_topic(self, partitions: int = 1, name: str = "", **config: str) -> str:
+        name = name or f"graphtide-test-{secrets.token_hex(4)}"
+        self.admin.create_topics([NewTopic(name, partitions, config=config)])[name].result()
         eventually(lambda: self.admin.list_topics(name, 10).topics[name].partitions)
         return name
 
@@ -126,6 +128,68 @@ def tls_proxy(broker: Broker, identity: Path, login: bytes) -> Iterator[str]:
             yield f"{host}:{own_port}"
         finally:
             proxy.shutdown()
+
+
+class Proxy(socketserver.ThreadingTCPServer):
+    """It alters the broker's answers, beginning with its port, and can drop connections."""
+
+    daemon_threads = True
+
+    def __init__(self, broker_address: str) -> None:
+        host, _, port = broker_address.partition(":")
+        super().__init__((host, 0), _Relay)
+        self.broker = host, int(port)
+        self.address = f"{host}:{self.server_address[1]}"
+        old, new = (
+            host.encode() + each.to_bytes(4) for each in (int(port), self.server_address[1])
+        )
+        self.replacements = {old: new}
+        self.drops_at: int | None = None  # a request's number. A change cuts all connections.
+        self.dropped = 0
+
+    def give_id(self, topic: str, number: int) -> None:
+        """The test broker gives every topic the id 0. So clients must go on fetching by name."""
+        self.replacements |= {_FETCH_VERSIONS + b"\x0d": _FETCH_VERSIONS + b"\x0c"}
+        self.replacements |= {topic.encode() + bytes(16): topic.encode() + number.to_bytes(16)}
+
+
+class _Relay(socketserver.BaseRequestHandler):
+    def handle(self) -> None:
+        proxy, client, drops_at = self.server, self.request, self.server.drops_at
+        with contextlib.suppress(OSError, EOFError), socket.create_connection(proxy.broker) as to:
+            while proxy.drops_at == drops_at:
+                ready = select.select([client, to], [], [], 0.05)[0]
+                if client in ready:
+                    if int.from_bytes((request := _frame(client))[4:6]) == drops_at:
+                        proxy.dropped += 1
+                        return
+                    to.sendall(request)
+                elif ready:
+                    answer = _frame(to)
+                    for old, new in list(proxy.replacements.items()):
+                        answer = answer.replace(old, new)
+                    client.sendall(answer)
+
+
+@contextlib.contextmanager
+def open_proxy(broker_address: str) -> Iterator[Proxy]:
+    with Proxy(broker_address) as proxy:
+        threading.Thread(target=proxy.serve_forever, args=[0.05], daemon=True).start()
+        try:
+            yield proxy
+        finally:
+            proxy.shutdown()
+
+
+@contextlib.contextmanager
+def open_expiring_broker(topic: str) -> Iterator[Broker]:
+    """librdkafka's own, which does time out silent members. The topic has four partitions."""
+    owner = Producer({"test.mock.num.brokers": 1})
+    found = owner.list_topics(topic, 60)
+    [broker], cluster = found.brokers.values(), found.cluster_id.encode()
+    with open_proxy(f"{broker.host}:{broker.port}") as proxy:
+        proxy.replacements[cluster + bytes(4)] = cluster + broker.id.to_bytes(4)  # a controller
+        yield Broker(proxy.address)
 
 
 def _string(text: str) -> bytes:

@@ -8,18 +8,27 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions
 
+from graphtide.cli.writers import forget
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.certificates import host_identity, new_admin_token
 from graphtide.protocol.tls import certificate
 from tests.cluster.waiting import eventually
-from tests.connectors.brokers import OTHER_BROKER, Broker, open_broker, tls_proxy
+from tests.connectors.brokers import (
+    OTHER_BROKER,
+    Broker,
+    open_broker,
+    open_expiring_broker,
+    open_proxy,
+    tls_proxy,
+)
 from tests.connectors.following import (
     Connector,
     Connectors,
@@ -30,11 +39,17 @@ from tests.connectors.following import (
     open_connectors,
     restart_cluster,
 )
+from tests.connectors.test_debezium import change
 from tests.e2e.rig import WIDTH, Rig, open_rig
 
 PARTITIONS = 4
 KILLS = 4
 SESSION_S = 6  # the least that a broker allows by default
+ONLY = 'group.instance.id = "only"\n'
+EARLIEST = 'auto.offset.reset = "earliest"\n'
+REMADE = "is not what the cluster has followed under that name"
+
+needs_one_broker = pytest.mark.skipif(bool(OTHER_BROKER), reason="a proxy stands before one broker")
 
 
 @pytest.fixture(scope="module")
@@ -71,11 +86,11 @@ def mapping(address: str, topic: str, settings: str = "", entries: str = "") -> 
     """
 
 
-def produce(broker: Broker, topic: str, *values: object) -> None:
+def produce(broker: Broker, topic: str, *values: object, partition: int = 0) -> None:
     producer = Producer(broker.settings)
     for value in values:
         is_raw = value is None or isinstance(value, bytes)
-        producer.produce(topic, value if is_raw else json.dumps(value), partition=0)
+        producer.produce(topic, value if is_raw else json.dumps(value), partition=partition)
     assert producer.flush(60) == 0
 
 
@@ -288,7 +303,7 @@ def test_a_group_that_has_read_into_another_cluster_is_refused_unless_that_is_me
     assert connector.updates() == 1
 
 
-@pytest.mark.skipif(bool(OTHER_BROKER), reason="the proxy stands before a single broker")
+@needs_one_broker
 def test_sasl_over_tls(
     broker: Broker, connectors: Connectors, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -314,3 +329,217 @@ def test_sasl_over_tls(
         assert "certificate verify failed" in untrusting.last_words()
         assert "wrong password" in wrong.last_words()
         eventually(lambda: right.updates() == 1)
+
+
+@needs_one_broker
+def test_a_broker_that_goes_away_during_a_login_is_waited_for(
+    broker: Broker, connectors: Connectors
+) -> None:
+    topic, sasl_handshake = broker.new_topic(), 17
+    login = """security.protocol = "sasl_plaintext"
+        sasl = {mechanism = "PLAIN", username = "ali", password = "sesame"}"""
+    with open_proxy(broker.address) as proxy:
+        await_end(1, connector := connectors.start(mapping(proxy.address, topic, ONLY + login)))
+        proxy.drops_at = sasl_handshake
+        eventually(lambda: connector.check_running() or proxy.dropped > 5)
+        proxy.drops_at = None
+        produce(broker, topic, {"src": 51, "dst": 52})
+        eventually(lambda: connector.updates() == 1)
+
+
+def test_the_partitions_of_a_dead_member_are_taken_over(rig: Rig, connectors: Connectors) -> None:
+    """Nobody joins or leaves, and nothing tells the broker."""
+    topic, ids, expected = "sessions", range(4000, 4200), Graph()
+    choices = random.Random(3)
+
+    def produce_some() -> None:
+        updates = [random_update(choices, ids, expected) for _ in range(1000)]
+        for number in range(PARTITIONS):
+            own = [each for each in updates if each["src"] % PARTITIONS == number]
+            produce(broker, topic, *own, partition=number)
+
+    with open_expiring_broker(topic) as broker:
+        text = mapping(broker.address, topic)
+        staying, dying = connectors.start(text), connectors.start(text, "--rate", 100)
+        eventually(lambda: len(lag(staying)) == len(lag(dying)) == PARTITIONS // 2)
+        produce_some()
+        eventually(dying.updates)
+        dying.kill()
+        produce_some()
+        await_end(PARTITIONS, staying)
+    assert graph_of(rig, ids) == Graph(+expected.edges, expected.features)
+
+
+def test_a_named_member_that_died_in_an_outage_has_its_partitions_back_at_once(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    """Its session outlasts the test, so only its name can give them back."""
+    topic, ids = broker.new_topic(PARTITIONS), range(5000, 5200)
+
+    def start(name: str) -> Connector:
+        text = mapping(broker.address, topic, f'group.instance.id = "{name}"')
+        return connectors.start(text.replace(f"= {SESSION_S * 1000}", "= 600000"))
+
+    with streaming(broker, topic, ids) as expected:
+        first, second = start("first"), start("second")
+        eventually(lambda: len(lag(first)) == len(lag(second)) == PARTITIONS // 2)
+        await_progress(second)
+        own = lag(second).keys()
+        rig.kill()
+        behind = sum(lag(second).values())
+        eventually(lambda: sum(lag(second).values()) > behind + 100)
+        second.kill()  # with a batch that it could not finish
+        restart_cluster(rig)
+        await_progress(second := start("second"))
+        assert lag(second).keys() == own
+    await_end(PARTITIONS, first, second)
+    assert graph_of(rig, ids) == Graph(+expected.edges, expected.features)
+
+
+def edges_from(src: int, count: int) -> list[dict]:
+    return [{"src": src, "dst": dst} for dst in range(count)]
+
+
+@needs_one_broker
+def test_a_topic_whose_id_changes_is_not_followed_further(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    with open_proxy(broker.address) as proxy:
+        proxy.give_id(topic, 1)
+        produce(broker, topic, *edges_from(61, 2))
+        await_end(1, connector := connectors.start(text := mapping(proxy.address, topic, ONLY)))
+        proxy.give_id(topic, 2)
+        produce(broker, topic, *edges_from(61, 3))
+        assert REMADE in connector.last_words()
+        assert REMADE in connectors.start(text).last_words()
+    assert graph_of(rig, range(61, 62)).edges.total() == 2
+
+
+@pytest.mark.parametrize("new_records", [0, 3, 9])
+def test_a_topic_without_an_id_that_is_made_again_is_not_followed_further(
+    broker: Broker, connectors: Connectors, new_records: int
+) -> None:
+    topic = broker.new_topic()
+    text = mapping(broker.address, topic, ONLY + EARLIEST)
+    produce(broker, topic, *edges_from(71, 5))
+    await_end(1, connector := connectors.start(text))
+    connector.process.send_signal(signal.SIGSTOP)
+    time.sleep(1)  # until its fetch has been answered
+    broker.admin.delete_topics([topic])[topic].result()
+    produce(broker, broker.new_topic(name=topic), *edges_from(72, new_records))
+    connector.process.send_signal(signal.SIGCONT)
+    assert REMADE in connector.last_words()
+    assert REMADE in connectors.start(text).last_words()
+
+
+@pytest.mark.parametrize("partition", [0, 1], ids=["empty", "added"])
+def test_retention_is_noticed_in_a_partition_that_has_had_no_record(
+    broker: Broker, connectors: Connectors, partition: int
+) -> None:
+    topic = broker.new_topic()
+    await_end(1, connector := connectors.start(text := mapping(broker.address, topic, ONLY)))
+    eventually(lambda: committed(broker, topic) == 0)
+    connector.kill()
+    broker.admin.create_partitions([NewPartitions(topic, 2)])[topic].result()
+    eventually(lambda: len(broker.admin.list_topics(topic, 10).topics[topic].partitions) == 2)
+    produce(broker, topic, *edges_from(81, 5), partition=partition)
+    [deletion] = broker.admin.delete_records([TopicPartition(topic, partition, 4)]).values()
+    deletion.result()
+    text = text.replace('"only"', '"other"\nclient.id = "other"')
+    broker.expire(topic, "graphtide")
+    assert f"[{partition}] no longer has offset 0" in connectors.start(text).last_words()
+
+
+def committed(broker: Broker, topic: str) -> int:
+    with closing(Consumer(broker.settings | {"group.id": topic})) as group:
+        return group.committed([TopicPartition(topic, 0)])[0].offset
+
+
+def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_right(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    name, text = f"kafka/{topic}/{topic}/0", mapping(broker.address, topic, ONLY)
+    connector = connectors.start(text)
+
+    def apply_one(offset: int) -> None:
+        produce(broker, topic, {"src": 91, "dst": offset})
+        eventually(lambda: connector.check_running() or committed(broker, topic) == offset + 1)
+
+    def commit(offset: int, *sequence: str) -> None:
+        broker.expire(topic, "graphtide")
+        with closing(Consumer(broker.settings | {"group.id": topic})) as group:
+            group.commit(offsets=[TopicPartition(topic, 0, offset, *sequence)], asynchronous=False)
+
+    apply_one(0)
+    forget(None, rig.folder, idle_hours=0)
+    forget([name], rig.folder)  # which would raise, had it gone with the idle ones
+    apply_one(1)
+    connector.kill()
+    forget([name], rig.folder)
+    commit(1, "1")  # as if it had been killed before its last commit
+    text = text.replace(ONLY, ONLY + 'start = "committed"')
+    assert "has forgotten how far" in connectors.start(text).last_words()
+    commit(2)
+    connector = connectors.start(text)
+    apply_one(2)
+    assert graph_of(rig, range(91, 92)).edges == {(91, dst, 0): 1 for dst in range(3)}
+
+
+def debezium_mapping(broker: Broker, topic: str, settings: str = "") -> str:
+    text = mapping(broker.address, topic, ONLY + settings, 'format="debezium"\nsrc="a"\ndst="b"')
+    return text.replace("[[updates]]", "[[edges]]")
+
+
+def test_compaction_is_told_from_transactions(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic(**{"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
+    text = debezium_mapping(broker, topic)
+    producers = [Producer(broker.settings | {"transactional.id": topic + n}) for n in "01"]
+
+    def move_edge(producer: Producer, old: int | None, new: int) -> None:
+        before, after = old and {"a": 101, "b": old}, {"a": 101, "b": new}
+        value = {"op": "u" if old else "c", "before": before, "after": after}
+        producer.produce(topic, json.dumps(value), "the row")
+        producer.flush()
+
+    def is_compacted() -> bool:
+        with closing(Consumer(broker.settings | {"group.id": "other"})) as reader:
+            reader.assign([TopicPartition(topic, 0, 8)])
+            return reader.poll(60).offset() > 8
+
+    for producer in producers:
+        producer.init_transactions()
+    await_end(1, connector := connectors.start(text))
+    connector.kill()
+    for old, new, is_kept in (None, 1, True), (1, 9, False), (1, 2, True), (2, 3, True):
+        (producer := producers[is_kept]).begin_transaction()
+        move_edge(producer, old, new)
+        producer.commit_transaction() if is_kept else producer.abort_transaction()
+    await_end(1, connector := connectors.start(text))
+    connector.kill()
+
+    setting = ConfigEntry("segment.bytes", "14", incremental_operation=AlterConfigOpType.SET)
+    resource = ConfigResource("topic", topic, incremental_configs=[setting])
+    broker.admin.incremental_alter_configs([resource])[resource].result()
+    for old in range(3, 7):
+        move_edge(Producer(broker.settings), old, old + 1)
+    eventually(is_compacted)
+    assert "compaction has removed records" in connectors.start(text).last_words()
+    assert graph_of(rig, range(101, 102)).edges == {(101, 3, 0): 1}
+    await_end(1, connectors.start(debezium_mapping(broker, topic, EARLIEST)))
+
+
+def test_what_debezium_publishes_again_is_applied_once(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    changes = [change("c", dst, commit=dst, place=dst + 1, src=111) for dst in range(1, 7)]
+    produce(broker, topic, *changes[:4], changes[1])
+    await_end(1, connector := connectors.start(debezium_mapping(broker, topic)))
+    connector.kill()  # in the middle of the repeats
+    produce(broker, topic, *changes[2:])
+    await_end(1, connectors.start(debezium_mapping(broker, topic)))
+    assert graph_of(rig, range(111, 112)).edges == {(111, dst, 0): 1 for dst in range(1, 7)}

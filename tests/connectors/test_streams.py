@@ -194,3 +194,14 @@ def test_a_bookmark_holds_the_memo_of_its_end_and_waits_for_the_source_to_be_che
     stream.wait()
     successor = scene.open()
     assert (successor.bookmarked, successor.memo) == ((1, 0), [1])
+
+
+def test_a_batch_that_is_repeated_begins_with_the_memo_that_it_first_had(scene: Scene) -> None:
+    stream = scene.open()
+    stream.memo = [1]
+    stream.begin((5, 0), sequence=0)
+    assert (scene.open().applied, scene.open().first_memo) == ((5, 0), [1])
+    stream.memo = [2]
+    with scene.dying(is_sent=False):
+        feed(stream, 5)
+    assert (scene.open().applied, scene.open().first_memo) == ((5, 0), [1])

@@ -20,7 +20,8 @@ app = typer.Typer(help="List and forget the names of writers.", no_args_is_help=
 
 Names = Annotated[list[str] | None, typer.Argument(help="The writers to forget.")]
 IdleHours = Annotated[
-    float | None, typer.Option(min=0, help="Only those that have not written for so many hours.")
+    float | None,
+    typer.Option(min=0, help="Only those idle for so many hours; connectors only if named."),
 ]
 Erase = Annotated[
     bool, typer.Option("--erase", help="Leave no trace: an old write, if repeated, applies again.")
@@ -64,7 +65,8 @@ def forget(
         raise typer.BadParameter("give some names, or --idle-hours")
 
     async def forget_chosen(connection: Log) -> int:
-        idle_s = {each.name: each.idle_s for each in await list_writers(connection)}
+        writers = await list_writers(connection)
+        idle_s = {each.name: each.idle_s for each in writers if names or not each.is_connector}
         if erase and (gone := set(names or ()) - idle_s.keys()):
             idle_s |= dict.fromkeys(await forgotten_among(connection, gone), math.inf)
         if unknown := set(names or ()) - idle_s.keys():

@@ -194,10 +194,7 @@ class Stream:
             return
         bookmark = msgspec.msgpack.decode(encoded, type=OffsetBookmark)
         if bookmark.origin != self._origin_at(bookmark.end):
-            raise OtherSource(
-                f"{self.source} is not what the cluster has followed under that name, so its "
-                "offsets do not apply; see 'When it stops' in docs/connectors.md"
-            )
+            raise another_source(self.source)
         self.bookmarked, self.memo = bookmark.end, bookmark.memo
         if bookmark.first == bookmark.end or await self._writer.is_applied(bookmark.sequence):
             self.applied, self._sequence = bookmark.end, bookmark.sequence + 1
@@ -254,6 +251,13 @@ class Stream:
             await self._writer.send(msgspec.msgpack.encode(bookmark), bookmark.sequence, record)
         self.applied, self.saved = bookmark.end, bookmark
         self._destination.updates += updates
+
+
+def another_source(name: str) -> OtherSource:
+    return OtherSource(
+        f"{name} is not what the cluster has followed under that name, so its offsets do not "
+        "apply; see 'When it stops' in docs/connectors.md"
+    )
 
 
 def read_memo(destination: Destination, writer: str) -> Any:

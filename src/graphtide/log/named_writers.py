@@ -73,6 +73,11 @@ class NamedWriter(NamedTuple):
     highest_sequence: int
     idle_s: float  # by the log's clock, which stands still while the cluster is down
 
+    @property
+    def is_connector(self) -> bool:
+        """A quiet source does not write, however healthy it is, and needs its bookmark."""
+        return self.name.startswith(("kafka/", "postgres/"))
+
 
 async def list_writers(log: Log) -> list[NamedWriter]:
     """In order of name."""

@@ -12,7 +12,15 @@ from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import OPS, Update, as_list
-from graphtide.protocol.updates import MAX_UPDATES, Op, check, decode, encode, most_updates
+from graphtide.protocol.updates import (
+    MAX_UPDATES,
+    Op,
+    check,
+    decode,
+    encode,
+    most_padded_updates,
+    most_updates,
+)
 
 # Adds the updates of one value, or raises `InvalidInput`.
 Decoder = Callable[[bytes | None, BatchBuilder], None]
@@ -84,7 +92,8 @@ def _debezium(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None
 
 
 def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
-    table = read_stream(value or b"", NOTICED_COLUMNS, MAX_UPDATES)
+    most_rows = min(MAX_UPDATES, most_padded_updates(out.schema))
+    table = read_stream(value or b"", NOTICED_COLUMNS, most_rows)
     batch = check(updates_from_table(table, out.schema), out.schema)
     encode(batch)  # which refuses a record that no batch could hold
     out.extend(batch)

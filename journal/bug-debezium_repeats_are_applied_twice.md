@@ -1,0 +1,14 @@
+# A change that Debezium published twice added two edges
+
+**How it showed.** Debezium goes back to its last saved position after a crash. Each insert that it repeated added another copy of its edge.
+
+**Cause.** Records were told apart only by their offsets.
+
+**Fix.** Each partition's bookmark holds the highest `source.sequence` and the latest time of a commit. A change that is behind both is
+skipped. The rows of one `COPY` share a sequence, and are counted. A second snapshot is a bad record. Only PostgreSQL's changes have a
+sequence.
+
+**Test.** `tests/connectors/test_debezium.py`, and `test_what_debezium_publishes_again_is_applied_once` with a kill among the repeats. The
+envelopes are written by hand: Debezium itself has not been run.
+
+**Cost.** An envelope of edges is parsed twice.

@@ -1,0 +1,72 @@
+"""Telling the gaps that compaction leaves among offsets from those that transactions leave.
+
+A consumer is shown neither aborted records nor the markers that end transactions, so the two kinds
+look alike. But librdkafka counts both in its log of each fetch. So a second consumer fetches from
+the gap, and compares that count with the offsets that the fetch spans. Without such a line nothing
+is shown to be whole, so a change in its wording can stop a connector but cannot hide a loss.
+"""
+
+import logging
+import re
+from typing import Any
+
+from confluent_kafka import Consumer, TopicPartition
+
+from graphtide.connectors.kafka.topics import Key
+
+_POLL_S = 0.05
+_SETTINGS = {
+    "isolation.level": "read_uncommitted",
+    "auto.offset.reset": "error",
+    "fetch.wait.max.ms": "10",
+    "debug": "fetch",
+    "log_level": "7",
+}
+_FETCHED = re.compile(r"(\d+) ops\) on (\S+) \[(\d+)\] fetch queue .* last_offset (-?\d+),")
+
+
+class _Fetches(logging.Handler):
+    """Keeps the first fetch of each partition: how many offsets it had, and the last of them."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.first: dict[Key, tuple[int, int]] = {}
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if found := _FETCHED.search(record.getMessage()):
+            self.first.setdefault((found[2], int(found[3])), (int(found[1]), int(found[4])))
+
+
+class GapReader:
+    """It connects when it is first needed, and joins no group."""
+
+    def __init__(self, config: dict[str, Any]) -> None:
+        self._config = config | _SETTINGS
+        self._consumer: Consumer | None = None
+        self._fetches = _Fetches()
+
+    def whole_until(self, key: Key, first: int) -> int:
+        """An offset before which none is missing, from `first` on. `first` if one is."""
+        if self._consumer:
+            if (end := self._fetch(self._consumer, key, first)) > first:
+                return end
+            self.close()  # the line may have been of an earlier fetch
+        logger = logging.Logger(__name__)
+        logger.addHandler(self._fetches)
+        self._consumer = Consumer(self._config | {"logger": logger})
+        return self._fetch(self._consumer, key, first)
+
+    def close(self) -> None:
+        if self._consumer:
+            self._consumer.close()
+            self._consumer = None
+
+    def _fetch(self, consumer: Consumer, key: Key, first: int) -> int:
+        consumer.poll(0)
+        self._fetches.first.clear()
+        consumer.assign([TopicPartition(*key, first)])
+        while consumer.poll(_POLL_S) is None:
+            pass
+        consumer.unassign()
+        count, last = self._fetches.first.get(key, (0, first))
+        return last + 1 if count == last + 1 - first else first

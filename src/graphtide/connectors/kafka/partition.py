@@ -1,0 +1,210 @@
+"""One partition: where it begins, and that its records follow on from those that were applied."""
+
+import logging
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import msgspec
+from confluent_kafka import Message, TopicPartition
+
+from graphtide.connectors.kafka.compaction import GapReader
+from graphtide.connectors.kafka.debezium import Progress, advance
+from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.topics import Key, Topics
+from graphtide.connectors.mapping import Entry, Vertices
+from graphtide.connectors.streams import (
+    Destination,
+    SourceError,
+    Stream,
+    another_source,
+    read_memo,
+)
+from graphtide.protocol.errors import InvalidInput
+
+_ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Group:
+    """What all the partitions of a member share."""
+
+    name: str
+    destination: Destination
+    topics: Topics
+    gaps: GapReader
+    starts_at_committed: bool
+    accepts_loss: bool
+
+    def writer(self, key: Key) -> str:
+        return f"kafka/{self.name}/{key[0]}/{key[1]}"
+
+
+class _Memo(NamedTuple):
+    """What a partition keeps in its bookmark."""
+
+    partitions: int  # that the topic had at first. One that is added later begins at offset 0.
+    history_end: int  # its end at first. What was compacted before that is taken as it is.
+    oldest: tuple[int, int] | None = None  # as `Topics.oldest`, if the topic has no id
+    debezium: Progress = Progress()
+
+
+class Partition:
+    """Make all that are assigned, then `begin` each. So one that is refused lets none begin."""
+
+    def __init__(self, group: Group, committed: TopicPartition, entries: list[Entry]) -> None:
+        self._group, self._committed = group, committed
+        self._key = topic, number = committed.topic, committed.partition
+        self._name = f"{topic}[{number}]"
+        self._decode = decoder_for(entries)
+        self._needs_every_record = not group.accepts_loss and not _has_only_features(entries)
+        self._skips_repeats = entries[0].format == "debezium" and not all(
+            map(_is_harmless, entries)
+        )
+        self.stream = Stream(
+            group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
+        )
+        self.stream.check_source = self._confirm
+        self._start = self._choose_start()
+        self._memo = self._first_memo()
+        self._next = self._whole_until = 0
+
+    def begin(self) -> int:
+        """The offset to read from. It is bookmarked, so that what retention takes is missed."""
+        self.stream.memo = self._memo
+        self._confirm()
+        if self._start:
+            self.stream.begin(*self._start)
+        self.stream.start_at(self.stream.applied)
+        self._next = self.stream.applied[0]
+        return self._next
+
+    def add(self, record: Message) -> None:
+        offset: Any = record.offset()
+        if offset != self._next:
+            self._require_no_return(offset)
+            self._require_no_compaction(offset)
+        if self._is_first_record():
+            self._confirm()  # so that the first bookmark can tell the topic
+        self.stream.reach((offset, 0))
+        try:
+            if not self._skips_repeats or self._is_new(record):
+                self._decode(record.value(), self.stream.out)
+        except InvalidInput as error:
+            self.stream.reject(f"offset {offset}", str(error), record.value() or b"")
+        self._next = offset + 1
+        self.stream.reach((self._next, 0))
+
+    def reach_end(self, offset: int) -> None:
+        """A gap before the end is of transactions, since compaction keeps the last record."""
+        self._require_no_return(offset)
+        self._next = offset
+        self.stream.reach((offset, 0))
+
+    def out_of_range(self) -> SourceError:
+        """Why the broker does not have the next offset."""
+        self._confirm()
+        self._require_no_return(self._group.topics.end(self._key))
+        return SourceError(f"{self._name} no longer has offset {self._next}, so {_ADVICE_ON_LOSS}")
+
+    def to_commit(self) -> TopicPartition | None:
+        """With the batch's sequence, which shows later whether that batch was the last."""
+        saved = self.stream.saved
+        return TopicPartition(*self._key, saved.end[0], str(saved.sequence)) if saved else None
+
+    def _choose_start(self) -> tuple[tuple[int, int], int] | None:
+        """The arguments of `Stream.begin`, unless the bookmark says where to go on."""
+        stream, committed = self.stream, self._committed.offset
+        if stream.saved and stream.saved.first == stream.saved.end:  # nothing has been applied
+            is_moved = self._group.starts_at_committed and committed > stream.applied[0]
+            return ((committed, 0), stream.saved.sequence) if is_moved else None
+        if stream.saved or stream.bookmarked > stream.applied:
+            return None
+        if (forgotten := stream.forgotten_sequence()) >= 0:
+            self._require_exact_commit(forgotten)
+            return (committed, 0), forgotten
+        if committed <= 0:
+            return (0 if self._was_added() else self._group.topics.start(self._key), 0), 0
+        if not self._group.starts_at_committed:
+            raise SourceError(
+                f"the group {self._group.name} has read {self._name} up to offset {committed}, "
+                'but not into this cluster. Give a new group.id, or start = "committed"'
+            )
+        return (committed, 0), 0
+
+    def _require_exact_commit(self, forgotten: int) -> None:
+        """Offsets that somebody has set by hand come without a sequence."""
+        offset, sequence = self._committed.offset, self._committed.metadata
+        is_vouched_for = self._group.starts_at_committed and not sequence
+        if offset < 0 or not (sequence == str(forgotten) or is_vouched_for):
+            raise SourceError(
+                f"the cluster has forgotten how far it had read {self._name}, and the group may "
+                "not know. Set the group's offset to what the graph holds, and give "
+                'start = "committed"'
+            )
+
+    def _was_added(self) -> bool:
+        topic, number = self._key
+        memo = number and read_memo(self._group.destination, self._group.writer((topic, 0)))
+        return bool(memo) and number >= msgspec.convert(memo, _Memo).partitions
+
+    def _first_memo(self) -> _Memo:
+        if self.stream.first_memo:
+            return msgspec.convert(self.stream.first_memo, _Memo)
+        topics = self._group.topics
+        has_history = self._start and self._committed.offset <= 0 and not self._was_added()
+        return _Memo(topics.confirm(self._key[0]), topics.end(self._key) if has_history else 0)
+
+    def _is_first_record(self) -> bool:
+        if self._memo.oldest or self._next != self.stream.applied[0]:
+            return False
+        return not self._group.topics.has_id(self._key[0])
+
+    def _remember(self, **changes: Any) -> None:
+        self.stream.memo = self._memo = self._memo._replace(**changes)
+
+    def _confirm(self) -> None:
+        """Raises `SourceError` unless the records so far were of the same topic as before."""
+        topics = self._group.topics
+        if topics.has_id(self._key[0]):
+            topics.confirm(self._key[0])
+        elif (oldest := topics.oldest(self._key)) and oldest != self._memo.oldest:
+            if self._memo.oldest and oldest[0] <= self._memo.oldest[0]:  # it can only move on
+                raise another_source(self._name)
+            self._remember(oldest=oldest)
+
+    def _require_no_return(self, offset: int) -> None:
+        if offset < self._next:
+            raise another_source(f"{self._name} has gone back from offset {self._next}. It")
+
+    def _require_no_compaction(self, end: int) -> None:
+        group, first = self._group, max(self._next, self._whole_until, self._memo.history_end)
+        if first >= end or not self._needs_every_record:
+            return
+        while first < end and group.topics.may_be_compacted(self._key[0]):
+            self._whole_until = group.gaps.whole_until(self._key, first)
+            if self._whole_until == first:
+                raise SourceError(
+                    f"compaction has removed records of {self._name} after offset {first}, so "
+                    f"{_ADVICE_ON_LOSS}"
+                )
+            first = self._whole_until
+
+    def _is_new(self, record: Message) -> bool:
+        before = self._memo.debezium
+        progress, is_new = advance(before, record.value(), record.key() is not None)
+        self._remember(debezium=progress)
+        if not is_new and not before.due_again:
+            logger.warning("%s: Debezium repeats itself at offset %s", self._name, record.offset())
+        return is_new
+
+
+def _has_only_features(entries: list[Entry]) -> bool:
+    """Then a vertex's last record says all. Debezium's may be a tombstone, which says nothing."""
+    return all(isinstance(each, Vertices) and each.format != "debezium" for each in entries)
+
+
+def _is_harmless(entry: Entry) -> bool:
+    """Whether its changes, when they are repeated in order, lead to the same graph."""
+    return isinstance(entry, Vertices) and entry.on_delete == "zero_features"

@@ -1,0 +1,124 @@
+"""What the brokers say of the topics, and whether those are still the same topics."""
+
+import logging
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+from confluent_kafka import IsolationLevel, KafkaException, TopicCollection, TopicPartition, Uuid
+from confluent_kafka.admin import (  # type: ignore[attr-defined]
+    AdminClient,
+    ConfigResource,
+    OffsetSpec,
+)
+
+from graphtide.connectors.streams import SourceError, another_source
+
+T = TypeVar("T")
+Key = tuple[str, int]  # a topic and a partition
+
+REQUEST_S = 10.0
+
+_POLL_S = 0.05
+_RETRY_PAUSE_S = 0.5
+_POLICY_LIFE_S = 5.0
+_NO_ID = str(Uuid(0, 0))  # from a broker before Kafka 2.8
+
+logger = logging.getLogger(__name__)
+
+
+class Topics:
+    """Once it is made, its methods wait for brokers that have gone away, unless they say not."""
+
+    def __init__(
+        self, config: dict[str, Any], names: list[str], raise_refusal: Callable[[], None]
+    ) -> None:
+        self._admin = AdminClient(config | {"log_level": 3})
+        self._raise_refusal = raise_refusal
+        self._watched = self._describe(names)
+        while not all(answer.done() for answer in self._watched.values()):
+            self._admin.poll(_POLL_S)
+            raise_refusal()
+        for topic, answer in self._watched.items():
+            if isinstance(error := answer.exception(), KafkaException):
+                raise SourceError(f"Kafka: cannot find the topic {topic}: {error.args[0].str()}")
+        self._ids = {topic: str(each.result().topic_id) for topic, each in self._watched.items()}
+        self._cluster = self._admin.list_topics(names[0], REQUEST_S).cluster_id
+        self._policies: dict[str, tuple[bool, float]] = {}  # each with when to ask again
+
+    def origin(self, topic: str) -> bytes:
+        """What tells it from any other that has, or once had, its name."""
+        return f"{self._cluster} {self._ids[topic]}".encode()
+
+    def has_id(self, topic: str) -> bool:
+        return self._ids[topic] != _NO_ID
+
+    def confirm(self, topic: str) -> int:
+        """How many partitions it has. Raises `SourceError` if it has been made again."""
+        description = self._insist(lambda: self._describe([topic])[topic])
+        self._require_same(topic, description)
+        return len(description.partitions)
+
+    def watch(self) -> None:
+        """As `confirm`, for all topics, but it does not wait. So call it often."""
+        self._admin.poll(0)  # or its errors would pile up
+        if all(answer.done() for answer in self._watched.values()):
+            for topic, answer in self._watched.items():
+                if not answer.exception():
+                    self._require_same(topic, answer.result())
+            self._watched = self._describe(list(self._ids))
+
+    def start(self, key: Key) -> int:
+        return int(self._offset(key, OffsetSpec.earliest()).offset)  # type: ignore[no-untyped-call]
+
+    def end(self, key: Key) -> int:
+        return int(self._offset(key, OffsetSpec.latest()).offset)  # type: ignore[no-untyped-call]
+
+    def oldest(self, key: Key) -> tuple[int, int] | None:
+        """The offset and the time of the first record that a partition still has."""
+        found = self._offset(key, OffsetSpec.for_timestamp(0))
+        return (found.offset, found.timestamp) if found.offset >= 0 else None
+
+    def ends(self, keys: Iterable[Key]) -> dict[Key, int]:
+        """Of committed records. It raises `KafkaException` instead of waiting, in any thread."""
+        asked = {TopicPartition(*key): OffsetSpec.latest() for key in keys}  # type: ignore[no-untyped-call]
+        answers = self._admin.list_offsets(
+            asked, isolation_level=IsolationLevel.READ_COMMITTED, request_timeout=REQUEST_S / 4
+        )
+        return {(key.topic, key.partition): end.result().offset for key, end in answers.items()}
+
+    def may_be_compacted(self, topic: str) -> bool:
+        """Also true if the brokers do not say, as to a user who may not read a topic's settings."""
+        if topic not in self._policies or time.monotonic() > self._policies[topic][1]:
+            resource = ConfigResource("topic", topic)
+            [answer] = self._admin.describe_configs([resource], request_timeout=REQUEST_S).values()
+            policy = None if answer.exception() else answer.result().get("cleanup.policy")
+            may_be = policy is None or "compact" in policy.value
+            self._policies[topic] = may_be, time.monotonic() + _POLICY_LIFE_S
+        return self._policies[topic][0]
+
+    def _describe(self, topics: list[str]) -> dict[str, Future[Any]]:
+        return self._admin.describe_topics(TopicCollection(topics), request_timeout=REQUEST_S)
+
+    def _require_same(self, topic: str, description: Any) -> None:
+        if str(description.topic_id) != self._ids[topic]:
+            raise another_source(topic)
+
+    def _offset(self, key: Key, which: OffsetSpec) -> Any:
+        def ask() -> Future[Any]:
+            asked = {TopicPartition(*key): which}
+            [answer] = self._admin.list_offsets(asked, request_timeout=REQUEST_S).values()
+            return answer
+
+        return self._insist(ask)
+
+    def _insist(self, ask: Callable[[], Future[T]]) -> T:
+        while True:
+            try:
+                return ask().result()
+            except KafkaException as error:
+                logger.warning("waiting for Kafka: %s", error.args[0].str())
+            self._admin.poll(0)
+            self._raise_refusal()
+            time.sleep(_RETRY_PAUSE_S)
