@@ -205,3 +205,29 @@ def test_odd_names_of_types_get_visible_folders_of_their_own():
     folders = set(map(folder_name, [*names, ("a", "__b", "c")]))
     assert len(folders) == 8
     assert not any(each.startswith((".", "_")) or "/" in each for each in folders)
+
+
+@pytest.mark.parametrize(
+    ("table", "columns", "complaint"),
+    [
+        ("edges", EDGES | {"op": ["add_edge", "remove_edge", "add_edge"]}, "row 1: op can only"),
+        ("vertices", VERTICES | {"op": [2, 2, 3]}, "row 2: op can only be set_features"),
+        ("vertices", VERTICES | {"type": ["user"] * 3}, "row 0: this graph has no types"),
+    ],
+)
+def test_a_column_that_changes_what_a_row_means_is_not_ignored(tmp_path, table, columns, complaint):
+    write(tmp_path, table, columns)
+    with pytest.raises(InvalidInput, match=f"part.parquet: {complaint}"):
+        read(tmp_path)
+
+
+def test_an_op_that_only_says_what_the_folder_does_is_harmless(tmp_path):
+    write(tmp_path, "edges", EDGES | {"op": ["add_edge"] * 3})
+    assert read(tmp_path).dst.tolist() == EDGES["dst"]
+
+
+def test_files_that_were_joined_are_refused(tmp_path):
+    path = write(tmp_path, "edges", EDGES)
+    path.write_bytes(path.read_bytes() * 2)
+    with pytest.raises(InvalidInput, match="several Parquet files"):
+        read(tmp_path)

@@ -6,6 +6,7 @@ Feast has a venv of its own, which `make test` makes. Of Graphtide that has only
 import json
 import os
 import signal
+import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -17,6 +18,7 @@ import pytest
 import graphtide
 from graphtide.cluster.config import load_config
 from graphtide.cluster.local import commands as local
+from graphtide.protocol.certificates import new_admin_token
 from tests.cluster.test_commands import IDS, Expected, nodes, send
 from tests.cluster.waiting import eventually
 from tests.docs.pages import blocks
@@ -52,10 +54,14 @@ def feast_in(repository: Path) -> Iterator:
     assert feast.returncode == 0
 
 
-def test_feast_serves_fresh_embeddings_with_their_marks(tmp_path: Path) -> None:
+@pytest.fixture(autouse=True)
+def _needs_feast() -> None:
     if not PYTHON.exists():
         assert not os.environ.get("CI")
         pytest.skip("this needs `make .venv/feast/.installed`")
+
+
+def test_feast_serves_fresh_embeddings_with_their_marks(tmp_path: Path) -> None:
     folder, expected, ids = tmp_path / "shop", Expected(), [*IDS.tolist(), 2**63 - 1, 0]
     with local.running(folder, local.Options(cores=1, compact=True)):
         url = load_config(folder / "cluster.json").gateway_url
@@ -85,3 +91,30 @@ def test_feast_serves_fresh_embeddings_with_their_marks(tmp_path: Path) -> None:
             send(signal.SIGSTOP, *logs)
             eventually(lambda: feast("read([7])")["stale"] == [True])
             send(signal.SIGCONT, *logs)
+
+
+# Two threads read at once. It prints how long each took to be told that there is no answer.
+FIRST_READS = """
+import sys, time, graphtide, feast, types
+from concurrent.futures import ThreadPoolExecutor
+from graphtide.connectors.feast_store import GraphtideOnlineStore
+store = GraphtideOnlineStore()
+settings = dict(target=sys.argv[1], token_file="token", timeout_s=0.2)
+config = types.SimpleNamespace(online_store=types.SimpleNamespace(**settings))
+def read(_):
+    began_s = time.monotonic()
+    try:
+        store.online_read(config, None, [], ["position"])
+    except graphtide.Unavailable:
+        return time.monotonic() - began_s
+print(*ThreadPoolExecutor(2).map(read, range(2)))
+"""
+
+
+def test_the_first_reads_in_an_outage_keep_to_their_timeout(tmp_path: Path) -> None:
+    (tmp_path / "token").write_text(new_admin_token(False))
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{closed.getsockname()[1]}"
+        output = subprocess.check_output([PYTHON, "-c", FIRST_READS, url], cwd=tmp_path)
+    assert max(map(float, output.split())) < 15  # connecting gives up after 30 s

@@ -1,6 +1,8 @@
 """`graphtide ingest` on a real cluster. Each test ends with the oracle, and with a count."""
 
 import asyncio
+import dataclasses
+import itertools
 import random
 import re
 import subprocess
@@ -16,11 +18,15 @@ import pytest
 from graphtide import Updates
 from graphtide.cli.options import access, connected
 from graphtide.cluster.local import commands as local
+from graphtide.connectors import exactly_once
+from graphtide.connectors.exactly_once import Sender
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, _Reading
+from graphtide.log.named_writers import move_bookmark
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
+from graphtide.protocol.updates import count_additions
 from tests.cluster.waiting import eventually
 from tests.connectors.forms import as_lines, as_table
 from tests.e2e.rig import IDS, WIDTH, Rig, open_rig
@@ -229,3 +235,82 @@ def test_a_bookmark_from_before_attributes_still_fits_and_a_new_one_covers_them(
     assert checksum_of(path, '{"src": 1, "dst": 2}', Schema(2)) == 1369494946159549287
     lines = (f'{{"src": 1, "dst": 2, "attributes": {weight}}}' for weight in (1, 2))
     assert len({checksum_of(path, line, weighted) for line in lines}) == 2
+
+
+def ingest_here(rig: Rig, path: Path, batch_rows: int) -> None:
+    async def run() -> None:
+        async with connected(access(rig.folder, None, None), Role.WRITE) as log:
+            with open_input(path) as source:
+                ingester = Ingester(log, Schema(WIDTH), batch_rows, None)
+                await ingester.ingest(source, str(path), lambda: None)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("lands_before", [1, 2])
+def test_the_late_request_of_a_killed_process_does_not_stop_its_successor(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lands_before: int
+) -> None:
+    """It lands just before one of the successor's own moves of the bookmark."""
+    updates, path, late, moves = rig.batch(60), tmp_path / "updates.parquet", [], itertools.count(1)
+    pq.write_table(as_table(updates), path)
+
+    async def die_at_row_20(log, *request) -> bytes:
+        if b'"first_row":20' in request[-1]:
+            late.append(request)
+            raise EOFError
+        return await move_bookmark(log, *request)
+
+    async def move_after_it(log, *request) -> bytes:
+        if next(moves) == lands_before:
+            await move_bookmark(log, *late.pop())
+        return await move_bookmark(log, *request)
+
+    with applying_once(rig, updates):
+        monkeypatch.setattr(exactly_once, "move_bookmark", die_at_row_20)
+        with pytest.raises(EOFError):
+            ingest_here(rig, path, 10)
+        monkeypatch.setattr(exactly_once, "move_bookmark", move_after_it)
+        ingest_here(rig, path, 15)
+    assert not late
+
+
+def test_a_batch_is_cut_to_the_room_that_the_workers_have(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    updates, path, sizes = rig.batch(400), tmp_path / "updates.parquet", []
+    pq.write_table(as_table(updates), path)
+    write = Sender.write
+
+    async def little_room(_: Sender) -> int:
+        return 40
+
+    async def write_and_note(sender: Sender, record: bytes, *identity: object) -> None:
+        sizes.append(count_additions(record))
+        await write(sender, record, *identity)
+
+    monkeypatch.setattr("graphtide.connectors.ingest.SMALL_BATCH_ROWS", 5)
+    monkeypatch.setattr(Sender, "room", little_room)
+    monkeypatch.setattr(Sender, "write", write_and_note)
+    with applying_once(rig, updates):
+        ingest_here(rig, path, 400)
+    assert max(sizes) <= 40
+
+
+def test_a_file_that_was_moved_or_copied_is_not_applied_again(rig: Rig, tmp_path: Path) -> None:
+    updates, tail = rig.batch(300), rig.batch(10)
+    first, grown, alike = (tmp_path / f"{name}.jsonl" for name in ("first", "grown", "alike"))
+    lines, refusal = as_lines(updates), "begins with the 300 rows that were ingested"
+    first.write_bytes(b"".join(lines))
+    grown.write_bytes(b"".join(lines + as_lines(tail)))
+    pq.write_table(as_table(tail), parquet := tmp_path / "first.parquet")
+    with applying_once(rig, updates, tail):
+        assert "Ingested 310 rows" in ingest(rig, first, parquet)
+        assert refusal in ingest(rig, grown)
+        assert refusal in ingest(rig, first.rename(tmp_path / "moved.jsonl"))
+        assert "with the 10 rows" in ingest(rig, parquet.rename(tmp_path / "moved.parquet"))
+    alike.write_bytes(b"".join(lines[:-1]))
+    shorter = Updates(*(column[:-1] for column in dataclasses.astuple(updates)[:5]))
+    with applying_once(rig, updates, tail, shorter):
+        assert "Ingested 310 rows" in ingest(rig, grown, "--writer", "again")
+        assert "Ingested 299 rows" in ingest(rig, alike)

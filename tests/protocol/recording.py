@@ -214,7 +214,7 @@ def _stored_samples() -> list[object]:
         updates.encode(updates.check(typed, _TYPED)),
         messages.checksum(b"sample"),
         topology.model_name(b"sample"),
-        ingest._writer_name("sample"),
+        ingest.writer_name("sample"),
         state.SESSION_PREFIX,
         Blob(1, 2, 3, 4, 5).name,
         _packed_list().tobytes(),

@@ -57,7 +57,7 @@ def ingest(
 
     If interrupted, run the same command again: each row or record is applied once.
 
-    A file is known by its path, so one that was moved or copied is applied again.
+    A file is known by its path. One that was moved or copied is refused, unless it has a --writer.
     """
     if bool(files) == bool(follow):
         raise typer.BadParameter("give either some files or --follow")
@@ -94,6 +94,7 @@ def _ingest_files(
     cluster: Access, files: list[Path], writer: str | None, batch_rows: int, rate: float | None
 ) -> None:
     from graphtide.cli.display import progress_bar
+    from graphtide.connectors.files import bounded_memory
     from graphtide.connectors.ingest import Ingester, Tally
     from graphtide.log.registry import Registry
     from graphtide.metadata.description import read_description
@@ -105,7 +106,7 @@ def _ingest_files(
             await _ingest_all(ingester, files, writer, report)
             return ingester.tally
 
-    with progress_bar("connecting", PLAIN_PROGRESS_S) as report:
+    with progress_bar("connecting", PLAIN_PROGRESS_S) as report, bounded_memory():
         tally = asyncio.run(run(report))
     earlier = f", after {tally.earlier_rows:,} from before" if tally.earlier_rows else ""
     typer.echo(f"Ingested {tally.rows:,} rows{earlier}, up to position {tally.position}.")
@@ -174,6 +175,7 @@ def _input_name(path: Path, writer: str | None) -> str | None:
 async def _ingest_all(
     ingester: "Ingester", files: list[Path], writer: str | None, report: "Report"
 ) -> None:
+    from graphtide.connectors.copies import refuse_copy
     from graphtide.connectors.files import open_input
 
     began_s = time.monotonic()
@@ -186,4 +188,7 @@ async def _ingest_all(
 
     for path in files:
         with open_input(path) as source:
-            await ingester.ingest(source, _input_name(path, writer), on_progress)
+            name = _input_name(path, writer)
+            if name and writer is None:
+                await refuse_copy(ingester, path, name)
+            await ingester.ingest(source, name, on_progress)

@@ -41,7 +41,7 @@ def list_names(
     writers = _run(shared.access(folder, log, token), list_writers, timeout)
     lines = [
         f"{name if name.isprintable() else repr(name)}\t{sequence}\t{idle_s / 3600:.1f}"
-        for name, sequence, idle_s in writers
+        for name, sequence, idle_s, _ in writers
     ]
     typer.echo("\n".join(["name\thighest sequence\tidle hours", *lines]))
 
@@ -71,8 +71,10 @@ def forget(
             idle_s |= dict.fromkeys(await forgotten_among(connection, gone), math.inf)
         if unknown := set(names or ()) - idle_s.keys():
             raise InvalidInput(f"there is no writer named {min(unknown)!r}")
-        chosen = [name for name in set(names or idle_s) if idle_s[name] >= 3600 * (idle_hours or 0)]
-        await forget_writers(connection, chosen, erase=erase)
+        chosen = {name for name in names or idle_s if idle_s[name] >= 3600 * (idle_hours or 0)}
+        their_aliases = [name for each in writers if each.name in chosen for name in each.aliases]
+        await forget_writers(connection, list(chosen), erase=erase)
+        await forget_writers(connection, their_aliases, erase=True)
         return len(chosen)
 
     count = _run(shared.access(folder, log, token), forget_chosen, timeout)

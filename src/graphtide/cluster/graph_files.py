@@ -26,13 +26,16 @@ from graphtide.protocol.arrow import (
     embedding_column,
     not_integers,
     not_numbers,
+    ops,
     refuse_unused,
     updates_from_table,
 )
+from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import Conventions, merged, require_agreement
 from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.parquet import open_parquet, read_rows
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
-from graphtide.protocol.type_names import folder_name, type_folders
+from graphtide.protocol.type_names import no_such_folder, type_folders
 from graphtide.protocol.updates import (
     MAX_ID,
     Batch,
@@ -44,6 +47,7 @@ from graphtide.protocol.updates import (
 )
 
 TABLES = ("vertices", "edges")
+_NAMING = {"vertices": "type", "edges": "kind"}  # the column that a type's folder stands for
 _CONVENTIONS = b"graphtide.conventions"  # a key of a file's metadata
 _REMEDY = (
     "Export the model with the whole graph as its example, and save that graph with the same "
@@ -51,7 +55,6 @@ _REMEDY = (
 )
 _PIECE_ROWS = 500_000
 _FINGERPRINTED_BYTES = 1 << 20  # at each end of a file
-_BATCH_ROWS = 1 << 16
 _BATCH_NUMBERS = 1 << 22  # so that wide features take no more memory than narrow ones
 
 T = TypeVar("T")
@@ -144,16 +147,13 @@ def fingerprints(pieces: list[Piece]) -> dict[int, str]:
 def read_piece(piece: Piece, schema: Schema) -> Iterator[Batch]:
     """Updates that set the features of the piece's vertices, or add its edges."""
     first_row, width = piece.first_row, _width(piece.table, piece.type, schema)
-    most_rows = max(1, min(_BATCH_ROWS, _BATCH_NUMBERS // max(width, 1)))
     with _open(piece.path) as file:
         columns = _columns_to_read(piece.table, width, file.schema_arrow)
-        for rows in file.iter_batches(most_rows, piece.row_groups, columns, use_threads=False):
+        for rows in read_rows(file, columns, piece.row_groups):
             try:
                 batch = _as_batch(pa.table(rows), piece, schema)
             except InvalidRow as bad:
-                raise InvalidInput(
-                    f"{piece.path}: row {first_row + bad.row}: {bad.reason}"
-                ) from None
+                raise InvalidRow(first_row + bad.row, bad.reason) from None
             yield batch
             first_row += len(rows)
 
@@ -220,14 +220,8 @@ def _parquet_files(folder: str, names: Iterable[str]) -> list[str]:
 
 def _require_type_folder(table_folder: str, name: str, is_folder: bool, schema: Schema) -> None:
     table = Path(table_folder).name
-    folders = type_folders(table, schema)
-    if is_folder and name in folders:
-        return
-    reverses = {folder_name((e.dst, e.reverse, e.src)) for e in schema.edge_types if e.reverse}
-    reason = f"the model's graph has types, whose folders in {table}/ are {', '.join(folders)}"
-    if name in reverses:
-        reason = "these are other edges reversed, which Graphtide keeps by itself: leave them out"
-    raise InvalidInput(f"{table_folder}/{name}: {reason}")
+    if not is_folder or name not in type_folders(table, schema):
+        raise InvalidInput(f"{table_folder}/{name}: {no_such_folder(table, name, schema)}")
 
 
 def _find_files(folder: Path, schema: Schema) -> list[Path]:
@@ -243,10 +237,10 @@ def _find_files(folder: Path, schema: Schema) -> list[Path]:
 @contextmanager
 def _open(path: Path) -> Iterator[pq.ParquetFile]:
     try:
-        with pq.ParquetFile(
-            path, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
-        ) as file:
-            yield file
+        with pa.OSFile(str(path)) as file:
+            yield open_parquet(file)
+    except InvalidInput as error:
+        raise InvalidInput(f"{path}: {error}") from None
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidInput(f"{path}: not a readable Parquet file: {error}") from error
 
@@ -285,15 +279,14 @@ def _width(table: str, number: int, schema: Schema) -> int:
 
 def _columns_to_read(table: str, width: int, found: pa.Schema) -> list[str]:
     *columns, numbers = ("id", "features") if table == "vertices" else ("src", "dst", "attributes")
-    if table == "edges" and "kind" in found.names:
-        columns.append("kind")
+    columns += [name for name in ("op", _NAMING[table]) if name in found.names]
     return [*columns, numbers] if width or numbers in found.names else columns
 
 
 def _check_columns(table: str, width: int, found: pa.Schema, schema: Schema) -> None:
     if table == "edges":
         refuse_unused([name for name in found.names if name != "op"], schema)
-    naming = "type" if table == "vertices" else "kind"
+    naming = _NAMING[table]
     if schema.is_typed and naming in found.names:
         raise InvalidInput(f"its folder names the type, so the column {naming} would not be used")
     for name in _columns_to_read(table, width, found):
@@ -306,6 +299,8 @@ def _check_columns(table: str, width: int, found: pa.Schema, schema: Schema) -> 
 
 
 def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
+    if name in ("op", "type"):  # their rows are judged as those of any table of updates
+        return None
     if name not in ("features", "attributes"):
         return None if pa.types.is_integer(found) else not_integers(name, found)
     if isinstance(found, pa.FixedSizeListType) and found.list_size != width:
@@ -314,8 +309,14 @@ def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
 
 
 def _as_batch(rows: pa.Table, piece: Piece, schema: Schema) -> Batch:
-    if rows.column_names == ["id"]:  # of a type that has no features
+    if (
+        piece.table == "vertices" and "features" not in rows.column_names
+    ):  # of a type that has no features
         rows = rows.append_column("features", pa.nulls(len(rows), pa.list_(pa.float32())))
+    if "op" in rows.column_names:
+        op = Op.SET_FEATURES if piece.table == "vertices" else Op.ADD_EDGE
+        reason = f"op can only be {op.name.lower()} here: apply a history with `graphtide ingest`"
+        refuse_rows(ops(rows) != op, reason)
     updates = updates_from_table(rows, schema)
     if schema.is_typed:
         updates = dataclasses.replace(updates, kind=piece.type, type=piece.type)

@@ -21,6 +21,7 @@ from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Overl
 ATTEMPT_S = 10.0
 RETRY_PAUSE_S = 0.2
 PACED_BATCH_S = 0.1
+SMALL_BATCH_ROWS = 10_000  # a larger batch is cut to the room that the workers have
 
 _ROOM_PAUSE_S = 1.0
 

@@ -5,7 +5,9 @@ In a graph with types, the vertex's type is the view's tag `TYPE_TAG`, or else t
 """
 
 import threading
+import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal, NoReturn, cast
@@ -19,7 +21,7 @@ from feast.repo_config import FeastConfigBaseModel
 from graphtide.client.blocking import Client, connect
 from graphtide.client.read.bundle import ReadResult
 from graphtide.protocol.columns import advice_on_strings
-from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.errors import InvalidInput, Unavailable
 
 TYPE_TAG = "graphtide.type"
 FEATURES: dict[str, Callable[[ReadResult], list[Value]]] = {
@@ -30,6 +32,8 @@ FEATURES: dict[str, Callable[[ReadResult], list[Value]]] = {
     "stale": lambda rows: [Value(bool_val=each) for each in rows.stale.tolist()],
     "model": lambda rows: [Value(string_val=rows.model)] * len(rows.stale),
 }
+
+_LEAST_S = 0.001  # a timeout must be positive
 
 Row = tuple[datetime, dict[str, Value]]
 
@@ -47,8 +51,8 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
     """It has one client, so its rows never go back in time."""
 
     def __init__(self) -> None:
-        self._client: Client | None = None
-        self._connecting = threading.Lock()
+        self._connection: Future[Client] | None = None
+        self._lock = threading.Lock()
 
     def online_read(
         self,
@@ -61,9 +65,10 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         names = requested_features or [each.name for each in table.features]
         _check_features(table, names)
         ids, settings = list(map(_vertex, entity_keys)), config.online_store
-        asked_at = datetime.now(UTC)
+        asked_at, deadline_s = datetime.now(UTC), time.monotonic() + settings.timeout_s
         client = self._connected(settings)
-        rows = client.read(ids, type=_vertex_type(table, client), timeout=settings.timeout_s)
+        left_s = max(deadline_s - time.monotonic(), _LEAST_S)
+        rows = client.read(ids, type=_vertex_type(table, client), timeout=left_s)
         columns = [FEATURES[name](rows) for name in names]
         return [
             (asked_at, dict(zip(names, row, strict=True))) for row in zip(*columns, strict=True)
@@ -82,17 +87,35 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         """The cluster is not Feast's to remove."""
 
     async def close(self) -> None:
-        with self._connecting:
-            client, self._client = self._client, None
-        if client:
-            client.close()
+        with self._lock:
+            connection, self._connection = self._connection, None
+        if connection:
+            connection.add_done_callback(_close)
 
     def _connected(self, settings: GraphtideOnlineStoreConfig) -> Client:
-        with self._connecting:
-            if self._client is None:
-                token = Path(settings.token_file).read_text() if settings.token_file else None
-                self._client = connect(settings.target, token=token)
-            return self._client
+        """Connecting may take longer than a read is allowed, so it goes on in its own thread."""
+        with self._lock:
+            connection = self._connection
+            if connection is None or (connection.done() and connection.exception()):
+                connection = self._connection = Future()
+                threading.Thread(target=_connect, args=[settings, connection], daemon=True).start()
+        try:
+            return connection.result(settings.timeout_s)
+        except TimeoutError:
+            raise Unavailable(f"not yet connected after {settings.timeout_s:g} s") from None
+
+
+def _connect(settings: GraphtideOnlineStoreConfig, connection: Future[Client]) -> None:
+    try:
+        token = Path(settings.token_file).read_text() if settings.token_file else None
+        connection.set_result(connect(settings.target, token=token))
+    except Exception as error:  # noqa: BLE001 (it is raised in the reads that wait)
+        connection.set_exception(error)
+
+
+def _close(connection: Future[Client]) -> None:
+    if not connection.exception():
+        connection.result().close()
 
 
 def _check_features(table: FeatureView, names: list[str]) -> None:

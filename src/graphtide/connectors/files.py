@@ -5,6 +5,7 @@ A row of JSON lines is a line, blank or not. Errors name the input, and the line
 
 import dataclasses
 import os
+import resource
 import select
 import shutil
 import sys
@@ -13,24 +14,27 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import IO, Any, Protocol
+from typing import IO, Any, NamedTuple, Protocol
 
 import msgspec
+import psutil
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from graphtide.protocol.arrow import COLUMNS, NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import Update, updates_from_objects
+from graphtide.protocol.parquet import MAGIC, open_parquet, read_rows
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.type_names import type_folders
+from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
 from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check
 
 STANDARD_INPUT = Path("-")
+MAX_GROWTH_BYTES = 4 << 30  # of the process, while it reads files
 FILL_S = 0.05  # how long a slow pipe's rows wait for company
 
-_PARQUET_MAGIC = b"PAR1"
+_PIPE_NAME = "standard input"
 _READ_BYTES = 1 << 18
+_HELD_BYTES = 2 * MAX_BATCH_BYTES  # of JSON, which takes many times as much once it is parsed
 
 
 class Input(Protocol):
@@ -42,8 +46,11 @@ class Input(Protocol):
     def fill(self, rows: int) -> int:
         """Read, for a moment at most, towards holding `rows`. Returns how many are held."""
 
-    def take(self, rows: int, schema: Schema) -> Batch:
-        """Remove and check the first of the rows held. Raises `InvalidInput`."""
+    def peek(self, rows: int, schema: Schema) -> Batch:
+        """Check the first of the rows held. Raises `InvalidInput`."""
+
+    def drop(self, rows: int) -> None:
+        """Remove the first of the rows held."""
 
     def fraction(self) -> float | None:
         """How much has been read, if the length is known."""
@@ -52,7 +59,7 @@ class Input(Protocol):
 @contextmanager
 def open_input(path: Path) -> Iterator[Input]:
     """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read."""
-    name = "standard input" if path == STANDARD_INPUT else str(path)
+    name = _PIPE_NAME if path == STANDARD_INPUT else str(path)
     if path.is_dir():
         raise InvalidInput(f"{name} is a folder: name its files, such as {path / '*.parquet'}")
     with ExitStack() as stack:
@@ -60,18 +67,31 @@ def open_input(path: Path) -> Iterator[Input]:
             file = sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb")
             stack.enter_context(file)
             head = _read_head(file)
-            if head == _PARQUET_MAGIC and not file.seekable():  # Parquet's index is at its end
+            if head == MAGIC and not file.seekable():  # Parquet's index is at its end
                 pipe, file = file, stack.enter_context(tempfile.TemporaryFile())
                 file.write(head)
                 shutil.copyfileobj(pipe, file)
-            found = _Parquet(name, file) if head == _PARQUET_MAGIC else _JsonLines(name, file, head)
+            found = _Parquet(name, file) if head == MAGIC else _JsonLines(name, file, head)
         yield found
+
+
+@contextmanager
+def bounded_memory() -> Iterator[None]:
+    """Cap the whole process. A Parquet page may stand for far more than its file's footer says."""
+    limits = resource.getrlimit(resource.RLIMIT_AS)
+    most_bytes = psutil.Process().memory_info().vms + MAX_GROWTH_BYTES
+    if sys.platform == "linux" and not 0 <= limits[0] < most_bytes:
+        resource.setrlimit(resource.RLIMIT_AS, (most_bytes, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_AS, limits)
 
 
 def _read_head(file: IO[bytes]) -> bytes:
     """Past the file's buffer, which would hide the bytes that follow from `select`."""
     head = b""
-    while more := os.read(file.fileno(), len(_PARQUET_MAGIC) - len(head)):
+    while more := os.read(file.fileno(), len(MAGIC) - len(head)):
         head += more
     return head
 
@@ -80,26 +100,65 @@ def _read_head(file: IO[bytes]) -> bytes:
 def _reading(name: str) -> Iterator[None]:
     try:
         yield
-    except (OSError, pa.ArrowException) as error:
+    except (OSError, MemoryError, UnicodeDecodeError, pa.ArrowException) as error:
         raise InvalidInput(f"cannot read {name}: {error}") from error
+
+
+class _TypeFolder(NamedTuple):
+    """A folder of a graph's, which names the type of those rows that name none themselves."""
+
+    column: str  # that it stands for
+    number: int | None  # None if the model has no such type
+    complaint: str
+
+    def type_number(self) -> int:
+        if self.number is None:
+            raise InvalidInput(self.complaint)
+        return self.number
+
+
+def _type_folder(name: str, schema: Schema) -> _TypeFolder | None:
+    """Further up than the file's own folder, a name must look like a type's to be taken for one."""
+    folders = () if name == _PIPE_NAME else Path(name).absolute().parents
+    for depth, folder in enumerate(folders):
+        if (table := folder.parent.name) not in ("vertices", "edges"):
+            continue
+        known = type_folders(table, schema) if schema.is_typed else []
+        number = known.index(folder.name) if folder.name in known else None
+        is_triple = table == "edges" and folder.name.count(SEPARATOR) == 2
+        if number is not None or is_triple or (schema.is_typed and not depth):
+            complaint = f"{table}/{folder.name}: {no_such_folder(table, folder.name, schema)}"
+            return _TypeFolder("type" if table == "vertices" else "kind", number, complaint)
+    return None
+
+
+@contextmanager
+def _naming(name: str) -> Iterator[None]:
+    try:
+        yield
+    except InvalidInput as error:
+        raise InvalidInput(f"{name}: {error}") from error
 
 
 class _Parquet:
     def __init__(self, name: str, file: IO[bytes]) -> None:
         self.name = name
         self.is_ended = False
-        parquet = pq.ParquetFile(file, buffer_size=_READ_BYTES, pre_buffer=False)
+        with _naming(name):
+            parquet = open_parquet(pa.PythonFile(file, mode="r"))
         columns = [each for each in parquet.schema_arrow.names if each in NOTICED_COLUMNS]
         if not set(columns) & set(COLUMNS):
             raise InvalidInput(f"{name} has none of the columns {', '.join(COLUMNS)}")
+        if len(set(columns)) < len(columns):
+            raise InvalidInput(f"{name} has two columns of one name, among {columns}")
         self._total = parquet.metadata.num_rows
-        self._unread = parquet.iter_batches(columns=columns, use_threads=False)
+        self._unread = read_rows(parquet, columns, range(parquet.num_row_groups))
         self._held = parquet.schema_arrow.empty_table().select(columns)
         self._removed = 0
 
     def fill(self, rows: int) -> int:
         while len(self._held) < rows and not self.is_ended:
-            with _reading(self.name):
+            with _reading(self.name), _naming(self.name):
                 more = next(self._unread, None)
             if more is None:
                 self.is_ended = True
@@ -107,30 +166,27 @@ class _Parquet:
                 self._held = pa.concat_tables([self._held, pa.table(more)])
         return len(self._held)
 
-    def take(self, rows: int, schema: Schema) -> Batch:
-        try:
-            updates = updates_from_table(self._held[:rows], schema)
-            batch = check(self._typed_by_folder(updates, schema), schema)
-        except InvalidRow as bad:
-            raise InvalidInput(f"{self.name}: row {self._removed + bad.row}: {bad.reason}") from bad
-        except InvalidInput as error:
-            raise InvalidInput(f"{self.name}: {error}") from error
+    def peek(self, rows: int, schema: Schema) -> Batch:
+        with _reading(self.name), _naming(self.name):
+            try:
+                updates = updates_from_table(self._held[:rows], schema)
+                return check(self._typed_by_folder(updates, schema), schema)
+            except InvalidRow as bad:
+                raise InvalidRow(self._removed + bad.row, bad.reason) from bad
+
+    def drop(self, rows: int) -> None:
         self._held = self._held[rows:]
         self._removed += rows
-        return batch
 
     def fraction(self) -> float:
         return float(self._removed / max(self._total, 1))
 
     def _typed_by_folder(self, updates: Updates, schema: Schema) -> Updates:
-        """A file of a typed graph's folder names no type itself."""
-        folder = Path(self.name).absolute().parent
-        for table, column in (("vertices", "type"), ("edges", "kind")):
-            folders = type_folders(table, schema) if folder.parent.name == table else []
-            if folder.name in folders and column not in self._held.column_names:
-                named: dict[str, Any] = {column: folders.index(folder.name)}
-                return dataclasses.replace(updates, **named)
-        return updates
+        folder = _type_folder(self.name, schema)
+        if not folder or folder.column in self._held.column_names:
+            return updates
+        named: dict[str, Any] = {folder.column: folder.type_number()}
+        return dataclasses.replace(updates, **named)
 
 
 class _JsonLines:
@@ -139,7 +195,7 @@ class _JsonLines:
         self.is_ended = False
         self._descriptor = file.fileno()
         self._size_bytes = os.fstat(self._descriptor).st_size if file.seekable() else 0
-        self._read_bytes = len(head)
+        self._read_bytes = self._held_bytes = len(head)
         *self._held, self._unfinished = head.split(b"\n")
         self._removed = 0
         self._decoder = msgspec.json.Decoder(Update)
@@ -151,18 +207,25 @@ class _JsonLines:
             if left_s <= 0 or not select.select([self._descriptor], [], [], left_s)[0]:
                 break
             self._read()
+            if self._held_bytes > _HELD_BYTES:
+                break
         return len(self._held)
 
-    def take(self, rows: int, schema: Schema) -> Batch:
+    def peek(self, rows: int, schema: Schema) -> Batch:
         filled = [row for row, line in enumerate(self._held[:rows]) if line.strip()]
         objects = [self._decode(row) for row in filled]
+        if folder := _type_folder(self.name, schema):
+            with _naming(self.name):
+                _fill_in_type(objects, folder)
         try:
-            batch = check(updates_from_objects(objects, schema), schema)
+            return check(updates_from_objects(objects, schema), schema)
         except InvalidRow as bad:
             raise self._complaint(filled[bad.row], bad.reason) from bad
+
+    def drop(self, rows: int) -> None:
+        self._held_bytes -= sum(map(len, self._held[:rows])) + min(rows, len(self._held))
         del self._held[:rows]
         self._removed += rows
-        return batch
 
     def fraction(self) -> float | None:
         return self._read_bytes / self._size_bytes if self._size_bytes else None
@@ -171,6 +234,7 @@ class _JsonLines:
         with _reading(self.name):
             more = os.read(self._descriptor, _READ_BYTES)
         self._read_bytes += len(more)
+        self._held_bytes += len(more)
         self.is_ended = not more
         if self.is_ended and self._unfinished:
             more = b"\n"
@@ -188,3 +252,9 @@ class _JsonLines:
 
     def _complaint(self, row: int, reason: str) -> InvalidInput:
         return InvalidInput(f"{self.name}: line {self._removed + row + 1}: {reason}")
+
+
+def _fill_in_type(objects: list[Update], folder: _TypeFolder) -> None:
+    for each in objects:
+        if getattr(each, folder.column) is None:
+            setattr(each, folder.column, folder.type_number())

@@ -16,7 +16,7 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.dead_letters import DeadLetters
-from graphtide.connectors.exactly_once import BookmarkedWriter, Sender
+from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, BookmarkedWriter, Sender
 from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.log.named_writers import read_bookmark
@@ -33,7 +33,6 @@ BEGINNING: Offset = (0, 0)
 _Mark = tuple[Offset, Length, object]
 
 EMPTY_BATCH_S = 1.0  # how often a bookmark moves past offsets that had no updates
-SMALL_BATCH_ROWS = 10_000  # a larger batch is cut to the room that the workers have
 
 
 class SourceError(Error):

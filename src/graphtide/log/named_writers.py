@@ -6,6 +6,7 @@ forgotten with the name. In format 1 bookmarks were registry keys, which a new l
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -25,6 +26,8 @@ from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import TOO_MANY_NAMES
 from graphtide.protocol.errors import Overloaded
+
+ALIAS_PREFIX = "ingest-alias."  # of a name that never writes, and whose bookmark is a writer's name
 
 _OLD_PREFIX = "ingest."
 _IMPORTED_AT_ONCE = 2000
@@ -72,6 +75,7 @@ class NamedWriter(NamedTuple):
     name: str
     highest_sequence: int
     idle_s: float  # by the log's clock, which stands still while the cluster is down
+    aliases: tuple[str, ...] = ()  # to be forgotten with it
 
     @property
     def is_connector(self) -> bool:
@@ -82,9 +86,17 @@ class NamedWriter(NamedTuple):
 async def list_writers(log: Log) -> list[NamedWriter]:
     """In order of name."""
     state = await _current_state(log)
+    writers, aliases = dict(state.named_writers()), defaultdict[str, tuple[str, ...]](tuple)
+    for name in [name for name in writers if name.startswith(ALIAS_PREFIX)]:
+        owner = writers[name].bookmark.decode(errors="replace")
+        if owner in writers and not owner.startswith(ALIAS_PREFIX):
+            aliases[owner] += (name,)
+            del writers[name]
     return sorted(
-        NamedWriter(name, writer.highest_sequence, (state.clock_ms - writer.active_ms) / 1000)
-        for name, writer in state.named_writers()
+        NamedWriter(
+            name, writer.highest_sequence, (state.clock_ms - writer.active_ms) / 1000, aliases[name]
+        )
+        for name, writer in writers.items()
     )
 
 

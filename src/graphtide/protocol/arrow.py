@@ -41,7 +41,7 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         table = pa.table(given)
     except (pa.ArrowException, OverflowError, ValueError) as error:
         raise InvalidInput(f"this cannot be made an Arrow table: {error}") from error
-    op, names = _ops(table), table.column_names
+    op, names = ops(table), table.column_names
     is_edge, has_features = op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
     if is_edge.any():
         refuse_unused(names, schema)
@@ -71,6 +71,21 @@ def refuse_unused(names: list[str], schema: Schema) -> None:
         raise InvalidInput(
             f"the column {name} looks meant for the model, but would not be used: {advice}"
         )
+
+
+def ops(table: pa.Table) -> NDArray[Any]:
+    """Each row's, as a number."""
+    if "op" not in table.column_names:
+        op = Op.ADD_EDGE if "dst" in table.column_names else Op.SET_FEATURES
+        return np.full(len(table), op, np.uint8)
+    every_row = np.ones(len(table), bool)
+    column = _column(table, "op", every_row)
+    if column is None or column.type not in _TEXT:
+        return integers(table, "op", every_row)
+    _refuse_nulls("op", column, every_row)
+    numbers = pc.index_in(column.cast(pa.string()), pa.array(_OP_NAMES))
+    refuse_rows(np.asarray(numbers.is_null()), f"op must be one of {', '.join(_OP_NAMES)}")
+    return np.asarray(numbers)
 
 
 def integers(table: pa.Table, name: str, needed: Bools) -> NDArray[Any]:
@@ -129,20 +144,6 @@ def _plain(values: pa.Array) -> pa.Array:
 def _refuse_nulls(name: str, column: pa.Array, needed: Bools) -> None:
     if column.null_count:
         refuse_rows(needed & np.asarray(column.is_null()), f"{name} is null")
-
-
-def _ops(table: pa.Table) -> NDArray[Any]:
-    if "op" not in table.column_names:
-        op = Op.ADD_EDGE if "dst" in table.column_names else Op.SET_FEATURES
-        return np.full(len(table), op, np.uint8)
-    every_row = np.ones(len(table), bool)
-    column = _column(table, "op", every_row)
-    if column is None or column.type not in _TEXT:
-        return integers(table, "op", every_row)
-    _refuse_nulls("op", column, every_row)
-    numbers = pc.index_in(column.cast(pa.string()), pa.array(_OP_NAMES))
-    refuse_rows(np.asarray(numbers.is_null()), f"op must be one of {', '.join(_OP_NAMES)}")
-    return np.asarray(numbers)
 
 
 def _names(table: pa.Table, name: str, needed: Bools) -> Names | None:

@@ -25,18 +25,24 @@ Triple = Annotated[tuple[str, ...], msgspec.Meta(min_length=3, max_length=3)]
 Kind = Annotated[int, msgspec.Meta(ge=0, le=255)] | str | Triple
 OpName = Literal["add_edge", "remove_edge", "set_features", "remove_vertex"]
 
-OPS: dict[str | int, int] = {key: op.value for op in Op for key in (op.value, op.name.lower())}
+OPS: dict[object, int] = {key: op.value for op in Op for key in (op.value, op.name.lower())}
+OPS[msgspec.UNSET] = Op.ADD_EDGE.value
+FEATURES_OF_AN_EDGE = (
+    "without an op it adds an edge, which would not use its features: "
+    "name them attributes, or give the op"
+)
 
 
 class Update(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     """One change to the graph. An edge needs `dst`, and `set_features` needs `features`.
 
+    `op` is add_edge unless it is given.
     In a graph with types, `type` names a vertex's, and `kind` an edge's, as [src, name, dst].
     An edge needs `attributes` if the model takes its weight or its features.
     """
 
     src: Int64
-    op: OpName | Literal[0, 1, 2, 3] = "add_edge"
+    op: OpName | Literal[0, 1, 2, 3] | msgspec.UnsetType = msgspec.UNSET
     dst: Int64 | None = None
     kind: Kind | None = None
     features: list[float] | None = None
@@ -49,6 +55,8 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
     op = np.frombuffer(bytes([OPS[row.op] for row in rows]), np.uint8)
     lacks_dst = np.frombuffer(bytes([row.dst is None for row in rows]), np.bool_)
     refuse_rows((op <= Op.REMOVE_EDGE) & lacks_dst, "an edge needs a dst")
+    loses_features = bytes([row.op is msgspec.UNSET and bool(row.features) for row in rows])
+    refuse_rows(np.frombuffer(loses_features, np.bool_), FEATURES_OF_AN_EDGE)
     if schema.needs_kinds:
         lacks_kind = np.array([row.kind is None for row in rows], np.bool_)
         refuse_rows((op <= Op.REMOVE_EDGE) & lacks_kind, NEEDS_KIND)

@@ -88,6 +88,16 @@ def edge_type_number(name: Any, schema: Schema) -> int:
     raise InvalidInput(f"{problem}: give `kind` as one of {choices}")
 
 
+def no_such_folder(table: str, name: str, schema: Schema) -> str:
+    """Why a folder within vertices/ or edges/, which is of none of the types, is refused."""
+    if name in {folder_name((e.dst, e.reverse, e.src)) for e in schema.edge_types if e.reverse}:
+        return "these are other edges reversed, which Graphtide keeps by itself: leave them out"
+    if not schema.is_typed:
+        return "this is the folder of a type, and the model's graph has none"
+    folders = ", ".join(type_folders(table, schema))
+    return f"the model's graph has types, whose folders in {table}/ are {folders}"
+
+
 def embedding_width(number: int, widths: tuple[int, ...], schema: Schema) -> int:
     """That of one vertex type, given each type's. Raises `InvalidInput` if it has none."""
     if not widths[number]:

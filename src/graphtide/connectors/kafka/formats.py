@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from typing import TypeVar
 
 import msgspec
 import pyarrow as pa
@@ -11,7 +12,7 @@ from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.json_updates import OPS, Update, as_list
+from graphtide.protocol.json_updates import FEATURES_OF_AN_EDGE, OPS, Update, as_list
 from graphtide.protocol.updates import (
     MAX_UPDATES,
     Op,
@@ -21,6 +22,10 @@ from graphtide.protocol.updates import (
     most_padded_updates,
     most_updates,
 )
+
+T = TypeVar("T")
+
+MAX_JSON_BYTES = 32_000_000  # parsed, it can take 25 times as much
 
 # Adds the updates of one value, or raises `InvalidInput`.
 Decoder = Callable[[bytes | None, BatchBuilder], None]
@@ -50,10 +55,9 @@ def decoder_for(entries: list[Entry]) -> Decoder:
 
 
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:
-    try:
-        update = _UPDATE.decode(value or b"null")
-    except _NOT_JSON as error:
-        raise InvalidInput(str(error)) from error
+    update = _parsed(_UPDATE, value)
+    if update.features and update.op is msgspec.UNSET:
+        raise InvalidInput(FEATURES_OF_AN_EDGE)
     op = OPS[update.op]
     if op <= Op.REMOVE_EDGE:
         attributes = as_list(update.attributes) or ()
@@ -66,20 +70,13 @@ def _json_update(value: bytes | None, out: BatchBuilder) -> None:
 
 
 def _json_row(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None:
-    try:
-        row = _ROW.decode(value or b"null")
-    except _NOT_JSON as error:
-        raise InvalidInput(str(error)) from error
-    mapper.change(None, row, out)
+    mapper.change(None, _parsed(_ROW, value), out)
 
 
 def _debezium(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None:
     if value is None:  # the tombstone that follows a delete, for compaction's sake
         return
-    try:
-        envelope = _ENVELOPE.decode(value)
-    except _NOT_JSON as error:
-        raise InvalidInput(str(error)) from error
+    envelope = _parsed(_ENVELOPE, value)
     envelope = envelope.payload or envelope
     op, old, new = envelope.op, envelope.before, envelope.after
     if op not in ("r", "c", "u", "d"):
@@ -111,6 +108,15 @@ def _arrow_rows(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> No
         except InvalidInput as error:
             raise InvalidRow(number, str(error)) from error
     out.extend(decode(own.take(own.length()), out.schema))
+
+
+def _parsed(decoder: "msgspec.json.Decoder[T]", value: bytes | None) -> T:
+    if value and len(value) > MAX_JSON_BYTES:
+        raise InvalidInput(f"it has {len(value):,} bytes, and the limit is {MAX_JSON_BYTES:,}")
+    try:
+        return decoder.decode(value or b"null")
+    except _NOT_JSON as error:
+        raise InvalidInput(str(error)) from error
 
 
 def _as_rows(table: pa.Table) -> list[Row]:

@@ -8,13 +8,14 @@ tables are read at one moment, and must add up to that sum and the changes in th
 import logging
 from typing import NamedTuple
 
+from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
 from graphtide.connectors.postgres.memo import SUMS, memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_text
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot
 from graphtide.connectors.postgres.tables import Table, read_rows, reading
-from graphtide.connectors.streams import SMALL_BATCH_ROWS, SourceError, Stream
+from graphtide.connectors.streams import SourceError, Stream
 from graphtide.log.messages import checksum
 
 logger = logging.getLogger(__name__)

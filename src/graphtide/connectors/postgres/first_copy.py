@@ -16,13 +16,13 @@ from typing import Any
 
 from psycopg import sql
 
+from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.memo import SUMS, memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.tables import Table, check_published, publish, read_rows, reading
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import (
-    SMALL_BATCH_ROWS,
     BadRecord,
     Destination,
     SourceError,

@@ -1,0 +1,140 @@
+"""What `ingest` makes of a file, before anything is sent."""
+
+import json
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from graphtide import InvalidInput
+from graphtide.connectors import files
+from graphtide.connectors.files import bounded_memory, open_input
+from graphtide.protocol.schema import EdgeType, Schema, VertexType
+from graphtide.protocol.updates import Batch
+from tests.protocol.schemas import RATES, TYPED
+
+PLAIN = Schema(2)
+ONE_TYPE = Schema(
+    2,
+    vertex_types=(VertexType("user", 2, 2), VertexType("movie", 2, 2)),
+    edge_types=(EdgeType(*RATES, reverse="rev_rates"),),
+)
+FORMS = ["parquet", "jsonl"]
+
+
+def write(path: Path, *rows: dict, **options: object) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if path.suffix == ".parquet":
+        pq.write_table(pa.Table.from_pylist(list(rows)), path, **options)
+    else:
+        path.write_text("\n".join(map(json.dumps, rows)))
+    return path
+
+
+def read(path: Path, schema: Schema = PLAIN) -> Batch:
+    with open_input(path) as source:
+        while not source.is_ended:
+            rows = source.fill(10**9)
+        return source.peek(rows, schema)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize(
+    ("folder", "schema", "complaint"),
+    [
+        ("movie__rev_rates__user", ONE_TYPE, "other edges reversed"),
+        ("movie__rev_rates__user/day=1", ONE_TYPE, "other edges reversed"),
+        ("user__hates__movie", ONE_TYPE, "are user__rates__movie"),
+        ("hates", ONE_TYPE, "are user__rates__movie"),
+        ("user__rates__movie", PLAIN, "has none"),
+    ],
+)
+def test_the_folder_of_another_type_is_refused(
+    tmp_path: Path, form: str, folder: str, schema: Schema, complaint: str
+) -> None:
+    with pytest.raises(InvalidInput, match=complaint):
+        read(write(tmp_path / "edges" / folder / f"0.{form}", {"src": 1, "dst": 2}), schema)
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_folder_gives_its_type_only_to_rows_that_name_none(tmp_path: Path, form: str) -> None:
+    edge = {"src": 1, "dst": 2, "attributes": 1.0}
+    bare = write(tmp_path / f"edges/user__rates__movie/0.{form}", edge)
+    named = write(tmp_path / f"edges/monday/0.{form}", edge | {"kind": "rates"})
+    assert read(bare, TYPED).kind.tolist() == read(named, TYPED).kind.tolist() == [1]
+    assert len(read(write(tmp_path / f"edges/monday/1.{form}", {"src": 1, "dst": 2})).op) == 1
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_the_features_of_an_edge_are_not_dropped(tmp_path: Path, form: str) -> None:
+    with pytest.raises(InvalidInput, match="features"):
+        read(write(tmp_path / f"0.{form}", {"src": 1, "dst": 2, "features": [1.0, 2.0]}))
+
+
+def test_a_damaged_page_is_refused(tmp_path: Path) -> None:
+    dst = 0x1122334455667788
+    path = write(tmp_path / "0.parquet", {"src": 1, "dst": dst}, write_page_checksum=True)
+    old, new = (each.to_bytes(8, "little") for each in (dst, dst ^ 1))
+    path.write_bytes(path.read_bytes().replace(old, new, 1))
+    with pytest.raises(InvalidInput, match="checksum"):
+        read(path)
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+@pytest.mark.parametrize("sizes", [(3, 3), (3, 3000), (3000, 3)])
+def test_files_that_were_joined_are_refused(
+    tmp_path: Path, sizes: tuple[int, int], has_index: bool
+) -> None:
+    path, joined = tmp_path / "0.parquet", b""
+    for src, size in enumerate(sizes):
+        edges = ({"src": src, "dst": dst} for dst in range(size))
+        assert len(read(write(path, *edges, write_page_index=has_index)).op) == size
+        joined += path.read_bytes()
+    path.write_bytes(joined)
+    with pytest.raises(InvalidInput, match="several Parquet files"):
+        read(path)
+
+
+def test_two_columns_of_one_name_are_refused(tmp_path: Path) -> None:
+    pq.write_table(pa.table([[1], [2], [3]], ["src", "dst", "dst"]), path := tmp_path / "0.parquet")
+    with pytest.raises(InvalidInput, match="two columns"):
+        read(path)
+
+
+def test_long_lines_are_held_only_a_few_at_a_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(files, "FILL_S", 60)
+    (path := tmp_path / "0.jsonl").write_bytes((b" " * 1_000_000 + b"\n") * 40)
+    with open_input(path) as source:
+        assert source.fill(40) < 20
+
+
+def test_a_row_that_the_footer_shows_to_be_huge_is_not_read(tmp_path: Path) -> None:
+    features = pa.ListArray.from_arrays([0, 10**7], np.zeros(10**7, np.int8))
+    pq.write_table(pa.table({"id": [1], "features": features}), path := tmp_path / "0.parquet")
+    with pytest.raises(InvalidInput, match="would take more"):
+        read(path)
+
+
+def read_in_little_memory(path: Path) -> None:
+    pa.set_memory_pool(pa.system_memory_pool())  # the default reserves gigabytes of addresses
+    files.MAX_GROWTH_BYTES = 200_000_000
+    with bounded_memory():
+        read(path)
+
+
+def test_a_small_file_that_stands_for_much_more_meets_a_cap(tmp_path: Path) -> None:
+    """It is 800 MB, so that a lack of the cap does no harm."""
+    op = pa.DictionaryArray.from_arrays(np.zeros(4000, np.int32), ["x" * 200_000])
+    table = pa.table({"op": op, "src": range(4000)})
+    pq.write_table(table, path := tmp_path / "0.parquet", store_schema=False, compression="zstd")
+    with (
+        ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool,
+        pytest.raises(InvalidInput, match=r"cannot read .*alloc"),
+    ):
+        pool.submit(read_in_little_memory, path).result()
