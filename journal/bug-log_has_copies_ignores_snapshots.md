@@ -5,7 +5,7 @@
 
 **Cause.** A new disk gets the log in seconds and the snapshots in minutes. Both signals looked only at the log.
 
-**Fix.** Both ask `snapshots/copies.py`, as `status` and `resize` do. `log_has_copies` needs all three copies of each snapshot that a log
+**Fix.** Both ask `snapshots/copies.py`, as `status`, `resize` and the gateway's status page do. `log_has_copies` needs all three copies of each snapshot that a log
 node keeps. A node is ready once it has its own copies, and every snapshot would survive the loss of a machine. No answer from the registry
 counts as no.
 

@@ -15,6 +15,7 @@ from graphtide.log.health import DiskSpace
 from graphtide.metadata.topology import Design, Topology
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.worker.phases import PhaseTime, WindowTime
+from graphtide.snapshots.copies import SnapshotStatus
 from tests.gateway.samples import healthy_sample
 from tests.protocol.schemas import MOVIE, RATES, TYPED
 
@@ -91,6 +92,15 @@ def test_a_silent_relay_is_counted_but_is_no_problem() -> None:
     assert (found["relays", "answering"], found["relays", "silent"]) == (1, 1)
     assert found["relay_pause_seconds",] == 0.012
     assert (seen.relays.silent, seen.problems) == (["app/1"], [])
+
+
+@pytest.mark.parametrize(
+    "snapshot", [SnapshotStatus(9, 2, ("a", "b", "c"), ("c",)), SnapshotStatus(9, 0, ()), None]
+)
+def test_a_snapshot_that_lacks_a_copy_is_a_problem(snapshot: SnapshotStatus | None) -> None:
+    sample = replace(healthy_sample(2, 1, 10.0), snapshots=[SnapshotStatus(9, None, ()), snapshot])
+    [problem] = overview(sample, None).problems
+    assert "snapshot" in problem
 
 
 def test_a_low_disk_shows_in_the_metrics_and_is_a_problem() -> None:

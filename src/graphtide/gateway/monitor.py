@@ -23,6 +23,7 @@ from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.store.status import StoreStatus, gather_store_status
 from graphtide.node.worker.status import WorkerStatus, gather_status
 from graphtide.protocol.schema import Schema
+from graphtide.snapshots.copies import SnapshotStatus, survey_snapshots
 
 ANSWER_TIMEOUT_S = 1.0
 ANSWERS_PER_S = 250
@@ -43,6 +44,7 @@ class Sample:
     health: HealthReport = field(default_factory=HealthReport)
     schema: Schema | None = None
     skipped: tuple[int, ...] = ()
+    snapshots: list[SnapshotStatus | None] = field(default_factory=list)  # by partition
 
 
 class Monitor:
@@ -61,6 +63,13 @@ class Monitor:
         description = await if_answered(wait_for_description(Registry(self._log)))
         return description.schema if description else None
 
+    async def _snapshots(self) -> list[SnapshotStatus | None]:
+        async def survey() -> list[SnapshotStatus | None]:
+            layout = (await read_topology(Registry(self._log))).serving[0].layout
+            return await survey_snapshots(self._log, layout, ANSWER_TIMEOUT_S)
+
+        return await if_answered(survey(), 2 * ANSWER_TIMEOUT_S) or [None]
+
     async def _take_sample(self) -> tuple[Sample, Sample | None]:
         log, last, taken_s = self._log, self._last, time.monotonic()
         answers = asyncio.gather(
@@ -76,8 +85,13 @@ class Monitor:
             health,
             schema,
             skipped,
+            snapshots,
         ) = await asyncio.gather(
-            answers, gather_reports(log), self._schema(), if_answered(read_skipped(Registry(log)))
+            answers,
+            gather_reports(log),
+            self._schema(),
+            if_answered(read_skipped(Registry(log))),
+            self._snapshots(),
         )
         topology = topology or (last.topology if last else Topology())
         self._last = Sample(
@@ -91,6 +105,7 @@ class Monitor:
             health,
             schema,
             skipped or (),
+            snapshots,
         )
         self._shared.interval_s = max(ANSWER_TIMEOUT_S, len(workers) / ANSWERS_PER_S)
         return self._last, last if last and taken_s - last.taken_s < RATES_OVER_AT_MOST_S else None

@@ -261,6 +261,8 @@ def _problems(
             for state in ("silent", "starting", "stale")
             if state in states
         ]
+    if not all(each and each.is_whole() for each in sample.snapshots):
+        problems.append("not every snapshot is known to have all its copies")
     if leaderless := [name for name, health in sample.streams.items() if health is None]:
         problems.append(f"no leader answers for {', '.join(leaderless)}")
     return problems + [
