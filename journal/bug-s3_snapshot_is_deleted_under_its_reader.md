@@ -4,11 +4,13 @@
 back only when the writes stopped.
 
 **Cause.** A save deleted the snapshot before it at once, and a reader asks for four parts at a time. A part that took over 20 s also
-failed, however steadily it came.
+failed, however steadily it came. With stores, a download that broke off began again, by when its snapshot was gone.
 
 **Fix.** A worker asks who is fetching before it deletes, and spares what they name. That covers recoveries, resizes and backups. A request
-to the bucket now fails after 20 s of silence, and not after 20 s in all.
+to the bucket now fails after 20 s of silence, and not after 20 s in all. A download from a store goes on from where it broke off, and the
+store keeps that copy for 30 s.
 
-**Test.** `tests/snapshots/test_snapshots.py` saves twice in the middle of a download.
+**Test.** `tests/snapshots/test_snapshots.py` saves twice in the middle of a download from S3, and once during one from a store, which it
+then breaks.
 
 **Cost.** A save to S3 waits 1 s for answers, before and after its upload. A snapshot that was spared stays until the next save.

@@ -176,6 +176,33 @@ def test_a_large_snapshot_comes_in_ranges(rig, partition, monkeypatch):
     assert [call.args[1].verb for call in ask.call_args_list].count("get") == 3
 
 
+def test_a_download_that_breaks_off_goes_on_though_a_later_snapshot_was_saved(
+    rig, partition, monkeypatch
+):
+    big, ask, has_broken = random_image(1, entries=3_000_000), wire.ask, []
+
+    def holders_of(blob):
+        return sum((folder / blob.name).exists() for folder in rig.stores.folders)
+
+    def ask_over_a_link_that_breaks_once(address, request, patience_s):
+        connection = ask(address, request, patience_s)
+        if request.verb != "get" or has_broken:
+            return connection
+        has_broken.append(True)
+        with connection:
+            first_bytes = connection.recv(1000)
+            assert rig.save(partition, 2)
+            eventually(lambda: holders_of(request.blob) <= 1)
+        near, far = socket.socketpair()
+        with far:
+            far.sendall(first_bytes)
+        return near
+
+    assert rig.run(lambda snapshots, _: snapshots.save(partition, big))
+    monkeypatch.setattr(wire, "ask", ask_over_a_link_that_breaks_once)
+    assert same(rig.run(lambda snapshots, _: snapshots.fetch(partition)), big)
+
+
 def test_replicas_save_one_partition_while_others_load_it(rig, partition):
     async def scenario(snapshots, _):
         async def replica(positions):

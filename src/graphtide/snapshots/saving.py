@@ -159,7 +159,7 @@ class Snapshots:
         return Snapshot(image.position, blob, stores, self.partitioner.fingerprint)
 
     async def _sweep(self, partition: int, manifest: Manifest) -> None:
-        """A store's reader has its file open, but a bucket's asks for one part after another."""
+        """A store knows who is reading from it, but a bucket has to be told what to spare."""
         under, held = (self.layout.number, partition), set[str]()
         has_had_others = manifest.next_upload_id > 1
         if has_had_others and manifest.saved and not manifest.saved.stores:

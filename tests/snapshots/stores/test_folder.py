@@ -1,4 +1,5 @@
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,6 +14,19 @@ def test_an_upload_counts_only_until_it_breaks_off(tmp_path):
         assert folder.upload_bytes == 5000
         raise TimeoutError
     assert folder.upload_bytes == 0
+
+
+def test_a_copy_is_lent_during_its_download_and_for_a_while_after_one_that_breaks_off(
+    tmp_path, monkeypatch
+):
+    folder, (whole, broken) = Folder(tmp_path, 0), (Blob(0, 0, n, 1, 0) for n in range(2))
+    with suppress(ConnectionError), folder.lending(broken):
+        raise ConnectionError
+    with folder.lending(whole):
+        assert folder.lent() == {whole, broken}
+    assert folder.lent() == {broken}
+    monkeypatch.setattr(folder_module, "time", SimpleNamespace(monotonic=lambda: 1e12))
+    assert not folder.lent()
 
 
 @pytest.fixture

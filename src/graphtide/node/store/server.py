@@ -69,7 +69,8 @@ class StoreServer:
             if request.verb == "get":
                 size_bytes = request.blob.size_bytes
                 end = size_bytes if request.end is None else min(request.end, size_bytes)
-                _send_range(connection, file, request.start, end)
+                with self._folder.lending(request.blob):
+                    _send_range(connection, file, request.start, end)
 
 
 def _send_range(connection: socket.socket, file: BinaryIO, start: int, end: int) -> None:

@@ -101,13 +101,14 @@ class Upkeep:
         identity = identity_in(found[DESCRIPTION_KEY].value) if DESCRIPTION_KEY in found else ""
         topology = as_topology(found.get(TOPOLOGY_KEY))
         layouts = {layout.number: layout for layout in topology.without("retiring").layouts}
-        held: list[Snapshot] = []
+        held, lent = list[Snapshot](), self._folder.lent()
         for blob, key in keys.items():
             if blob.cluster != identity:  # it may be all that is left of a cluster that was here
                 continue
             manifest = as_manifest(found.get(key))
             if topology.has_dropped(blob.layout) or manifest.is_garbage(blob):
-                await asyncio.to_thread(self._folder.delete, blob)
+                if blob not in lent:
+                    await asyncio.to_thread(self._folder.delete, blob)
             elif manifest.saved and manifest.saved.blob == blob and blob.layout in layouts:
                 held.append(manifest.saved)
         self._held, self._layouts, self._retired = held, layouts, as_retired(found.get(RETIRED_KEY))

@@ -2,7 +2,8 @@
 
 A blob is sent to three stores at once, and is safe when two have fsynced it. Nobody waits long
 for the third: the others will send it what it missed. A blob is read from whichever of its stores
-first says that it has it, and from the next if that copy turns out to be bad.
+first says that it has it, and from the next if that copy turns out to be bad. A download that
+breaks off goes on from where it was, if it had got anywhere.
 """
 
 import asyncio
@@ -198,9 +199,10 @@ def _download(store: Store, request: Request) -> memoryview:
     bounds = [len(content) * each // count for each in range(count + 1)]
 
     def receive(start: int, end: int) -> None:
-        ranged = replace(request, start=start, end=end)
-        with wire.ask(store.address, ranged, _ASK_PATIENCE_S) as connection:
-            wire.receive_into(connection, content[start:end])
+        while start < end:
+            ranged = replace(request, start=start, end=end)
+            with wire.ask(store.address, ranged, _ASK_PATIENCE_S) as connection:
+                start += wire.receive_until_broken(connection, content[start:end])
 
     with _talking_to(store), ThreadPoolExecutor(count, thread_name_prefix="store") as threads:
         list(threads.map(receive, bounds[:-1], bounds[1:]))

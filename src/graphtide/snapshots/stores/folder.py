@@ -7,6 +7,7 @@ Deleting a file does not disturb a reader that has it open. Methods block; any t
 
 import errno
 import fcntl
+import math
 import os
 import shutil
 import threading
@@ -27,6 +28,7 @@ _SYNC_BYTES = 4 << 20  # at most this much for each upload can stand in front of
 _FREE_BYTES = 16 << 20  # at a time, of a deleted copy
 _REST_PER_FREEING = 3.0  # times as long as it took
 _MAX_REST_S = 0.25  # a sync that took longer was probably interrupted by a pause
+_RESUME_WITHIN_S = 30.0
 
 Fill = Callable[[memoryview], None]
 """Fills a buffer with the next bytes of a blob."""
@@ -51,6 +53,7 @@ class Folder:
         self._path = path
         self._reserve_bytes = reserve_bytes
         self._verified: dict[Blob, _Stamp] = {}  # written, or read in full, since it was opened
+        self._loans: dict[tuple[Blob, object], float] = {}  # one for each download, and its end
         self._allocating = threading.Lock()
         self._turn_at_disk = threading.Lock()
         path.mkdir(parents=True, exist_ok=True)
@@ -86,6 +89,26 @@ class Folder:
                 raise StorageError(f"the copy of {blob.name} has the wrong size")
             on_failure.pop_all()
         return file
+
+    @contextmanager
+    def lending(self, blob: Blob) -> Iterator[None]:
+        """Mark the copy as being downloaded, and for a while longer if that breaks off."""
+        loan, until_s = (blob, object()), 0.0
+        self._loans[loan] = math.inf
+        try:
+            yield
+        except OSError:
+            until_s = time.monotonic() + _RESUME_WITHIN_S
+            raise
+        finally:
+            self._loans[loan] = until_s
+
+    def lent(self) -> set[Blob]:
+        """The copies that a reader may come back for. Only one thread may ask."""
+        for loan, until_s in self._loans.copy().items():
+            if until_s < time.monotonic():
+                del self._loans[loan]
+        return {blob for blob, _ in self._loans.copy()}
 
     def verified(self) -> frozenset[Blob]:
         """The copies that have matched their checksums since the folder was opened.

@@ -12,6 +12,7 @@ import math
 import socket
 import struct
 import time
+from contextlib import suppress
 from typing import Literal, TypeVar
 
 import msgspec
@@ -89,6 +90,16 @@ def receive_into(
         buffer = buffer[received:]
         if buffer and time.monotonic() > deadline_s:
             raise TimeoutError("the bytes came too slowly")
+
+
+def receive_until_broken(connection: socket.socket, buffer: memoryview) -> int:
+    """Fill as much of the buffer as comes, and say how much. Raises only if nothing does."""
+    receive_into(connection, buffer[:1])
+    filled = 1
+    with suppress(OSError):
+        while filled < len(buffer) and (received := connection.recv_into(buffer[filled:])):
+            filled += received
+    return filled
 
 
 def expect_consent(connection: socket.socket) -> None:
