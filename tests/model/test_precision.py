@@ -6,7 +6,7 @@ import pytest
 from graphtide import Op, Updates
 from graphtide.model.files import load_model, save_chain, save_program, stand_in
 from graphtide.model.program import Linear
-from graphtide.model.steps import Aggregate, Chain, Normalize, Smooth
+from graphtide.model.steps import Aggregate, Chain, Normalize, Relu, Smooth
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.checkers.oracle import Oracle
@@ -101,6 +101,18 @@ def test_a_sum_is_only_as_coarse_as_the_unluckiest_weights_can_bear(gain):
     assert len(scales) == 1 + (gain > 2**19)
     error = largest_error(steps, np.full((2, 4), 0.499 / scales[0]), [0], [1])
     assert 0.49 * gain / scales[0] <= error < 0.5e-5
+
+
+def test_rows_on_the_coarse_step_leave_the_sums_only_the_rest_of_the_tolerance():
+    steps = [layer("mean", 14_400 * SAME, NONE), Relu(), layer("mean", 9.49 * SAME, NONE)]
+    first, _ = load_model(save_chain(Chain(4, "both", steps))).layers
+    # Of many features, those whose three roundings add up to the most.
+    x = np.linspace(3e-5, 5.5e-5, 1_000_000).astype(np.float32).astype(np.float64)
+    scale, step = first.aggregation.scales[0], first.update.output_step
+    hidden = np.round(np.round(x * scale) / scale * 14_400 / step) * step
+    errors = (9.49 * hidden).astype(np.float32) - 9.49 * 14_400 * x
+    features = x[np.argsort(-np.abs(errors))[:400]].reshape(-1, 4)
+    assert 0.9e-5 < largest_error(steps, features, *[np.arange(100)] * 2) < 1e-5
 
 
 @pytest.mark.parametrize("width", [16, 64, 128])

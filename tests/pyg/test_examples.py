@@ -70,14 +70,15 @@ def test_the_saved_graph_gives_the_models_own_output_self_loops_included(name, t
 
 @pytest.mark.parametrize("pair", [[(0, 1)], [(0, 1), (1, 0)]])
 def test_gcn_gets_the_last_weight_of_a_vertexs_self_loops_as_in_pyg(pair, tmp_path):
-    edges, weights = [(1, 1), (1, 1), (1, 1), *pair], [5, 1, 2, *[1.0] * len(pair)]
-    model, example = (
-        nn.GCNConv(3, 2),
-        (torch.randn(2, 3), torch.tensor(edges).T, torch.tensor(weights)),
-    )
+    model, x = nn.GCNConv(3, 2), torch.randn(2, 3)
+    edges = torch.tensor([(1, 1), (1, 1), (1, 1), *pair]).T
+    with pytest.raises(graphtide.InvalidInput, match=r"vertex 1 .* sort the edges by weight"):
+        graphtide.export(model, "model", (x, edges, torch.tensor([5, 1, 2, *[1.0] * len(pair)])))
+    example = x, edges, torch.tensor([2, 1, 5, *[1.0] * len(pair)])
     graphtide.export(model, "model", example)
     graphtide.save_graph(example, "graph")
     np.testing.assert_allclose(loaded(np.arange(2), tmp_path), model(*example).detach(), atol=1e-5)
+    assert sorted(np.ravel(pq.read_table("graph/edges")["attributes"].to_pylist())) == [1, 1, 2, 5]
 
 
 def test_pairs_whose_weights_differ_are_directed():

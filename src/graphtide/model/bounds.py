@@ -193,7 +193,7 @@ class Bounds:
     def _rounding(self, gather: Node) -> Bound:
         if not isinstance(gather, Aggregate):
             return Bound(1.0)
-        if gather.input is None and gather.aggregator == "sum":
+        if gather.input is None and gather.aggregator in ("sum", "max"):
             return Bound(0.0)
         if gather.aggregator != "sum":
             return Bound(1.0)
@@ -283,6 +283,8 @@ class Bounds:
             case Aggregate(_, None, "sum", message):
                 grain = 1.0 if message == "one" else _LEAST_FLOAT32
                 return Span(0.0, MOST_ARCS * self.largest_message(node), grain)
+            case Aggregate(_, None, "max", "weight"):
+                return Span(0.0, self._limit, _LEAST_FLOAT32)
         size = self.largest_message(node)
         if isinstance(node, Attend):
             return Span(-size, size)

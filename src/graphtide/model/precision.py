@@ -12,9 +12,9 @@ import numpy as np
 
 from graphtide.model.aggregation import LIMB
 from graphtide.model.bounds import Bounds, row_sums
-from graphtide.model.program import Aggregate, Attend, Features, Value
+from graphtide.model.program import Aggregate, Attend, Combine, Features, Value
 from graphtide.model.scheduling import Stage
-from graphtide.model.simplifying import Affine, Gather, Graph, inputs_of
+from graphtide.model.simplifying import Affine, Gather, Graph, Node, inputs_of
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 
@@ -57,7 +57,9 @@ def choose_precision(graph: Graph, stages: Sequence[Stage], limit: float) -> lis
         bounds = Bounds(graph, limit)
         are_float32, gain = _choose_float32(graph, bounds, stages)
         step = _COARSE_STEP if 2 * gain <= _FLOAT32_GAIN else _FINE_STEP
-        allowed = (_FIXED_POINT_ERROR + (_FLOAT32_GAIN - gain) * _FINE_STEP / 2) / len(stages)
+        allowed = (_FIXED_POINT_ERROR + (_FLOAT32_GAIN * _FINE_STEP - gain * step) / 2) / len(
+            stages
+        )
         return [
             _precision(graph, bounds, stage, allowed, is_float32)._replace(
                 step=step if number and is_float32 else 0.0
@@ -113,14 +115,15 @@ def _relative_sizes(graph: Graph, bounds: Bounds) -> list[float]:
     """Each value's largest size, over the magnitude that the tolerance is in proportion to.
 
     That covers features, messages and their aggregates. But a message that is a linear map may have
-    been moved before its aggregate, so the model as it was trained may never compute it.
+    been moved before its aggregate, and a product may be one term of a message that was multiplied
+    out. The model as it was trained may never compute those.
     """
     sizes: list[float] = []
     messages = {
         node.input
         for node in graph.nodes
         if isinstance(node, Aggregate) and node.input is not None and node.message == "row"
-        if not isinstance(graph.nodes[node.input], Affine)
+        if not _may_be_a_term(graph.nodes[node.input])
     }
     for value, node in enumerate(graph.nodes):
         size = bounds.spans[value].size / _PLAIN_SIZE
@@ -135,6 +138,10 @@ def _relative_sizes(graph: Graph, bounds: Bounds) -> list[float]:
             size = min(size, float(totals.max()))
         sizes.append(size)
     return sizes
+
+
+def _may_be_a_term(node: Node) -> bool:
+    return isinstance(node, Affine) or (isinstance(node, Combine) and node.function == "multiply")
 
 
 def _precision(

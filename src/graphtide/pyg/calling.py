@@ -2,10 +2,11 @@
 
 import copy
 import inspect
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from operator import attrgetter
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
@@ -15,7 +16,8 @@ from torch_geometric.data import Data, HeteroData
 
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS
-from graphtide.pyg.example import ATTRIBUTES
+from graphtide.pyg.borrowing import tensors_of
+from graphtide.pyg.example import ATTRIBUTES, Example, Slot
 from graphtide.pyg.tracing.symbols import leaves
 
 _ALIASES = {
@@ -25,6 +27,10 @@ _ALIASES = {
     "edge_attr": ("edge_weight",),
 }
 _OF_GRAPHS = ("x", "edge_index", "adj_t", "edge_type", "edge_label_index", *ATTRIBUTES)
+_OF_EDGES = ("edge_index", "adj_t")
+_PARALLEL = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
+_OF_TRAINING = ("batch", "ptr", "y", "train_mask", "val_mask", "valid_mask", "test_mask")
+_OF_SIZES = ("batch_size", "num_nodes", "num_sampled_")
 
 
 def not_served(name: str) -> str:
@@ -36,31 +42,59 @@ def not_served(name: str) -> str:
 
 
 def for_inference(model: torch.nn.Module, data: object) -> torch.nn.Module:
-    """A copy in float64 and eval mode, which has forgotten the graph that it was trained on.
-
-    If it refers to the example's `data`, it still does.
-    """
-    kept = (each for module in model.modules() for each in leaves(vars(module)))
+    """A float64 copy of a borrowed model. If it refers to the example's `data`, it still does."""
+    inner = without_compiler(model)
     # Torch refuses to copy what a model has kept of its results in training.
-    copies = {id(x): x.detach().clone() for x in kept if isinstance(x, Tensor) and not x.is_leaf}
-    caches = {id(vars(each)[name]): None for each in model.modules() for name in _caches(each)}
-    model = copy.deepcopy(model, {**copies, **caches, id(data): data}).cpu().double().eval()
-    for module in model.modules():
-        if isinstance(module, nn.MessagePassing) and hasattr(module, "cached"):
-            module.cached = False
+    copies: Any = {id(x): x.detach().clone() for x in tensors_of(inner) if not x.is_leaf}
+    copies[id(data)] = data
+    copied = copy.deepcopy(inner, copies).cpu().double().eval()
+    for module in inner.modules():
+        if isinstance(module, torch.fx.GraphModule) and id(module) in copies:  # from to_hetero
+            _give_hooks(module, copies[id(module)])
+    if inner is not model:
+        _give_hooks(model, copied)
+    for module in copied.modules():
         for name, each in vars(module).items():
             if isinstance(each, Tensor) and each.is_floating_point():
                 vars(module)[name] = each.cpu().double()
-    return model
+    return copied
 
 
-def forget_graph(module: torch.nn.Module) -> None:
-    vars(module).update(dict.fromkeys(_caches(module)))
+def _give_hooks(owner: torch.nn.Module, copied: torch.nn.Module) -> None:
+    """Those that the copy has lost. They go around any that it has."""
+    for key, hook in reversed(owner._forward_pre_hooks.items()):
+        if key not in copied._forward_pre_hooks:
+            with_kwargs = key in owner._forward_pre_hooks_with_kwargs
+            copied.register_forward_pre_hook(hook, prepend=True, with_kwargs=with_kwargs)
+    for key, hook in owner._forward_hooks.items():
+        if key not in copied._forward_hooks:
+            copied.register_forward_hook(hook, with_kwargs=key in owner._forward_hooks_with_kwargs)
 
 
-def _caches(module: torch.nn.Module) -> list[str]:
-    is_convolution = isinstance(module, nn.MessagePassing)
-    return [name for name in vars(module) if is_convolution and name.startswith("_cached")]
+def without_compiler(model: torch.nn.Module) -> torch.nn.Module:
+    """The model within torch.compile's wrapper, if it has one."""
+    return getattr(model, "_orig_mod", model)
+
+
+def uncompiled() -> AbstractContextManager[object]:
+    """Within it, torch.compile does nothing. It would take minutes, and needs a compiler."""
+    can_be_told = hasattr(torch.compiler, "set_stance")  # since torch 2.6
+    return torch.compiler.set_stance("force_eager") if can_be_told else nullcontext()
+
+
+def dtype_of(model: torch.nn.Module) -> torch.dtype:
+    """That of its weights."""
+    dtypes = (each.dtype for each in model.parameters() if each.is_floating_point())
+    return next(dtypes, torch.float32)
+
+
+def moved(tensors: Mapping[Slot, Tensor], model: torch.nn.Module) -> dict[Slot, Tensor]:
+    """On the model's device, and floats in its dtype."""
+    device = next((each.device for each in model.parameters()), "cpu")
+    return {
+        slot: x.to(device, dtype_of(model) if x.is_floating_point() else None)
+        for slot, x in tensors.items()
+    }
 
 
 def lazy_weights(model: torch.nn.Module) -> int:
@@ -113,6 +147,7 @@ class Method:
     """What computes a model's embeddings. Unless it is named, that is the model itself."""
 
     def __init__(self, model: torch.nn.Module, name: str | None) -> None:
+        called, model = model, without_compiler(model)
         if name is None:
             has_forward = type(model).forward is not torch.nn.Module.forward
             others = [
@@ -122,12 +157,11 @@ class Method:
             name = others[0] if is_other else "__call__"
         self.name, self._model = name, model
         try:
-            self._function = model if name in ("__call__", "forward") else attrgetter(name)(model)
+            self._function = called if name in ("__call__", "forward") else attrgetter(name)(model)
         except (AttributeError, TypeError) as error:
             raise InvalidInput(f"the model has no method {name!r}") from error
-        self._signed = (
-            model.encoder if isinstance(model, nn.GAE) and name == "encode" else self._function
-        )
+        is_encoder = isinstance(model, nn.GAE) and name == "encode"
+        self._signed = _wrapped_by(model.encoder if is_encoder else self._function)
         self.parameters = _parameters(self._signed)
 
     @property
@@ -171,7 +205,7 @@ class Method:
             fixed, arguments = fixed[1:], [data]
         else:
             arguments = [] if fixed else [self._fetch(data, name) for name in ("x", "edge_index")]
-        keywords = {}
+        given = {}
         for place, parameter in enumerate(fixed, len(arguments)):
             name, is_required = parameter.name, parameter.default is parameter.empty
             is_wanted = is_required or is_invented or name.removesuffix("_dict") in _OF_GRAPHS
@@ -181,14 +215,16 @@ class Method:
             if value is None and is_required and name not in omit:
                 value = self._guess(data, name, None if arguments else place, is_invented)
             if value is not None or is_required:
-                keywords[name] = value
+                given[name] = value
         for parameter in filter(_is_variadic, self.parameters):
             if is_invented and parameter.name not in omit and self._can_use_weights():
                 raise InvalidInput(f"cannot export the model: {not_served(parameter.name)}")
-        takes_args = any(each.kind == each.VAR_POSITIONAL for each in self.parameters)
-        if takes_args or isinstance(self._signed, nn.Sequential):
-            return partial(self._function, *arguments, *keywords.values())
-        return partial(self._function, *arguments, **keywords)
+        # Hooks and wrappers see only what is passed by position.
+        positional = [each for each in fixed if each.kind != each.KEYWORD_ONLY]
+        while positional and positional[-1].name not in given:
+            positional.pop()
+        arguments += [given.pop(each.name, each.default) for each in positional]
+        return partial(self._function, *arguments, **given)
 
     def _takes_data(self, fixed: list[inspect.Parameter]) -> bool:
         required = [each for each in fixed if each.default is each.empty]
@@ -199,8 +235,8 @@ class Method:
     def _fetch(self, data: Data | HeteroData, parameter: str) -> Any:
         name = parameter.removesuffix("_dict")
         for each in (name, *(x for x in _ALIASES.get(name, ()) if x not in self.names)):
-            if isinstance(data, Data) and each in data:
-                return data[each]
+            if each in (store := data if isinstance(data, Data) else data._global_store):
+                return store[each]
             if isinstance(data, HeteroData) and (by_type := data.collect(each, allow_empty=True)):
                 is_single = "label" in parameter and name == parameter and len(by_type) == 1
                 return next(iter(by_type.values())) if is_single else by_type
@@ -236,6 +272,47 @@ class Method:
         return any(each.name in ATTRIBUTES for conv in convolutions for each in _parameters(conv))
 
 
+class Invocation(NamedTuple):
+    """How a model, or its copy, is called with tensors of the example's form."""
+
+    example: Example
+    method: str
+    output: int | str | None
+    omit: Collection[str]
+    is_invented: bool  # the example
+
+    def of(
+        self, model: torch.nn.Module, tensors: Any, counts: Any, offered: Mapping[str, Tensor] = {}
+    ) -> Callable[[], object]:
+        """`offered` is what the example lacks and the model might take."""
+        method, arguments = Method(model, self.method), self.example.arguments(tensors, counts)
+        if self.example.is_call:
+            return method.with_arguments(arguments)
+        if not method.parameters:
+            return method.with_global(self.example.data, arguments[0])
+        for name, tensor in offered.items():
+            arguments[0][name] = tensor
+        return method.with_data(arguments[0], self.omit, self.is_invented)
+
+    def chosen(self, result: Any) -> object:
+        try:
+            return result if self.output is None else result[self.output]
+        except (LookupError, TypeError) as error:
+            raise InvalidInput(f"the model's result has no output={self.output!r}") from error
+
+
+def _wrapped_by(function: Any) -> Any:
+    """What a module such as DataParallel hands its *args to, or else the function itself."""
+    function = without_compiler(function)
+    parameters = _parameters(function)
+    if isinstance(function, torch.nn.Module) and parameters and all(map(_is_variadic, parameters)):
+        children = [_wrapped_by(each) for each in function.children()]
+        names = [{p.name.removesuffix("_dict") for p in _parameters(each)} for each in children]
+        of_graphs = (x for x, its in zip(children, names, strict=True) if its & {*_OF_EDGES})
+        return children[0] if isinstance(function, _PARALLEL) else next(of_graphs, function)
+    return function
+
+
 def _parameters(function: Any) -> list[inspect.Parameter]:
     if isinstance(function, nn.Sequential):  # whose forward takes *args
         kind = inspect.Parameter.POSITIONAL_OR_KEYWORD
@@ -244,13 +321,10 @@ def _parameters(function: Any) -> list[inspect.Parameter]:
 
 
 def _may_matter(name: str, value: object) -> bool:
-    """Floats may be weights, and integers may be looked up in a table. Neither must be lost."""
-    is_for_training = name.removesuffix("_dict") in ("batch", "ptr", "y") or "label" in name
-    return any(
-        each.is_floating_point() or not (is_for_training or each.dtype == torch.bool)
-        for each in leaves(value)
-        if isinstance(each, Tensor)
-    )
+    """Whatever the example has under a parameter's name does, unless it is only for training."""
+    if name.removesuffix("_dict") in _OF_TRAINING or "label" in name or name.startswith(_OF_SIZES):
+        return any(isinstance(each, Tensor) and each.is_floating_point() for each in leaves(value))
+    return True
 
 
 def _is_variadic(parameter: inspect.Parameter) -> bool:

@@ -142,12 +142,9 @@ class Directions:
                 return way if way.way == "both" else Direction(base, "reverse")
             chosen = chosen and "forward"
         src, dst = example.ends_of(edge_type)
-        has_reverse = any(self._base(each) == edge_type for each in example.edge_types if each)
-        if (
-            chosen is None
-            and example.is_sampled
-            and not (has_reverse and self._is_reverse_chosen(edge_type))
-        ):
+        partners = [each for each in example.edge_types if each and self._base(each) == edge_type]
+        of_reverse = self._chosen.get(partners[0], chosen) if partners else None
+        if chosen is None and of_reverse is None and example.is_sampled:
             raise InvalidInput(
                 f"the example is a sampled batch, which does not show the direction of "
                 f'{edge_type or "its edges"}: pass direction="both" or "forward", or a dict '
@@ -155,6 +152,8 @@ class Directions:
             )
         if chosen == "inverse":
             return Direction(edge_type, "inverse")
+        if of_reverse == "both":  # the other way is its partner's
+            return Direction(edge_type, "forward")
         is_symmetric = (
             _is_reverse((edges, attributes), (edges, attributes)) if src == dst else False
         )
@@ -163,9 +162,6 @@ class Directions:
             copies = np.bincount(_groups(edges[is_loop], attributes[is_loop]))
             return Direction(edge_type, "both", bool((copies % 2).any()))
         return Direction(edge_type, "forward")
-
-    def _is_reverse_chosen(self, edge_type: Owner) -> bool:
-        return any(self._base(each) == edge_type for each in self._chosen)
 
 
 def _chosen(example: Example, override: Override) -> dict[Owner, str]:

@@ -91,6 +91,14 @@ class Example:
         edges = np.column_stack([ends, kinds.long().numpy()])
         return edges, np.hstack([np.zeros((len(ends), 0)), *columns]) + 0.0  # -0.0 is 0.0
 
+    def with_a_heavier_loop_than_the_last(self, edge_type: Owner) -> Int64s:
+        """The vertices that have one, by the first attribute."""
+        edges, attributes = self.edges(edge_type)
+        loops = np.flatnonzero(edges[:, 0] == edges[:, 1])[::-1]
+        vertices, weights = edges[loops, 0], attributes[loops, 0]
+        _, lasts, owners = np.unique(vertices, return_index=True, return_inverse=True)
+        return np.unique(vertices[weights > weights[lasts][owners]])
+
     def arguments(self, tensors: Mapping[Slot, Tensor], counts: Mapping[Owner, int]) -> list[Any]:
         """The same arguments with other tensors. An adj_t is whatever its edge_index is."""
         arguments = [
@@ -131,7 +139,8 @@ class Example:
             if slot.name != "edge_index" and {slot.name, names[place]} & {*omit}:
                 self._omitted.add(slot)
             else:
-                self.tensors[slot] = tensor if tensor.layout == torch.strided else tensor.to_dense()
+                is_served = slot.name in ("x", *ATTRIBUTES)  # any other may be far too large
+                self.tensors[slot] = tensor.to_dense() if is_served else tensor
 
     def _name_by_shape(self, owner: Owner, tensor: Tensor, parameter: str) -> str:
         index, name = self.tensors.get(Slot(owner, "edge_index")), ""

@@ -13,10 +13,13 @@ from graphtide.dataflow.in_process import embed
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program
 from graphtide.model.weights import Model
+from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, TYPE_SHIFT
 from graphtide.pyg.layout import batches_of, remember
-from graphtide.pyg.translation import Options, Translation, require_equal, translate
+from graphtide.pyg.reference import Graph
+from graphtide.pyg.subject import require_equal
+from graphtide.pyg.translation import Options, Translation, translate
 
 
 class Exported(NamedTuple):
@@ -57,22 +60,42 @@ def export(
 
 
 def checked(model: torch.nn.Module, example: object, options: Options) -> Exported:
-    """Translate a model, run the real dataflow on a trial, and hold that to the tolerance."""
+    """Translate a model, and hold the real dataflow to it on a trial and on the example."""
     translation = translate(model, example, **options)
-    content = save_program(translation.program)
+    content, own = save_program(translation.program), translation.own
+    loaded = _loaded(model, content, limit := options.get("feature_limit", DEFAULT_FEATURE_LIMIT))
+    for graph, expected in translation.expectations:
+        served = _served(loaded, graph)
+        for each in expected:
+            require_equal(served[each.type], each, "the model")
+    graph = translation.layout.graph_of(own.trial.tensors, own.trial.used, own.trial.written)
+    # The example may be meant for a cluster with a higher limit.
+    largest = max(float(np.abs(x).max(initial=0)) for x in (*graph.features, graph.attributes))
+    own.require_equal(
+        _served(loaded if largest <= limit else _loaded(model, content, largest), graph)
+    )
+    return Exported(content, loaded, translation)
+
+
+def _loaded(model: torch.nn.Module, content: bytes, limit: float) -> Model:
     try:
-        loaded = load_model(content, options.get("feature_limit", DEFAULT_FEATURE_LIMIT))
+        return load_model(content, limit)
     except InvalidInput as error:
         raise InvalidInput(
             f"cannot export the model ({type(model).__name__}): {error}. A lower feature_limit=, "
             "a LayerNorm between layers, or fewer layers may bring it within bounds"
         ) from error
-    expected = [each for each in translation.expected if each is not None]
-    ids = [np.arange(len(each.rows)) | each.type << TYPE_SHIFT for each in expected]
-    served = embed(loaded, list(batches_of(translation.graph, loaded.schema)), np.concatenate(ids))
-    for each, rows in zip(expected, np.split(served, np.cumsum([*map(len, ids)])), strict=False):
-        require_equal(rows[:, : each.rows.shape[1]], each, "the model")
-    return Exported(content, loaded, translation)
+
+
+def _served(model: Model, graph: Graph) -> dict[int, Float32s]:
+    """The embeddings of each type that has any."""
+    widths = [each.output_width for each in model.schema.vertex_types] or [model.output_width]
+    ids = {
+        t: np.arange(len(x)) | t << TYPE_SHIFT for t, x in enumerate(graph.features) if widths[t]
+    }
+    served = embed(model, list(batches_of(graph, model.schema)), np.concatenate([*ids.values()]))
+    parts = np.split(served, np.cumsum([*map(len, ids.values())]))
+    return {type: rows[:, : widths[type]] for type, rows in zip(ids, parts, strict=False)}
 
 
 @contextmanager

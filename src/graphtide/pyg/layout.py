@@ -8,6 +8,7 @@ import numpy as np
 from torch import Tensor
 
 from graphtide.protocol.arrays import Float32s, Float64s, Int64s
+from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, Updates, check, type_tables
 from graphtide.pyg.directions import Directions, Override
@@ -27,7 +28,6 @@ class Choices(NamedTuple):
     kinds: int = 0  # that an R-GCN tells apart
     tables: Mapping[Owner, Mapping[str, Float64s]] = {}  # by type and name
     without_x: Collection[Owner] = ()  # the types of which the model looks only at tables
-    has_one_loop: Collection[Owner] = ()  # the types of edge of which it sees a vertex's last loop
 
 
 class Layout:
@@ -37,7 +37,14 @@ class Layout:
         self.choices, self.example = choices, Example(example, choices.names, choices.omit)
         self.directions = Directions(self.example, choices.direction, choices.kinds)
         for type, tables in choices.tables.items():
-            self.example.counts[type] = len(next(iter(tables.values())))
+            count = self.example.counts[type] if self.example.has_size(type) else None
+            for name, table in tables.items():
+                if count not in (None, len(table)):
+                    raise InvalidInput(
+                        f"the example has {count} vertices, and {name} has rows for {len(table)}: "
+                        "export the model with this example"
+                    )
+                self.example.counts[type] = len(table)
 
     def widths(self, type: Owner) -> dict[str, int]:
         """Of the parts of a type's features, by name."""
@@ -50,21 +57,8 @@ class Layout:
         return self.graph_of(self.example.tensors, every, self.written())
 
     def written(self) -> dict[Owner, tuple[Int64s, Float64s]]:
-        """The example's edges, by type, and their attributes.
-
-        Of a vertex's self loops, PyG's GCN takes the weight of the last, and ours their mean. A
-        graph has no order, so those of the example all get the weight of its last.
-        """
-        written = {each: self.directions.edges_to_write(each) for each in self.directions.written}
-        for edge_type in self.choices.has_one_loop:
-            (listed, weights), (edges, attributes) = (
-                self.example.edges(edge_type),
-                written[edge_type],
-            )
-            loops, places = (np.flatnonzero(each[:, 0] == each[:, 1]) for each in (listed, edges))
-            last = dict(zip(listed[loops, 0].tolist(), weights[loops, 0], strict=True))
-            attributes[places, 0] = [last[vertex] for vertex in edges[places, 0].tolist()]
-        return written
+        """The example's edges, by type, and their attributes."""
+        return {each: self.directions.edges_to_write(each) for each in self.directions.written}
 
     def graph_of(
         self,

@@ -42,6 +42,11 @@ class Rows(NamedTuple):
         """How far each row may be off."""
         return TOLERANCE * np.maximum(1, self.largest / PLAIN_MAGNITUDE)
 
+    def without_products(self, limit: float) -> "Rows":
+        """With an m that only the features' limit and these rows raise, unless it is infinite."""
+        largest = np.minimum(self.largest, np.maximum(_magnitudes(self.rows), limit))
+        return self._replace(largest=np.where(np.isinf(self.largest), np.inf, largest))
+
 
 _Values = Mapping[int, Rows]
 
@@ -122,18 +127,31 @@ def inputs_of(operation: ops.Operation) -> Sequence[int]:
     return () if operation.input is None else (operation.input,)
 
 
+def multiplies_rows(program: Program) -> bool:
+    """Whether it has a product of two values that are both computed from features."""
+    counts = _counts(program)
+    products = (x for x in program.operations if getattr(x, "function", None) == "multiply")
+    return any(counts.isdisjoint(inputs_of(each)) for each in products)
+
+
+def _counts(program: Program) -> set[int]:
+    """The values that are computed from no features."""
+    counts: set[int] = set()
+    for number, operation in enumerate(program.operations):
+        if counts.issuperset(inputs_of(operation)) and not isinstance(operation, ops.Features):
+            counts.add(number)
+    return counts
+
+
 def _unmeasured(program: Program) -> set[int]:
     """The values that m leaves out: counts, and sums that are yet to be divided by one.
 
     It never leaves out an embedding, which is served as float32.
     """
-    counts: set[int] = set()
-    undivided: set[int] = set()
-    for number, operation in enumerate(program.operations):
+    counts, undivided = _counts(program), set[int]()
+    for operation in program.operations:
         inputs = set(inputs_of(operation))
-        if inputs <= counts and not isinstance(operation, ops.Features):
-            counts.add(number)
-        elif isinstance(operation, ops.Combine) and operation.function == "multiply":
+        if isinstance(operation, ops.Combine) and operation.function == "multiply":
             for value in inputs - counts if inputs & counts else ():
                 parts = {value}
                 if isinstance(program.operations[value], ops.Combine):

@@ -1,7 +1,8 @@
 """The small graphs, of the example's form, on which a model is traced and checked."""
 
-from collections.abc import Mapping
-from typing import NamedTuple
+import math
+from collections.abc import Collection, Mapping
+from typing import Literal, NamedTuple
 
 import numpy as np
 import torch
@@ -14,6 +15,9 @@ from graphtide.pyg.layout import Layout
 
 _SIZES = (0.01, 1.0, np.inf)  # of the features of a graph's three parts; the last is near the limit
 _EDGES_A_VERTEX = 6
+_WEIGHTLESS = 4  # where weights are 0, they are so at one vertex in this many
+
+Style = Literal["mixed", "alike", "weightless"]
 
 
 class Trial(NamedTuple):
@@ -32,6 +36,27 @@ def the_example(layout: Layout) -> Trial:
     return Trial(example.counts, tensors, used, layout.written())
 
 
+def part_of_the_example(layout: Layout, rows: int, keeps_counts: bool) -> Trial:
+    """Its first vertices and some of their edges, about so many `rows` of each, listed anew."""
+    example = layout.example
+    share = 1 if keeps_counts else min(1, rows / sum(example.counts.values()))
+    counts = {type: math.ceil(count * share) for type, count in example.counts.items()}
+    tensors = {
+        slot: _resized(slot, x, example.counts, counts) for slot, x in example.tensors.items()
+    }
+    for type, count in counts.items():
+        if (x := example.features(type)) is not None:
+            tensors[Slot(type, "x")] = _copied(x[:count])
+    written, most = {}, max(1, rows // 2 // len(layout.directions.written))
+    for edge_type, (edges, attributes) in layout.written().items():
+        sizes = [counts[type] for type in example.ends_of(edge_type)]
+        kept = np.flatnonzero((edges[:, :2] < sizes).all(axis=1))
+        kept = kept[:: len(kept) // most + 1]
+        written[edge_type] = edges[kept], attributes[kept]
+    used = {type: np.arange(count) for type, count in counts.items()}
+    return Trial(counts, tensors | _listed(example, layout.directions, written), used, written)
+
+
 def random_trial(
     example: Example,
     directions: Directions,
@@ -39,11 +64,13 @@ def random_trial(
     times: int,
     kinds: int,
     limit: float,
+    style: Style = "mixed",
 ) -> Trial:
     """Of about `size` vertices a type, with hubs, repeats, self loops, and vertices with nothing.
 
     A model with a table for its vertices needs so many `times` the example's number of them.
-    Any other is given 0 times, and the size decides.
+    Any other is given 0 times, and the size decides. Features that are "alike" are all near the
+    limit, so that their differences are small. "weightless" gives many edges a weight of 0.
     """
     random = np.random.default_rng(size)
     counts = {
@@ -58,9 +85,8 @@ def random_trial(
     for type, vertices in used.items():
         if example.features(type) is not None:
             x = tensors[Slot(type, "x")]
-            x[vertices] = torch.tensor(_features(random, len(vertices), x[0].numel(), limit)).view(
-                -1, *x.shape[1:]
-            )
+            rows = _features(random, len(vertices), x[0].numel(), limit, style)
+            x[vertices] = torch.tensor(rows).view(-1, *x.shape[1:])
     written = {}
     for edge_type in directions.written:
         senders, receivers = (used[type] for type in example.ends_of(edge_type))
@@ -71,11 +97,31 @@ def random_trial(
             for each, way in directions.of.items()
         ):
             edges = _without_repeats(edges, directions, edge_type)
-        written[edge_type] = edges, _attributes(random, example, edge_type, edges)
+        written[edge_type] = edges, (attributes := _attributes(random, example, edge_type, edges))
+        if style == "weightless":
+            attributes[(edges[:, :2] % _WEIGHTLESS == 0).any(axis=1)] = 0
+    return Trial(counts, tensors | _listed(example, directions, written), used, written)
+
+
+def without_edges(trial: Trial, layout: Layout, edge_types: Collection[Owner]) -> Trial:
+    """The same, but with none of these types that are written."""
+    written = trial.written | {
+        each: (trial.written[each][0][:0], trial.written[each][1][:0]) for each in edge_types
+    }
+    tensors = trial.tensors | _listed(layout.example, layout.directions, written)
+    return trial._replace(tensors=tensors, written=written)
+
+
+def _listed(
+    example: Example, directions: Directions, written: Mapping[Owner, tuple[Int64s, Float64s]]
+) -> dict[Slot, Tensor]:
+    """The tensors of these edges, in order of weight, since GCN keeps a vertex's last loop."""
+    tensors: dict[Slot, Tensor] = {}
     for edge_type, direction in directions.of.items():
-        listed = directions.listed(edge_type, *written[direction.written])
-        tensors |= _edge_tensors(example, edge_type, *listed)
-    return Trial(counts, tensors, used, written)
+        edges, attributes = directions.listed(edge_type, *written[direction.written])
+        order = np.argsort(attributes[:, :1].sum(axis=1), kind="stable")
+        tensors |= _edge_tensors(example, edge_type, edges[order], attributes[order])
+    return tensors
 
 
 def as_matrices(example: Example, trial: Trial) -> dict[Slot, Tensor]:
@@ -98,7 +144,7 @@ def _resized(
     slot: Slot, tensor: Tensor, before: Mapping[Owner, int], after: Mapping[Owner, int]
 ) -> Tensor:
     """What the trial does not replace must still fit it: labels, masks, and pairs to score."""
-    if slot.name == "edge_index":
+    if slot.name == "edge_index" or tensor.layout != torch.strided:
         return tensor
     if (
         slot.owner in before
@@ -112,7 +158,12 @@ def _resized(
     return tensor % min(after.values()) if is_of_vertices else _copied(tensor)
 
 
-def _features(random: np.random.Generator, count: int, width: int, limit: float) -> Float64s:
+def _features(
+    random: np.random.Generator, count: int, width: int, limit: float, style: Style
+) -> Float64s:
+    if style == "alike":
+        alike = limit * random.uniform(0.9, 0.9001, (count, width))
+        return alike.astype(np.float32).astype(np.float64)
     sizes = np.minimum(np.resize(_SIZES, count), limit / 4)[:, None]
     features: Float64s = (random.standard_normal((count, width)) * sizes).clip(
         -0.9 * limit, 0.9 * limit
@@ -149,8 +200,6 @@ def _attributes(
     widths = example.attribute_widths(edge_type)
     attributes = random.standard_normal((len(edges), sum(widths.values())))
     attributes[:, :1] = np.abs(attributes[:, :1]) + 0.1
-    is_loop = edges[:, 0] == edges[:, 1]  # of a vertex's loops, GCN keeps the weight of the last
-    attributes[is_loop] = attributes[edges[is_loop, 0] % len(edges)]
     if not all(example.tensors[Slot(edge_type, name)].is_floating_point() for name in widths):
         attributes = np.ceil(np.abs(attributes))
     return attributes.astype(np.float32).astype(np.float64)
@@ -164,14 +213,14 @@ def _edge_tensors(
     for (owner, name), tensor in example.tensors.items():
         is_of_edges = owner == edge_type and tensor.shape[:1] == (before,) and "label" not in name
         is_clear = name.startswith("edge_") or before != example.counts.get(owner)
-        if is_of_edges and is_clear and name != "edge_index" and before:
+        is_dense = tensor.layout == torch.strided
+        if is_of_edges and is_clear and is_dense and name != "edge_index" and before:
             tensors[name] = _copied(tensor[torch.arange(len(edges)) % before])
     if Slot(edge_type, "edge_type") in example.tensors:
         tensors["edge_type"] = torch.tensor(edges[:, 2])
     for name, width in example.attribute_widths(edge_type).items():
         like = _copied(example.tensors[Slot(edge_type, name)][:0])
-        tensors[name] = (
-            torch.tensor(attributes[:, start : start + width]).view(-1, *like.shape[1:]).to(like)
-        )
+        columns = torch.tensor(attributes[:, start : start + width])
+        tensors[name] = columns.reshape(len(edges), *like.shape[1:]).to(like)
         start += width
     return {Slot(edge_type, name): tensor for name, tensor in tensors.items()}

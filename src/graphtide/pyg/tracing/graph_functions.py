@@ -39,12 +39,14 @@ from graphtide.pyg.tracing.symbols import (
     Rows,
     Symbol,
     array,
+    is_library,
 )
 
 _AGGREGATORS = {"add": "sum", "amax": "max", "amin": "min"}
 _AGGREGATORS |= {name: name for name in ("sum", "mean", "max", "min", "var", "std")}
+_STEPS = ("propagate", "message", "aggregate", "message_and_aggregate", "update", "reduce")
 _EVERYTHING = slice(None)
-_OTHER_EDGES = (
+OTHER_EDGES = (
     "it passes messages along edges that are not simply the example's. Give it edge_index as an "
     "argument, leave that as it is but for self loops, and change the graph by writes"
 )
@@ -53,7 +55,7 @@ _OTHER_EDGES = (
 def _arcs_of(edge_index: object) -> Arcs:
     """An edge_index as arcs from its first row to its second."""
     if not (isinstance(edge_index, Index) and sorted(edge_index.ends) == [SRC, DST]):
-        raise Unsupported(_OTHER_EDGES)
+        raise Unsupported(OTHER_EDGES)
     return edge_index.arcs if edge_index.ends[0] == SRC else messages.reverse(edge_index.arcs)
 
 
@@ -78,7 +80,7 @@ def _on_arcs(call: Call, argument: Any, arcs: Arcs, dim: int = 0) -> Rows:
         shape, axis = tuple(argument.shape), dim % argument.dim()
         return Rows(call.uniform(argument, shape, axis, arcs), shape, axis)
     if not isinstance(argument, Rows) or call.builder.domains[argument.value] != arcs:
-        raise Unsupported(_OTHER_EDGES)
+        raise Unsupported(OTHER_EDGES)
     if argument.axis != dim % len(argument.shape):
         raise Unsupported(WHOLE_GRAPH)
     return argument
@@ -100,7 +102,7 @@ def _index_select(call: Call, input: Any, dim: int, index: Any) -> Any:
         axis = dim % len(shape)
         input = Rows(call.uniform(input, tuple(input.shape), axis, arcs.types[end]), shape, axis)
     if not isinstance(input, Rows) or input.axis != dim % len(shape):
-        raise Unsupported(_OTHER_EDGES)
+        raise Unsupported(OTHER_EDGES)
     return Rows(_gather(call.builder, input.value, arcs, end), shape, input.axis)
 
 
@@ -204,7 +206,7 @@ def _add_remaining_self_loops(
     fill_value: Any = None,
     num_nodes: Any = None,
 ) -> Any:
-    """A vertex keeps its own loop's weight. Of several, PyG keeps the last and we their mean."""
+    """A vertex keeps its own loop's weight. Of several, PyG keeps the last, we the heaviest."""
     if _arcs_of(edge_index).is_matrix:  # GCN adds a loop to an adj_t, whatever it has
         return _add_self_loops(call, edge_index, edge_attr, fill_value)
     builder, before = call.builder, edge_index.arcs
@@ -221,12 +223,10 @@ def _add_remaining_self_loops(
         only = structs.replace(before.relation, direction="forward", self_loops="only")
         loops = before._replace(relation=only)
         carried = builder.add(Carry(rows.value), loops, rows.columns.size)
-        total = messages.aggregate(builder, carried, DST, "sum")
         count = builder.aggregate(loops, None, "sum", "one")
-        mean = builder.combine(total, "multiply", builder.apply(count, "power", -1))
         lacks = builder.combine(builder.constant(arcs.types[DST], 1), "subtract", count)
         missing = builder.combine(builder.apply(lacks, "relu"), "multiply", default)
-        return builder.combine(mean, "add", missing)
+        return builder.combine(messages.on_the_heaviest_loop(builder, carried), "add", missing)
 
     return _looped(call, edge_index, edge_attr, arcs, fill)
 
@@ -288,7 +288,26 @@ def _softmax(
 # Convolutions that cannot be traced through.
 
 
+def _require_unchanged(conv: nn.MessagePassing) -> None:
+    """Its handler stands for all that it calls, so nothing there may be the user's own."""
+    parts: list[Any] = []
+    for module in conv.modules():
+        owners = [vars(module), *map(vars, type(module).__mro__)]
+        steps = _STEPS if module is conv else (*_STEPS, "forward")
+        parts += [owner[step] for owner in owners for step in steps if step in owner]
+        for name, hooks in vars(module).items():
+            is_around = module is conv and name.startswith("_forward")  # so it is traced
+            if name.endswith(("forward_hooks", "forward_pre_hooks")) and not is_around:
+                parts += hooks.values()
+    if not all(is_library(str(getattr(part, "__module__", ""))) for part in parts):
+        raise Unsupported(
+            "it overrides or hooks a step of a convolution that is served only as PyG has it. "
+            "Remove that, or write the convolution as a MessagePassing of your own"
+        )
+
+
 def _rgcn(call: Call, conv: nn.RGCNConv, x: Any, edge_index: Any, edge_type: Any = None) -> Rows:
+    _require_unchanged(conv)
     builder, arcs = call.builder, _arcs_of(edge_index)
     sent, own = x if isinstance(x, tuple) else (x, x)
     if not (isinstance(sent, Rows) and isinstance(own, Rows)):
@@ -344,6 +363,7 @@ def _chebyshev_norm(
 def _hgt(
     call: Call, conv: nn.HGTConv, x_dict: dict[str, Rows], edge_index_dict: dict[Any, Index]
 ) -> dict[str, Rows]:
+    _require_unchanged(conv)
     builder = call.builder
 
     def linear(module: nn.Linear, value: Value) -> Value:
@@ -386,10 +406,19 @@ def _hgt_source(
 
     arcs, width = _arcs_of(index), conv.out_channels // conv.heads
     if arcs.has_loops:
-        raise Unsupported(_OTHER_EDGES)
+        raise Unsupported(OTHER_EDGES)
     priors = np.repeat(array(conv.p_rel["__".join(edge_type)]).ravel(), width) / math.sqrt(width)
     key = builder.with_constant(by_head(conv.k_rel, key), "multiply", priors)
     return Source(arcs.relation, key, by_head(conv.v_rel, value))
+
+
+def _other_edges(call: Call, *args: Any, **kwargs: Any) -> Symbol:
+    """For functions that a decoder may call, and whose work with sizes and ids is its own."""
+    raise Unsupported(OTHER_EDGES)
+
+
+def _compiled(call: Call, *args: Any, **kwargs: Any) -> Symbol:
+    raise Unsupported("it calls TorchScript, which cannot be followed; call that without torch.jit")
 
 
 HANDLERS: dict[str, Callable[..., Any]] = row_functions.HANDLERS | {
@@ -411,6 +440,8 @@ PYG_FUNCTIONS: dict[Callable[..., Any], Callable[..., Any]] = {
     utils.degree: _degree,
     utils.scatter: _scatter,
     utils.softmax: _softmax,
+    utils.negative_sampling: _other_edges,
+    utils.structured_negative_sampling: _other_edges,
 }
 PYG_METHODS: dict[tuple[type, str], Callable[..., Any]] = {
     (nn.StdAggregation, "forward"): partial(_by_module, "std"),
@@ -420,5 +451,7 @@ PYG_METHODS: dict[tuple[type, str], Callable[..., Any]] = {
     (nn.FastRGCNConv, "forward"): _rgcn,
     (nn.ChebConv, "__norm__"): _chebyshev_norm,
     (nn.HGTConv, "forward"): _hgt,
+    (torch._C.ScriptFunction, "__call__"): _compiled,
+    (torch._C.ScriptMethod, "__call__"): _compiled,
 }
 PASS_REFUSED = (_add_remaining_self_loops, _add_self_loops, _remove_self_loops)

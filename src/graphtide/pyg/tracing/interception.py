@@ -1,4 +1,4 @@
-"""Hearing of calls to PyG's own functions, which torch does not report.
+"""Hearing of calls that torch does not report, such as those of PyG's own functions.
 
 For as long as a model is traced, each is replaced by a wrapper wherever it has been imported, as
 `torch.fx` does. In any other thread, and afterwards, a wrapper only calls its function.
@@ -6,7 +6,7 @@ For as long as a model is traced, each is replaced by a wrapper wherever it has 
 
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import wraps
 from types import FunctionType, ModuleType
@@ -14,45 +14,66 @@ from typing import Any
 
 import torch
 
-from graphtide.pyg.tracing.graph_functions import PYG_FUNCTIONS, PYG_METHODS
+from graphtide.pyg.tracing.symbols import is_library
 
 Function = Callable[..., Any]
-Listener = Callable[[Function, Function, Any, dict[str, Any]], Any]  # its handler comes second
 
 _one_at_a_time = threading.Lock()
 
 
 @contextmanager
-def intercepted(model: torch.nn.Module, listener: Listener) -> Iterator[None]:
-    """Have the listener make this thread's calls."""
+def intercepted(
+    model: torch.nn.Module,
+    functions: Mapping[Function, Function],
+    methods: Mapping[tuple[type, str], Function],
+    shadows: Mapping[str, object],
+) -> Iterator[None]:
+    """Have their listeners make this thread's calls. A listener is given the function first.
+
+    The `shadows` hide the built-ins of those names, in the modules of the author's classes.
+    """
     threads = {threading.get_ident()}
 
-    def wrapped(function: Function, handler: Function) -> Function:
-        @wraps(function)
+    def wrapped(function: Function, listener: Function) -> Function:
+        @wraps(function, updated=())
         def wrapper(*args: Any, **kwargs: Any) -> Any:
             if threading.get_ident() in threads:
-                return listener(function, handler, args, kwargs)
+                return listener(function, *args, **kwargs)
             return function(*args, **kwargs)
 
         return wrapper
 
-    wrappers = {id(each): wrapped(each, handler) for each, handler in PYG_FUNCTIONS.items()}
+    wrappers = {id(each): wrapped(each, listener) for each, listener in functions.items()}
     with _one_at_a_time, ExitStack() as undo:
         undo.callback(threads.clear)
-        for (owner, name), handler in PYG_METHODS.items():
-            undo.callback(setattr, owner, name, original := getattr(owner, name))
-            setattr(owner, name, wrapped(original, handler))
+        for (owner, name), listener in methods.items():
+            original = getattr(owner, name)
+            if name in vars(owner):
+                undo.callback(setattr, owner, name, vars(owner)[name])
+            else:
+                undo.callback(delattr, owner, name)
+            setattr(owner, name, wrapped(original, listener))
         for namespace in _namespaces(model):
             if not wrappers.keys().isdisjoint(map(id, list(namespace.values()))):
                 originals = {name: each for name, each in namespace.items() if id(each) in wrappers}
                 undo.callback(namespace.update, originals)
                 namespace.update({name: wrappers[id(each)] for name, each in originals.items()})
+        for namespace in _namespaces_of_classes(model):
+            for name in (
+                () if is_library(namespace.get("__name__", "")) else {*shadows} - {*namespace}
+            ):
+                undo.callback(namespace.pop, name)
+                namespace[name] = shadows[name]
         yield
 
 
 def _namespaces(model: torch.nn.Module) -> Iterator[dict[str, Any]]:
     """Those of all modules, and of the model's classes, which may come from `exec`."""
     yield from (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
+    yield from _namespaces_of_classes(model)
+
+
+def _namespaces_of_classes(model: torch.nn.Module) -> Iterator[dict[str, Any]]:
     for owner in {base for module in model.modules() for base in type(module).__mro__}:
         methods = (each for each in vars(owner).values() if isinstance(each, FunctionType))
         yield from {id(each.__globals__): each.__globals__ for each in methods}.values()

@@ -89,6 +89,28 @@ def aggregate(builder: Builder, message: Value, end: int, aggregator: str) -> Va
     return _Aggregation(builder, domain, end).of(message, aggregator)
 
 
+def on_the_heaviest_loop(builder: Builder, value: Value) -> Value:
+    """A value of self loops, for each vertex on its loop of the largest weight, or else 0."""
+    loops = builder.domains[value]
+    assert isinstance(loops, Arcs)
+    expansion, parts = _Expansion(builder, loops, DST, is_on_loops=False), []
+    has_any = builder.with_constant(builder.aggregate(loops, None, "sum", "one"), "min", 1)
+    for term in expansion.terms(value):
+        edge, factors = term.edge, [has_any]
+        if not term.factors <= {"sent", "own", "edge"} or (edge is not None and edge[:, 1:].any()):
+            raise Unsupported(
+                "it keeps the attributes of a vertex's last self loop, and a changing graph has no "
+                "order. Remove the self loops before adding them"
+            )
+        if edge is not None:
+            term = term._replace(scale=term.scale * edge[:, 0])
+            factors = [builder.aggregate(loops, None, "max", "weight")]
+        factors.append(expansion.product(term, loops.types[DST]))
+        factors += [] if term.own is None else [term.own]
+        parts.append(builder.fold("multiply", factors))
+    return builder.fold("add", parts)
+
+
 def reverse(arcs: Arcs) -> Arcs:
     """The same arcs, from their dst to their src."""
     directions = {"forward": "reverse", "reverse": "forward", "both": "both"}
@@ -171,6 +193,9 @@ class _Expansion:
                 return self.terms(left, width) + signed
             case Combine(left, right, "multiply"):
                 lefts, rights = self.terms(left, width), self.terms(right, width)
+                self._builder.has_terms_that_cancel |= _cancel(lefts, rights) or _cancel(
+                    rights, lefts
+                )
                 return [self._multiply(one, other) for one in lefts for other in rights]
             case Linear(inner, weight, bias):
                 terms = [self._linear(term, weight) for term in self.terms(inner)]
@@ -253,6 +278,8 @@ class _Aggregation:
         self._looped = _Expansion(builder, arcs, end, is_on_loops=True)
 
     def of(self, message: Value, aggregator: str) -> Value:
+        if aggregator in ("sum", "mean") and (difference := self._squared_in(message)):
+            return self._of_squares(*difference, aggregator)
         builder, terms = self._builder, self._along.terms(message)
         if any(term.attention for term in terms):
             if aggregator != "sum":
@@ -277,6 +304,28 @@ class _Aggregation:
             return total
         count = builder.with_constant(self._count(), "add", 1)
         return builder.combine(total, "multiply", builder.apply(count, "power", -1))
+
+    def _squared_in(self, message: Value) -> tuple[Value, Value] | None:
+        """The sender's row and the receiver's, if the message is the square of their sum."""
+        square = self._builder.operations[message]
+        is_product = isinstance(square, Combine) and square.function == "multiply"
+        if not is_product or square.left != square.right or self._arcs.has_loops:
+            return None
+        terms = self._along.terms(square.left)
+        if {tuple(term.factors) for term in terms} - {()} != {("sent",), ("own",)}:
+            return None
+        sent, own, _ = self._along.affine(terms)
+        return None if own is None else (sent, own)
+
+    def _of_squares(self, sent: Value, own: Value, aggregator: str) -> Value:
+        """By the variance, which is exact. The terms of the square would cancel, and are not."""
+        builder = self._builder
+        offset = builder.combine(builder.aggregate(self._arcs, sent, "mean"), "add", own)
+        variance = builder.aggregate(self._arcs, sent, "var")
+        mean = builder.combine(variance, "add", builder.combine(offset, "multiply", offset))
+        return builder.combine(
+            mean, "multiply", self._count() if aggregator == "sum" else self._any()
+        )
 
     def _count(self) -> Value:
         return self._builder.aggregate(self._arcs, None, "sum", "one")
@@ -417,6 +466,12 @@ class _Aggregation:
                     raise Unsupported(_UNSERVABLE_LOGITS)
                 return np.linalg.lstsq(matrix, row)[0].astype(np.float64)
         return None
+
+
+def _cancel(difference: list[_Term], other: list[_Term]) -> bool:
+    """Whether the terms of a product may be much larger than it is, and than either end's rows."""
+    ends = {frozenset(term.factors & {"sent", "own"}) for term in difference} - {frozenset()}
+    return len(ends) > 1 and any(term.factors & {"sent", "own"} for term in other)
 
 
 def _by_head(weight: Float64s) -> Float64s | None:

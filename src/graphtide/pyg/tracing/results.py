@@ -12,6 +12,11 @@ _NONE = (
     "its result is not a row for each vertex that is computed from the example. Name what gives "
     'the embeddings, such as method="encoder"'
 )
+_IN_PARTS = (
+    "it computes its result from parts of its embeddings, and not as a decoder of pairs does. "
+    "Compute that on all rows at once, with functions that are served, or name what gives the "
+    'embeddings, such as method="encoder"'
+)
 _SEVERAL = (
     "it has several results for each vertex, and one can be served. Choose it, such as with "
     'output=0, or name what gives the embeddings, such as method="encoder"'
@@ -19,23 +24,28 @@ _SEVERAL = (
 
 
 def embeddings(
-    tracer: Tracer, result: object, counts: Sequence[tuple[str | None, int]]
-) -> tuple[list[Pick], bool]:
-    """What to serve for each type, and whether it was picked from by a decoder that is left out.
+    tracer: Tracer, result: object, counts: Sequence[tuple[str | None, int]], is_random: bool
+) -> list[Pick]:
+    """What to serve for each type: one of the results, or what a decoder picks its rows from.
 
-    `counts` has each type's name and size. Raises `InvalidInput` unless the choice is clear.
+    `counts` has each type's name and size, which only in a random trial no other length equals by
+    chance. Raises `InvalidInput` unless the choice is clear.
     """
-    found, picked, refused = list[Pick](), list[Pick](), list[Refused]()
+    found, picked, refused, scores = list[Pick](), list[Pick](), list[Refused](), list[int]()
     sizes = {(count,) for _, count in counts}
     for tensor in (each for each in leaves(result) if isinstance(each, Tensor)):
-        symbol, picks, is_pick, _ = tracer.note_of(tensor) or Note(Symbol())
+        symbol, picks, is_pick, is_paired, _ = tracer.note_of(tensor) or Note(Symbol())
         rows = tracer.as_rows(tensor, symbol) if isinstance(symbol, Table) else symbol
         if isinstance(rows, Rows) and tracer.is_of_vertices(rows):
             found.append(Pick(rows, tensor))
-        elif is_pick or len(picks) > 1:
+        elif is_pick or (is_paired and len(picks) > 1):
             picked += picks
+            if not (is_pick or any(pick.is_by_argument for pick in picks)):
+                scores += tensor.shape[:1]
         elif isinstance(symbol, Refused) and (tensor is result or tensor.shape[:1] in sizes):
-            refused.append(symbol)
+            refused.append(Refused(_IN_PARTS) if len(picks) > 1 else symbol)
+    if is_random and not found and sizes & {(length,) for length in (*scores, sum(scores))}:
+        refused.append(Refused(_IN_PARTS))
     if refused:
         is_one_of_several = found and isinstance(result, tuple | list)
         raise tracer.refusal(Refused(_SEVERAL) if is_one_of_several else refused[0])
@@ -44,7 +54,7 @@ def embeddings(
         raise tracer.refusal(Refused(_SEVERAL if chosen else _NONE))
     if isinstance(result, dict):
         _check_keys(tracer, result, found, [name for name, _ in counts])
-    return chosen, not found
+    return chosen
 
 
 def _check_keys(

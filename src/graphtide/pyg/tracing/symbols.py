@@ -77,6 +77,7 @@ class Ids(Symbol):
 
     type: int
     name: str
+    is_changed: bool = False  # they are computed from those, and may be other numbers
 
 
 @dataclass(frozen=True)
@@ -93,6 +94,7 @@ class Refused(Symbol):
     reason: str
     place: str = ""  # where it was computed; an argument gets the place where it is first used
     is_of_rows: bool = False  # it is computed from rows, and not only from ids and edges
+    is_of_graph: bool = False  # it is computed from anything that a write can change
 
 
 @dataclass(frozen=True)
@@ -122,6 +124,12 @@ class Call:
                 "them in the example, as x, edge_weight or edge_attr, or learn them in an Embedding"
             )
         return self.builder.constant(domain, first)
+
+
+def is_library(module: str) -> bool:
+    """Whether the module of this name is ours, torch's or PyG's, and not the model's author's."""
+    is_generated = module.endswith(("_propagate", "_edge_updater"))  # by PyG, for each subclass
+    return is_generated or module.partition(".")[0] in ("graphtide", "torch", "torch_geometric")
 
 
 def one_row(shape: tuple[int, ...], axis: int) -> tuple[int, ...]:

@@ -6,9 +6,10 @@ do as it likes on the side, and after its embeddings are ready.
 """
 
 import inspect
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,10 +22,13 @@ from torch_geometric import nn
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
+from graphtide.pyg.tracing import devices, sizes, threads
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
-from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED
+from graphtide.pyg.tracing.counts import Branch, Count, Int, Uses, asking_site, counts_in, plain
+from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, intercepted
-from graphtide.pyg.tracing.row_functions import CASTS
+from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
+from graphtide.pyg.tracing.sizes import Sizes
 from graphtide.pyg.tracing.symbols import (
     Call,
     Ids,
@@ -37,19 +41,37 @@ from graphtide.pyg.tracing.symbols import (
     mapped,
 )
 
-_SHAPE_ONLY = {"zeros_like", "ones_like", "full_like", "new_zeros", "new_ones", "new_full"}
-_SHAPE_ONLY |= {"empty_like", "new_empty"}
+_HARMLESS = {"dtype", "device", "layout", "dim", "ndim", "ndimension", "requires_grad", "grad"}
+_HARMLESS |= {"grad_fn", "element_size", "itemsize", "get_device", "type", "stride", "hash", "set"}
+_HARMLESS |= {"register_hook", "retain_grad", "result_type", "names", "version", *sizes.ASKING}
 _REVEALING = {"item", "tolist", "numpy", "array", "bool", "float", "int", "equal", "allclose"}
-_REVEALING |= {"is_nonzero", "contains"}
+_REVEALING |= {"is_nonzero", "contains", "index", "dlpack"}
 _IN_PLACE = {"__iadd__", "__isub__", "__imul__", "__idiv__", "__itruediv__", "__setitem__"}
-_PICKING = {"getitem", "index_select", "narrow", "split", "chunk", "tensor_split"}
+PICKING = {"getitem", "index_select", "narrow", "split", "chunk", "tensor_split"}
+_JOINING = {"cat", "concat", "concatenate", "vstack"}
+_SAME_NUMBERS = {*CASTS, "int", "clone", "contiguous", "detach", "cpu", "data", "view", "reshape"}
+_SAME_NUMBERS |= {"flatten", "squeeze", "unsqueeze"}
 _AGGREGATING = ("scatter", "segment", "sparse", "setitem", "index_add", "index_put", "index_reduce")
 _PRODUCTS = {"linear", "matmul", "mm", "addmm", "t", "T"}
 _AUTOCAST = {"linear", "matmul", "rmatmul", "mm", "mv", "addmm", "einsum", "tensordot", "prelu"}
 _SHARED = "it changes a tensor in place that another shares; do that out of place"
-_ROUNDED = (
+ROUNDED = (
     "it rounds to fewer bits than float32 has, by a cast or by autocast, and rounding is not "
     "served. Do that only if self.training, or outside the model"
+)
+_READ = (
+    "its Python code takes the size of the graph as a number, as range, math and NumPy do, in {}. "
+    "Use a size only to shape tensors, or only if self.training"
+)
+_ELSEWHERE = "it computes in another thread, which cannot be followed; keep to the caller's"
+_NARROW = "it counts in integers that a vertex with many edges would overflow; count in floats"
+_FROZEN = (
+    "dropout is random even in eval mode, since to_hetero fixed its flag when it traced the model. "
+    "Use a torch.nn.Dropout module in its place: the trained state_dict still loads"
+)
+_CHANGED = (
+    "it changes an integer x before casting it, so the x that you write would not be changed. "
+    "Cast it first, with x.float(), or change it outside the model"
 )
 
 
@@ -59,6 +81,7 @@ class Pick:
 
     rows: Rows
     tensor: Tensor
+    is_by_argument: bool = False  # the example says which, as with an edge_label_index
 
 
 class Note(NamedTuple):
@@ -67,6 +90,7 @@ class Note(NamedTuple):
     symbol: Symbol
     picks: frozenset[Pick] = frozenset()  # from which it is computed, with no other rows
     is_pick: bool = False  # it is just those rows
+    is_paired: bool = False  # picked rows have been combined, and not only put one after another
     version: int = 0  # torch's count of changes in place
 
 
@@ -74,12 +98,24 @@ class Tracer(TorchFunctionMode):
     """Watches one call. `counts` has the number of vertices of each type, by the type's name.
 
     Among types that are equally large, tables go to those in `order` in turn, if it is given.
+    `dtype` is that of the weights as they were trained. The model is made to take the other side of
+    the `flipped` branches, and may be told that it `is_on_a_gpu`.
     """
 
     def __init__(
-        self, model: torch.nn.Module, counts: Mapping[str, int], order: Sequence[int]
+        self,
+        model: torch.nn.Module,
+        counts: Mapping[str, int],
+        order: Sequence[int],
+        dtype: torch.dtype,
+        flipped: Collection[Branch] = (),
+        is_on_a_gpu: bool = False,
     ) -> None:
         super().__init__()
+        self.sizes = Sizes(Uses(counts.values(), flipped), self._symbol_of)
+        self.has_asked_for_device, self._is_on_a_gpu = False, is_on_a_gpu
+        self._dtype = torch.promote_types(dtype, torch.float32)
+        self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
         self.weights_of_matrices: dict[int, Tensor] = {}  # by the id of an adj_t's edge_index
@@ -101,6 +137,8 @@ class Tracer(TorchFunctionMode):
 
     def mark(self, tensor: Tensor, symbol: Symbol, **more: Any) -> None:
         self._notes[tensor] = Note(symbol, version=_version(tensor), **more)
+        if isinstance(symbol, Ids) and symbol.name == "x":  # the example's is marked first
+            self._integer_widths.setdefault(symbol.type, tensor.shape[1:].numel())
         if _is_of_rows(symbol) and tensor.layout == torch.strided:
             self._storages[tensor.untyped_storage()] = True
 
@@ -125,7 +163,7 @@ class Tracer(TorchFunctionMode):
                 torch.autocast("cpu", enabled=False),  # the caller's is not the model's
                 torch.autocast("cuda", enabled=False),
                 self._hooked(),
-                intercepted(self._model, self._follow),
+                self._intercepted(),
                 self,
             ):
                 result = call()
@@ -138,6 +176,8 @@ class Tracer(TorchFunctionMode):
             ) from error
         if self._revealed:
             raise self._revealed
+        if readers := sorted({site.code.co_name for site in self.sizes.uses.reads}):
+            raise self.refusal(Refused(_READ.format(" and ".join(readers))))
         return result
 
     def refusal(self, refused: Refused) -> InvalidInput:
@@ -154,31 +194,87 @@ class Tracer(TorchFunctionMode):
     def __torch_function__(
         self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
-        return self._follow(func, HANDLERS.get(_name(func)), args, kwargs or {})
+        return self._follow(HANDLERS.get(_name(func)), func, *args, **(kwargs or {}))
 
-    def _follow(self, function: Function, handler: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+    def _symbol_of(self, tensor: Tensor) -> Symbol | None:
+        note = self._notes.get(tensor)
+        return note.symbol if note else None
+
+    def _intercepted(self) -> AbstractContextManager[None]:
+        def by_name(function: Function, /, *args: Any, **kwargs: Any) -> Any:
+            return self.__torch_function__(function, (), args, kwargs)
+
+        functions: dict[Function, Function] = {len: self._length, torch.finfo: self._limits}
+        functions |= {getattr(torch, name): by_name for name in sizes.FACTORIES}
+        functions |= {each: partial(self._follow, its) for each, its in PYG_FUNCTIONS.items()}
+        functions[torch.cuda.is_available] = by_name
+        methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
+        methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
+        methods |= devices.AUTOCAST | threads.watched(self._refuse_in_another_thread)
+        return intercepted(self._model, functions, methods, {"int": Int})
+
+    def _length(self, function: Function, sized: Any) -> Any:
+        is_followed = isinstance(sized, Tensor) and not self._is_inside and sized.dim()
+        return sized.size(0) if is_followed else function(sized)
+
+    def _limits(self, function: Function, dtype: Any = torch.float32) -> Any:
+        """The copy's dtype is not the model's."""
+        return function(self._dtype if dtype == torch.float64 else dtype)
+
+    def _refuse_in_another_thread(self, tensor: Tensor) -> None:
+        if (symbol := self._symbol_of(tensor)) and _is_of_graph(symbol):
+            self._revealed = self.refusal(Refused(_ELSEWHERE))
+
+    def _follow(self, handler: Any, function: Function, /, *args: Any, **kwargs: Any) -> Any:
         if self._is_inside:
-            return self._in_float64(function, args, kwargs)
-        self._is_inside, self._has_rounded = True, False
+            return self._in_float64(function, plain(args), plain(kwargs))
+        self._is_inside, name = True, _name(function)
         try:
-            if _name(function) in _PRODUCTS:  # a matrix outside the model is still float32
-                args = mapped(args, _widened)
-            notes = {id(x): note for x in leaves([args, kwargs]) if (note := self.note_of(x))}
-            if not notes or self._takes_only_a_shape(function, args, kwargs):
-                result = self._in_float64(function, args, kwargs)
-            else:
-                result = self._translate(function, handler, args, kwargs, notes)
-            if self._has_rounded:
-                for tensor in (each for each in leaves(result) if isinstance(each, Tensor)):
-                    self._refuse_as_rounded(tensor)
+            if name in devices.ON_A_GPU and asking_site():
+                self.has_asked_for_device = True
+                if self._is_on_a_gpu:
+                    return devices.ON_A_GPU[name]
+            if name in ("repr", "format") and self.note_of(args[0]):  # or it could be read back
+                return "tensor(...)"
+            step = self.sizes.before(name, args, kwargs)
+            if name in sizes.ASKING and counts_in(step.shapes):
+                return self.sizes.answer(name, *args, **kwargs)
+            given = mapped(plain((args, kwargs)), devices.on_the_cpu)
+            with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
+                result = self._follow_rows(function, handler, *given)
+            if step.is_of_constants and name in _REVEALING:
+                self.sizes.uses.note_a_read()
+            for tensor, reason in self.sizes.after(step, result, handler is not HANDLERS.get(name)):
+                self._refuse(tensor, reason)
             return result
         finally:
             self._is_inside = False
 
+    def _follow_rows(self, function: Function, handler: Any, args: Any, kwargs: Any) -> Any:
+        self._has_rounded, name = False, _name(function)
+        if name == "cuda":
+            return args[0]
+        if name in _PRODUCTS:  # a matrix outside the model is still float32
+            args = mapped(args, _widened)
+        if name == "rms_norm":
+            args, kwargs = args[:3], kwargs | {"eps": self._epsilon(*args[3:], **kwargs)}
+        notes = {id(x): note for x in leaves([args, kwargs]) if (note := self.note_of(x))}
+        if not notes or self._takes_only_a_shape(function, args, kwargs):
+            result = self._in_float64(function, args, kwargs)
+        else:
+            result = self._translate(function, handler, args, kwargs, notes)
+        if self._has_rounded:
+            self._refuse(result, ROUNDED)
+        return result
+
+    def _epsilon(self, eps: float | None = None, **_: object) -> float:
+        """RMSNorm's default depends on the dtype, and the copy's is not the model's."""
+        return torch.finfo(self._dtype).eps if eps is None else eps
+
     def _takes_only_a_shape(self, function: Function, args: Any, kwargs: dict[str, Any]) -> bool:
         others = [args[1:], {key: each for key, each in kwargs.items() if key != "input"}]
         notes = filter(None, map(self.note_of, leaves(others)))
-        return _name(function) in _SHAPE_ONLY and not any(_is_of_rows(x.symbol) for x in notes)
+        return _name(function) in sizes.SHAPE_ONLY and not any(_is_of_rows(x.symbol) for x in notes)
 
     def _in_float64(self, function: Function, args: Any, kwargs: dict[str, Any]) -> Any:
         """Call it, but keep a model that asks for float32 from rounding."""
@@ -194,13 +290,16 @@ class Tracer(TorchFunctionMode):
             return result
         if name not in CASTS:
             return result.double()
-        return args[0].to(torch.float64, copy=self._has_rounded)  # the original is not refused
+        is_copy = self._has_rounded or kwargs.get("copy", False)  # the original is not refused
+        return args[0].to(torch.float64, copy=is_copy)
 
-    def _refuse_as_rounded(self, tensor: Tensor) -> None:
-        """Its picks stay, since a decoder may round as it likes."""
-        note = self.note_of(tensor) or Note(Symbol())
-        if not isinstance(note.symbol, Refused):
-            self.mark(tensor, Refused(_ROUNDED, self.place, True), picks=note.picks)
+    def _refuse(self, results: object, reason: str) -> None:
+        """Their picks stay, since a decoder may do as it likes."""
+        for tensor in (each for each in leaves(results) if isinstance(each, Tensor)):
+            note = self.note_of(tensor) or Note(Symbol())
+            if not isinstance(note.symbol, Refused):
+                refused = Refused(reason, self.place, True, True)
+                self.mark(tensor, refused, picks=note.picks, is_paired=note.is_paired)
 
     def _translate(
         self, function: Function, handler: Any, args: Any, kwargs: Any, notes: dict[int, Note]
@@ -218,8 +317,7 @@ class Tracer(TorchFunctionMode):
         is_assigned = name == "set" and isinstance(args[-1], Tensor)  # as in x.data = y
         changed = args[0] if name == "setitem" or is_assigned else result
         if not any(isinstance(each, Tensor) for each in leaves(changed)):
-            self._check_not_revealed(name, args, refused)
-            return result
+            return self._let_out(name, args, result, [note.symbol for note in notes.values()])
         call = Call(self.builder, function, changed)
         symbols: Any = refused
         if refused is None or handler in PASS_REFUSED:
@@ -235,7 +333,7 @@ class Tracer(TorchFunctionMode):
                 is_weight = _name(call.function) in _PRODUCTS and argument is not args[0]
                 return (not is_weight and self.as_rows(argument, found)) or argument
             if isinstance(found, Ids) and found.name == "x" and _is_float(call.result):
-                return self._features(found.type, "x as floats", argument)
+                return self._as_floats(found, argument)
             return found
 
         symbols, keywords = mapped((args, kwargs), symbol)
@@ -250,7 +348,10 @@ class Tracer(TorchFunctionMode):
             return handler(call, *symbols, **keywords)
         except Unsupported as reason:
             earlier = (each for each in leaves(symbols) if isinstance(each, Refused))
-            return next(earlier, Refused(str(reason)))
+            is_frozen = str(reason) == RANDOM and isinstance(
+                self._modules[-1], torch.fx.GraphModule
+            )
+            return next(earlier, Refused(_FROZEN if is_frozen else str(reason)))
 
     def _look_up(self, call: Call, args: Any, notes: dict[int, Note]) -> Symbol | None:
         """What becomes of ids and tables, until a table's rows become features."""
@@ -265,14 +366,27 @@ class Tracer(TorchFunctionMode):
         names = " and ".join(each.name for each in tables if isinstance(each, Table))
         if ids and isinstance(first := ids[0], Ids) and result.shape[:1] == self._shape(first.type):
             if not result.is_floating_point():
-                return first
-            if tables or (first.name == "x" and name in CASTS):
-                return self._features(first.type, names or "x as floats", result)
+                is_same = name in _SAME_NUMBERS or (
+                    name == "getitem" and sizes.takes_every_row(args[1])
+                )
+                return replace(first, is_changed=first.is_changed or not is_same)
+            if tables:
+                return self._features(first.type, names, result)
+            if first.name == "x" and name in CASTS:
+                return self._as_floats(first, result)
         if not ids and name == "embedding" and args[0].equal(torch.arange(len(args[0]))):
             return Table(names)
         if not ids and name == "cat" and len(result) == sum(map(len, args[0])):
             return Table(names)
         return None
+
+    def _as_floats(self, ids: Ids, tensor: Tensor) -> Symbol:
+        """An integer x as features. What is made of it is written in its place, as with one_hot."""
+        if not ids.is_changed:
+            return self._features(ids.type, "x as floats", tensor)
+        if tensor.shape[1:].numel() == self._integer_widths[ids.type]:  # so x itself would be taken
+            return Refused(_CHANGED)
+        return self._features(ids.type, "what the model makes of x", tensor)
 
     def _shape(self, type: int) -> tuple[int]:
         return (list(self._counts.values())[type],)
@@ -296,13 +410,24 @@ class Tracer(TorchFunctionMode):
             name += " again"
         return Rows(self.builder.add(Input(name), type, table.shape[1]), tuple(tensor.shape))
 
-    def _check_not_revealed(self, name: str, args: Any, refused: Refused | None) -> None:
-        """Whatever Python does with the numbers cannot be followed. Sizes are checked by trial."""
-        is_size = args[0].dtype == torch.int64 if isinstance(args[0], Tensor) else False
-        if name in _REVEALING and (not is_size or (refused and refused.is_of_rows)):
-            reason = f"it takes its numbers out of torch, by {name}; keep to functions of tensors"
-            self._revealed = self.refusal(refused or Refused(reason))
-            raise self._revealed
+    def _let_out(self, name: str, args: Any, result: Any, symbols: list[Symbol]) -> Any:
+        """A result that is no tensor. Whatever Python does with numbers cannot be followed.
+
+        Integers may leave if no write changes them, if PyG sizes a result by them, or as a `Count`.
+        """
+        is_own = asking_site() is not None
+        if name not in _REVEALING and (not is_own or name in _HARMLESS or name.startswith("is_")):
+            return result
+        are_integers = bool(args) and isinstance(args[0], Tensor) and args[0].dtype == torch.int64
+        if are_integers and not any(map(_is_of_graph, symbols)):
+            return result
+        if are_integers and not any(map(_is_of_rows, symbols)) and (name == "item" or not is_own):
+            self.sizes.has_counted_by_edges = True
+            return Count(result, self.sizes.uses) if is_own else result
+        reason = f"it takes its numbers out of torch, by {name}; keep to functions of tensors"
+        refused = next((each for each in symbols if isinstance(each, Refused)), Refused(reason))
+        self._revealed = self.refusal(refused)
+        raise self._revealed
 
     def _mark_results(self, name: str, result: Any, symbols: Any, args: Any, notes: Any) -> None:
         tensors = leaves(result)
@@ -311,9 +436,12 @@ class Tracer(TorchFunctionMode):
             [symbols] * len(tensors) if isinstance(symbols, Symbol | None) else leaves(symbols),
             strict=True,
         ):
+            if isinstance(symbol, Rows) and tensor.dtype in (torch.int8, torch.uint8, torch.int16):
+                symbol = Refused(_NARROW)
             if isinstance(symbol, Refused):
                 is_of_rows = any(_is_of_rows(note.symbol) for note in notes.values())
-                symbol = Refused(symbol.reason, symbol.place or self.place, is_of_rows)
+                is_of_graph = any(_is_of_graph(note.symbol) for note in notes.values())
+                symbol = Refused(symbol.reason, symbol.place or self.place, is_of_rows, is_of_graph)
             if isinstance(tensor, Tensor) and symbol is not None:
                 is_free = not (self.is_of_vertices(symbol) or self._is_in_convolution())
                 self.mark(
@@ -322,16 +450,29 @@ class Tracer(TorchFunctionMode):
 
     def _picks(self, name: str, result: Tensor, args: Any, notes: dict[int, Note]) -> Any:
         first = notes[id(args[0])].symbol if args and id(args[0]) in notes else None
-        if name in _PICKING and isinstance(first, Rows) and self.is_of_vertices(first):
+        if name in PICKING and isinstance(first, Rows) and self.is_of_vertices(first):
             if first.axis or result.shape[result.dim() - len(first.shape) + 1 :] != first.shape[1:]:
                 return {}
             is_of_pairs = result.dim() > len(first.shape)
-            picks = frozenset(Pick(first, args[0].clone()) for _ in range(1 + is_of_pairs))
-            return {"picks": picks, "is_pick": True}
-        if any(self.is_of_vertices(note.symbol) for note in notes.values()):
+            is_by_argument = any(
+                isinstance(notes[id(x)].symbol, Ids | Refused) and x.dtype != torch.bool
+                for x in leaves(args[1:])
+                if id(x) in notes
+            )
+            picks = frozenset(
+                Pick(first, args[0].clone(), is_by_argument) for _ in range(1 + is_of_pairs)
+            )
+            return {"picks": picks, "is_pick": True, "is_paired": is_of_pairs}
+        is_of_vertices = any(self.is_of_vertices(note.symbol) for note in notes.values())
+        if is_of_vertices or name.startswith(_AGGREGATING):
             return {}
-        picks = frozenset(pick for note in notes.values() for pick in note.picks)
-        return {} if name.startswith(_AGGREGATING) else {"picks": picks}
+        picked = [note for note in notes.values() if note.picks]
+        is_joined = name in _JOINING and bool(args) and len(result) == sum(map(len, args[0]))
+        return {
+            "picks": frozenset(pick for note in picked for pick in note.picks),
+            "is_pick": is_joined and all(note.is_pick for note in notes.values()),
+            "is_paired": any(x.is_paired for x in picked) or (len(picked) > 1 and not is_joined),
+        }
 
     def _is_in_convolution(self) -> bool:
         return any(isinstance(module, nn.MessagePassing) for module in self._modules)
@@ -375,6 +516,12 @@ def _is_in_place(function: Function) -> bool:
 
 def _is_of_rows(symbol: Symbol) -> bool:
     return isinstance(symbol, Rows) or (isinstance(symbol, Refused) and symbol.is_of_rows)
+
+
+def _is_of_graph(symbol: Symbol) -> bool:
+    if isinstance(symbol, Refused):
+        return symbol.is_of_graph or symbol.is_of_rows
+    return not isinstance(symbol, Ids | Table) or symbol.name == "x"
 
 
 def _version(tensor: Tensor) -> int:

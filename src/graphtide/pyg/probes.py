@@ -1,0 +1,140 @@
+"""Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
+
+from typing import Any
+
+import numpy as np
+
+from graphtide.model.files import save_program
+from graphtide.model.program import Aggregate, Apply, Program
+from graphtide.protocol.arrays import Float64s
+from graphtide.protocol.errors import InvalidInput
+from graphtide.pyg import trials
+from graphtide.pyg.subject import SIZES, Run, Subject
+from graphtide.pyg.tracing.counts import Branch, is_guard
+from graphtide.pyg.tracing.symbols import Refused, leaves
+from graphtide.pyg.tracing.tracer import ROUNDED, Pick
+from graphtide.pyg.trials import Trial
+
+_MOST_WAYS = 64  # through the branches on sizes
+_MARGIN = 1e-3  # of the tolerance, for terms that cancel, since other graphs have larger hubs
+_BY_ZERO = (
+    "it divides by a number that may be 0, such as a sum of weights, and makes something finite of "
+    "the infinity. Clamp the number before dividing, or set the infinity to 0, as GCN does"
+)
+_BRANCHES = (
+    "what it computes depends on the size of the graph, by a comparison in {}. Do the same at "
+    "every size, or branch only if self.training"
+)
+_CANCELS = (
+    "its message multiplies differences between the two ends' rows. That is served term by term, "
+    "and the terms are too large to cancel exactly. Use just the square of a difference, bound the "
+    "rows with tanh, or pass a lower feature_limit="
+)
+
+
+def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
+    """Raises `InvalidInput` if one of them tells the model from the program of this run."""
+    _check_branches(subject, program, trial, run)
+    _check_on_a_gpu(subject, program, trial, run)
+    _check_weights_of_zero(subject, program, run, limit)
+    _check_terms_that_cancel(subject, program, run, limit)
+    _check_order_of_loops(subject, program)
+
+
+def _check_branches(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+    """However its comparisons of sizes turn out, the model must do the same, or else raise."""
+    content, guards = save_program(program), set[frozenset[Branch]]()
+    branches = run.tracer.sizes.uses.branches
+    if _is_the_same_without_edges(subject, program, trial, run):
+        branches = {each for each in branches if not each.is_for_no_edges}
+    settled, ways = run.tracer.sizes.uses.branches - branches, [frozenset([x]) for x in branches]
+    for flipped in ways:  # which grows
+        if any(each <= flipped for each in guards):
+            continue
+        try:
+            other = subject.trace(trial, flipped=flipped)
+            is_same = len(ways) <= _MOST_WAYS and save_program(subject.program(other)) == content
+        except InvalidInput as failure:
+            if is_guard(failure.__cause__, flipped):
+                guards.add(flipped)
+                continue
+            is_same = False
+        if not is_same:
+            names = " and ".join(sorted({each.site.code.co_name for each in flipped}))
+            raise run.tracer.refusal(Refused(_BRANCHES.format(names)))
+        ways += {flipped | {each} for each in other.tracer.sizes.uses.branches - settled} - {*ways}
+
+
+def _is_the_same_without_edges(subject: Subject, program: Program, trial: Trial, run: Run) -> bool:
+    """Whether the model's short cuts for a list that is empty, if it has any, are right."""
+    has_short_cuts = any(each.is_for_no_edges for each in run.tracer.sizes.uses.branches)
+    if not has_short_cuts or any(place.leaf is None for place in run.places.values()):
+        return False
+    every = subject.directions.written
+    for edge_types in {(*every,), *((each,) for each in every)}:
+        empty = trials.without_edges(trial, subject.layout, edge_types)
+        try:
+            results: Any = leaves(subject.invocation.chosen(subject.run_plainly(empty)))
+            outputs = {
+                type: Pick(pick.rows, results[run.places[type].leaf])
+                for type, pick in run.outputs.items()
+            }
+            subject.check(program, empty, run._replace(outputs=outputs))
+        except (InvalidInput, IndexError, TypeError, AttributeError):  # or its form is another
+            return False
+    return True
+
+
+def _check_on_a_gpu(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+    """A model that asks where it is, is told that too. There it may need what this lacks."""
+    if not run.tracer.has_asked_for_device:
+        return
+    try:
+        on_a_gpu = subject.trace(trial, is_on_a_gpu=True)
+    except InvalidInput as failure:
+        if ROUNDED in str(failure):
+            raise
+        return
+    subject.check(program, trial, on_a_gpu)
+
+
+def _check_weights_of_zero(subject: Subject, program: Program, run: Run, limit: float) -> None:
+    """The program takes 1 / 0 for 0. That is right where the model masks it, or has no answer."""
+    powers = (x for x in program.operations if isinstance(x, Apply) and x.function == "power")
+    if any(each.parameter < 0 for each in powers) and run.tracer.builder.used_attributes:
+        trial = subject.random_trial(SIZES[0], limit, "weightless")
+        for own, rows in subject.outputs(program, trial):
+            if not _is_within(np.where(np.isfinite(own), own - rows.rows, 0), rows.tolerances):
+                raise run.tracer.refusal(Refused(_BY_ZERO))
+
+
+def _check_terms_that_cancel(subject: Subject, program: Program, run: Run, limit: float) -> None:
+    """The model never computes those terms, so the tolerance must not grow with them."""
+    if run.tracer.builder.has_terms_that_cancel:
+        for own, rows in subject.outputs(program, subject.random_trial(SIZES[0], limit, "alike")):
+            tolerances = rows._replace(rows=own).without_products(limit).tolerances
+            if not _is_within(own - rows.rows, _MARGIN * tolerances):
+                raise run.tracer.refusal(Refused(_CANCELS))
+
+
+def _check_order_of_loops(subject: Subject, program: Program) -> None:
+    """Of a vertex's self loops, PyG's GCN takes the last, and ours the heaviest."""
+    looped = {
+        each.relation.kinds
+        for each in program.operations
+        if isinstance(each, Aggregate)
+        if (each.message, each.relation.self_loops) == ("weight", "only")
+    }
+    for edge_type in subject.example.edge_types:
+        if subject.directions.relation(edge_type).kinds in looped:
+            vertices = subject.example.with_a_heavier_loop_than_the_last(edge_type)
+            if len(vertices):
+                raise InvalidInput(
+                    f"cannot export the model: vertex {vertices[0]} of the example has several "
+                    "self loops, of which PyG takes the last. A changing graph has no order, "
+                    "so the heaviest is served. Keep one loop, or sort the edges by weight"
+                )
+
+
+def _is_within(errors: Float64s, tolerances: Float64s) -> bool:
+    return bool((np.abs(errors) <= tolerances[:, None]).all())

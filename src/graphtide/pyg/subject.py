@@ -1,0 +1,366 @@
+"""The copy of a model that is exported: tracing it on a trial, and comparing a program with it."""
+
+from collections.abc import Iterator, Sequence
+from itertools import islice, permutations
+from typing import Any, NamedTuple, cast
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch_geometric.nn import FastRGCNConv
+
+from graphtide.model.checking import shapes_of
+from graphtide.model.program import Aggregate, Attend, Program, Value
+from graphtide.protocol.arrays import Float64s
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, VertexType
+from graphtide.pyg import calling, conventions, reference, trials
+from graphtide.pyg.borrowing import forget_graph
+from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
+from graphtide.pyg.layout import Layout
+from graphtide.pyg.own_output import Place
+from graphtide.pyg.tracing.builder import Arcs, Attributes, Input
+from graphtide.pyg.tracing.counts import Count
+from graphtide.pyg.tracing.narrowing import narrowed
+from graphtide.pyg.tracing.results import embeddings
+from graphtide.pyg.tracing.symbols import Ids, Index, Kinds, Refused, Rows, Symbol, Table, leaves
+from graphtide.pyg.tracing.tracer import Pick, Tracer
+from graphtide.pyg.trials import Trial
+
+SIZES = (101, 59)  # of the random trials, in vertices of each type
+_MOST_ORDERS = 24
+_MOST_OWN_NUMBERS = 1 << 25  # in the messages of what the model itself is run on
+
+
+class Run(NamedTuple):
+    tracer: Tracer
+    outputs: dict[int, Pick]  # by type
+    places: dict[int, Place]  # of those, in the result
+
+
+class Expectation(NamedTuple):
+    """A trial's graph, and the model's results on it."""
+
+    graph: reference.Graph
+    rows: list[reference.Rows]
+
+
+class Subject:
+    """A copy of a model, and how it is called."""
+
+    def __init__(
+        self, model: torch.nn.Module, layout: Layout, invocation: calling.Invocation
+    ) -> None:
+        self.original, self.layout, self.invocation = model, layout, invocation
+        self.example, self.directions = layout.example, layout.directions
+        self._model = calling.for_inference(model, self.example.data)
+        self._tables = [] if invocation.is_invented else list(calling.tables_of(self._model))
+        self._order: Sequence[int] = ()  # in which types of equal size are offered a table
+        self._size_by_tables()
+        # Whether the model, as it is, may fit only as many vertices as the example has.
+        lacks_features = any(self.example.features(type) is None for type in self.example.counts)
+        self.keeps_counts = lacks_features or bool(self._tables_of_vertices())
+
+    def uses_lazy_weights(self) -> bool:
+        """A trained model may still have some, in parts that are never called."""
+        before = calling.lazy_weights(self._model)
+        if before:
+            self.run_plainly(self.random_trial(SIZES[-1], DEFAULT_FEATURE_LIMIT))
+        return calling.lazy_weights(self._model) < before
+
+    def initialise(self) -> None:
+        """Size the lazy modules of the caller's own model, so that it is what gets exported."""
+        model, trial = self.original, self.random_trial(SIZES[-1], DEFAULT_FEATURE_LIMIT)
+        modes = {each: each.training for each in model.modules()}
+        tensors = calling.moved(trials.as_matrices(self.example, trial), model)
+        try:
+            with torch.no_grad(), calling.uncompiled():
+                self.invocation.of(model.eval(), tensors, trial.counts)()
+        finally:
+            for module, is_training in modes.items():
+                module.training = is_training
+                forget_graph(module)
+
+    def _size_by_tables(self) -> None:
+        """A table may have rows for vertices that no edge of the example mentions."""
+        sizes = [len(table) for _, table, is_embedding in self._tables if is_embedding]
+        for type, count in self.example.counts.items():
+            fitting = [size for size in (*sizes, sum(sizes)) if size >= count]
+            if fitting and not self.example.has_size(type):
+                self.example.counts[type] = min(fitting)
+
+    def _tables_of_vertices(self) -> list[Tensor]:
+        counts = self.example.counts.values()
+        return [x for _, x, is_embedding in self._tables if is_embedding or len(x) in counts]
+
+    def check_when_doubled(self, program: Program, limit: float) -> None:
+        """No other trial has shown that the number of vertices does not matter.
+
+        This one comes last, since it leaves the copy of the model with tables of twice the rows.
+        """
+        for table in {id(each): each for each in self._tables_of_vertices()}.values():
+            table.data = table.data.repeat(2, 1)
+        trial, choices = self.random_trial(SIZES[0], limit, times=2), self.layout.choices
+        try:
+            run = self.trace(trial)
+        except InvalidInput:
+            return  # It has the number written into it, so that is one of its constants.
+        tables = {
+            type: {name: run.tracer.tables.get((number, name)) for name in choices.tables[type]}
+            for number, type in enumerate(trial.counts)
+            if type in choices.tables
+        }
+        if all(each is not None for each in leaves(tables)):
+            self.layout.choices = choices._replace(tables=cast(Any, tables))
+            self.check(program, trial, run)
+            self.layout.choices = choices
+
+    def random_trial(
+        self, size: int, limit: float, style: trials.Style = "mixed", times: int = 1
+    ) -> Trial:
+        example, times = self.example, times if self.keeps_counts else 0
+        kinds, seen = 1, example.tensors.get(Slot(None, "edge_type"))
+        if seen is not None:
+            kinds = self.layout.choices.kinds or min(seen.numpy().max(initial=0) + 1, KINDS)
+        return trials.random_trial(example, self.directions, size, times, kinds, limit, style)
+
+    def fits(self, run: Run, numbers: int) -> bool:
+        """Whether the example can be a trial, within so many numbers.
+
+        It cannot if the caller's directions make another graph of it.
+        """
+        example = self.example
+        indices = (example.tensors[Slot(each, "edge_index")] for each in example.edge_types)
+        rows = sum(index.shape[1] for index in indices) + sum(example.counts.values())
+        is_small = rows * self._widest(run) <= numbers
+        return self._has_a_graph() and is_small and self.directions.are_as_listed()
+
+    def _has_a_graph(self) -> bool:
+        return not self.invocation.is_invented and all(self.example.counts.values())
+
+    def _widest(self, run: Run) -> int:
+        """The most numbers that the model holds for one vertex or edge, in one tensor."""
+        fast = (each for each in self._model.modules() if isinstance(each, FastRGCNConv))
+        return max([*run.tracer.builder.widths, *(x.in_channels_l * x.out_channels for x in fast)])
+
+    def own_trial(self, run: Run, limit: float) -> Trial:
+        """The example, or as much of it as memory allows."""
+        if self.fits(run, _MOST_OWN_NUMBERS):
+            return trials.the_example(self.layout)
+        if not self._has_a_graph():
+            return self.random_trial(SIZES[0], min(limit, reference.PLAIN_MAGNITUDE))
+        rows = _MOST_OWN_NUMBERS // self._widest(run) // 2
+        return trials.part_of_the_example(self.layout, rows, self.keeps_counts)
+
+    def _tracer(self, trial: Trial, **pretences: Any) -> Tracer:
+        counts = {type or "": count for type, count in trial.counts.items()}
+        return Tracer(
+            self._model, counts, self._order, calling.dtype_of(self.original), **pretences
+        )
+
+    def run_plainly(self, trial: Trial) -> object:
+        """In float64, and with an adj_t where the example has one."""
+        tensors = trials.as_matrices(self.example, trial)
+        return self._tracer(trial).run(self.invocation.of(self._model, tensors, trial.counts))
+
+    def trace_in_any_order(self, trial: Trial) -> Run:
+        """Where types are equally large, only the edges tell which of them a table is for."""
+        sizes, failures = list(trial.counts.values()), []
+        tied = [type for type, size in enumerate(sizes) if self._tables and sizes.count(size) > 1]
+        for order in [(), *islice(permutations(tied), _MOST_ORDERS if tied else 0)]:
+            self._order = order
+            try:
+                return self.trace(trial)
+            except InvalidInput as failure:
+                failures.append(failure)
+        raise failures[0]
+
+    def trace(self, trial: Trial, is_random: bool = True, **pretences: Any) -> Run:
+        tracer, offered = self._tracer(trial, **pretences), {}
+        tensors = {slot: tensor.clone() for slot, tensor in trial.tensors.items()}
+        for slot, tensor in tensors.items():
+            tracer.mark(tensor, self._symbol(tracer, trial, slot, tensor))
+        for edge_type in self.example.matrices:
+            if (weights := tensors.get(Slot(edge_type, "edge_weight"))) is not None:
+                tracer.weights_of_matrices[id(tensors[Slot(edge_type, "edge_index")])] = weights
+        for name, table, _ in self._tables:
+            tracer.mark(table, Table(name))
+        invocation = self.invocation
+        optional = calling.Method(self._model, invocation.method).optional_names()
+        for name in {*ATTRIBUTES, *optional} - {*invocation.omit}:
+            if invocation.is_invented and Slot(None, name) not in tensors:
+                offered[name] = torch.ones_like(tensors[Slot(None, "edge_index")][0]).double()
+                tracer.mark(offered[name], Refused(calling.not_served(name)))
+        counts = {
+            type: Count(count, tracer.sizes.uses, True) for type, count in trial.counts.items()
+        }
+        call = invocation.of(self._model, tensors, counts, offered)
+        result = invocation.chosen(tracer.run(call))
+        picks = embeddings(tracer, result, list(trial.counts.items()), is_random)
+        outputs: Any = {tracer.builder.domains[pick.rows.value]: pick for pick in picks}
+        numbers = {id(leaf): number for number, leaf in enumerate(leaves(result))}
+        places = {t: Place(numbers.get(id(x.tensor)), x.rows.axis) for t, x in outputs.items()}
+        if self.example.matrices:
+            outputs = self._with_matrices(trial, result, outputs)
+        return Run(tracer, outputs, places)
+
+    def _with_matrices(self, trial: Trial, traced: object, outputs: dict[int, Pick]) -> Any:
+        """An adj_t is traced as an edge_index, so the model's own results take another run."""
+        result = self.invocation.chosen(self.run_plainly(trial))
+        own = dict(zip(map(id, leaves(traced)), leaves(result), strict=True))
+        if not all(id(pick.tensor) in own for pick in outputs.values()):
+            raise InvalidInput(
+                "cannot export the model: its encoder cannot be found with an adj_t. Name it, such "
+                'as with method="encoder", or give the example an edge_index'
+            )
+        return {type: Pick(pick.rows, own[id(pick.tensor)]) for type, pick in outputs.items()}
+
+    def _symbol(self, tracer: Tracer, trial: Trial, slot: Slot, tensor: Tensor) -> Symbol:
+        (owner, name), example, shape = slot, self.example, tuple(tensor.shape)
+        types = list(example.counts)
+        if owner in example.edge_types:
+            src, dst = (types.index(type) for type in example.ends_of(owner))
+            arcs = Arcs(
+                self.directions.relation(owner), (src, dst), False, owner in example.matrices
+            )
+            widths = example.attribute_widths(owner)
+            if name == "edge_index":
+                return Index(arcs, (0, 1))
+            if name == "edge_type" and owner is None:
+                return Kinds(
+                    arcs, lambda n: arcs._replace(relation=self.directions.relation(None, n))
+                )
+            if name in widths:
+                start = 0 if name == ATTRIBUTES[0] else widths.get(ATTRIBUTES[0], 0)
+                matrix = np.eye(widths[name], sum(widths.values()), start)
+                return Rows(tracer.builder.add(Attributes(matrix, name), arcs, widths[name]), shape)
+        if owner in types and shape[:1] == (trial.counts[owner],) and "label" not in name:
+            if not tensor.is_floating_point():
+                return Ids(types.index(owner), name)
+            if name == "x":
+                return Rows(
+                    tracer.builder.add(Input(name), types.index(owner), tensor.shape[1:].numel()),
+                    shape,
+                )
+        return Refused(
+            f"it uses the example's {name}, which is not served. Make that part of x, edge_weight "
+            "or edge_attr"
+        )
+
+    def check_attributes_are_used(self, run: Run) -> None:
+        builder, directions = run.tracer.builder, self.directions
+        used = {
+            (domain.relation.kinds, builder.operations[value].name)
+            for value in builder.used_attributes
+            if isinstance(domain := builder.domains[value], Arcs)
+        }
+        for edge_type in directions.written:
+            for name in self.example.attribute_widths(edge_type):
+                if (directions.relation(edge_type).kinds, name) not in used:
+                    owner = f" for {edge_type}" if edge_type else ""
+                    raise InvalidInput(
+                        f"cannot export {run.tracer.place}: the example has {name}{owner}, and no "
+                        "message uses it. If the model is meant to ignore it, delete it from the "
+                        f"example, or pass omit=[{name!r}]. If it takes it by another name, pass a "
+                        "tuple of its arguments as the example"
+                    )
+
+    def _choose_tables(self, run: Run, served: list[Value]) -> None:
+        """Those that the embeddings are computed from become features."""
+        builder, types = run.tracer.builder, list(self.example.counts)
+        needed = {
+            (builder.domains[value], operation.name)
+            for value in builder.needed_by(*served)
+            if isinstance(operation := builder.operations[value], Input)
+        }
+        tables: dict[Owner, dict[str, Float64s]] = {}
+        for (type, name), table in run.tracer.tables.items():
+            if (type, name) in needed:
+                tables.setdefault(types[type], {})[name] = table
+        without_x = {type for type in tables if (types.index(type), "x") not in needed}
+        self.layout.choices = self.layout.choices._replace(tables=tables, without_x=without_x)
+
+    def program(self, run: Run) -> Program:
+        builder, example, types = run.tracer.builder, self.example, list(self.example.counts)
+        served = narrowed(builder, [pick.rows.value for pick in run.outputs.values()])
+        outputs = [*map(dict(zip(run.outputs, served, strict=True)).get, range(len(types)))]
+        self._choose_tables(run, served)
+        widths = [self.layout.widths(type) for type in types]
+        operations, numbers = builder.emit(served, widths)
+        if not any(isinstance(each, Aggregate | Attend) for each in operations):
+            raise InvalidInput(
+                f"cannot export {run.tracer.place}: it has no graph convolution, so its results "
+                "do not depend on the graph. Name what has one with method="
+            )
+        vertex_types = tuple(
+            VertexType(type, sum(parts.values()), 0 if output is None else builder.widths[output])
+            for type, parts, output in zip(types, widths, outputs, strict=True)
+        )
+        program = Program(
+            tuple(operations),
+            tuple(None if value is None else numbers[value] for value in outputs),
+            0 if example.is_typed else vertex_types[0].width,
+            0 if example.is_typed else sum(example.attribute_widths(None).values()),
+            vertex_types if example.is_typed else (),
+            self.directions.edge_types(),
+            self._model.__class__.__name__,
+            conventions.of_model(self.layout),
+        )
+        shapes_of(program)
+        return program
+
+    def check(self, program: Program, trial: Trial, run: Run) -> Expectation:
+        expected = []
+        for own, rows in self.outputs(program, trial, run):
+            if not np.isfinite(own).all():
+                raise InvalidInput(
+                    f"cannot export {run.tracer.place}: on a trial graph, it gives numbers "
+                    "that are not finite. Make it cope with vertices that have no edges, or "
+                    "zeros for features, and give GCN no negative weights"
+                )
+            expected.append(rows._replace(rows=own))
+            require_equal(rows.rows, expected[-1], run.tracer.place)
+        return Expectation(self.graph_of(trial), expected)
+
+    def graph_of(self, trial: Trial) -> reference.Graph:
+        return self.layout.graph_of(trial.tensors, trial.used, trial.written)
+
+    def outputs(
+        self, program: Program, trial: Trial, run: Run | None = None
+    ) -> Iterator[tuple[Float64s, reference.Rows]]:
+        """For each type that has embeddings, the model's and the program's."""
+        run = run or self.trace(trial)
+        graph = self.graph_of(trial)
+        for used, rows in zip(trial.used.values(), reference.forward(program, graph), strict=True):
+            if rows is not None:
+                pick = run.outputs[rows.type]
+                own = pick.tensor.movedim(pick.rows.axis, 0)[used].reshape(len(used), -1)
+                yield own.numpy(), rows
+
+    def decisions(self, run: Run) -> Iterator[str]:
+        if any(place.leaf is None for place in run.places.values()):
+            yield "served: the embeddings from which the model picks the vertices to score"
+        elif self.invocation.method != "__call__":
+            yield f"served: the result of {self.invocation.method}"
+        yield from self.directions.describe()
+        for edge_type in self.directions.written:
+            if widths := self.example.attribute_widths(edge_type):
+                yield f"attributes{f' of {edge_type}' if edge_type else ''}: {_listed(widths)}"
+        for type in self.layout.choices.tables:
+            widths = self.layout.widths(type)
+            yield f"features{f' of {type!r}' if type else ''}: {_listed(widths)}"
+
+
+def require_equal(computed: Any, expected: reference.Rows, place: str) -> None:
+    """Raises `InvalidInput` unless the rows are within the promised tolerance."""
+    errors = np.abs(computed - expected.rows) if computed.shape == expected.rows.shape else np.inf
+    if not (errors <= expected.tolerances[:, None]).all():
+        raise InvalidInput(
+            f"cannot export {place}: on a trial graph, embeddings would differ from its own "
+            f"forward pass by up to {np.max(errors):.2g}. Keep it from depending on chance, on the "
+            "size of the graph or on the order of edges, and from magnifying rounding errors"
+        )
+
+
+def _listed(widths: dict[str, int]) -> str:
+    return ", then ".join(f"{width} of {name}" for name, width in widths.items())

@@ -1,0 +1,176 @@
+"""Which lengths of a traced model's tensors grow with the graph, and whose numbers do.
+
+A symbol says where its vertices or arcs lie. The lengths of constants, such as `torch.ones(count)`,
+and of what is refused, are followed from function to function.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+from torch.nn.parameter import is_lazy
+from torch.utils.weak import WeakIdKeyDictionary
+
+from graphtide.pyg.tracing.counts import Count, Shape, Uses, asking_site, counts_in, plain
+from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
+from graphtide.pyg.tracing.row_functions import CASTS
+from graphtide.pyg.tracing.symbols import Index, Refused, Rows, Symbol, Table, leaves
+
+ASKING = {"size", "shape", "len", "numel", "nelement"}
+SHAPE_ONLY = {"zeros_like", "ones_like", "full_like", "new_zeros", "new_ones", "new_full"}
+SHAPE_ONLY |= {"empty_like", "new_empty"}
+# Torch's parser does not take a `Count` for the first of several lengths, so these are intercepted.
+FACTORIES = ("zeros", "ones", "empty", "rand", "randn", "arange")
+METHODS = ("new_zeros", "new_ones", "new_empty", "expand", "repeat", "tile", "view", "reshape")
+
+_SHAPING = {*FACTORIES, *METHODS, "full", "new_full", "unflatten", "broadcast_to", "narrow"}
+_LOOKING_UP = {"embedding", "getitem", "index_select"}
+_MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach"}
+_ALONG_AN_AXIS = {"softmax", "log_softmax", "normalize", "index_add", "scatter_add", "narrow"}
+_ALONG_AN_AXIS |= {"split", "chunk", "tensor_split"}
+_ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "exp"} - _ALONG_AN_AXIS
+_SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
+_ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
+_OF_SIZE = "it computes with the size of the graph; use a constant, or the degree"
+_UP_TO_AN_EDGE = (
+    "it adds self loops only up to the last vertex that has an edge; pass num_nodes=x.size(0)"
+)
+
+
+class Step(NamedTuple):
+    """A call of a function, and its tensors as they were before it."""
+
+    name: str
+    args: Any
+    kwargs: dict[str, Any]
+    counts: list[Count]  # among its arguments
+    shapes: list[Shape]
+    is_of_constants: bool  # of which one is as long as the graph
+
+
+class Sizes:
+    """Those of one traced call."""
+
+    def __init__(self, uses: Uses, symbol_of: Callable[[Tensor], Symbol | None]) -> None:
+        self.uses, self._symbol_of = uses, symbol_of
+        self.has_counted_by_edges = False  # the highest id may have been taken for the last one
+        self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
+        self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
+
+    def shape_of(self, tensor: Tensor) -> Shape:
+        """With counts for the lengths that grow."""
+        if is_lazy(tensor):
+            return Shape()
+        axis, growing = self._axis_of(tensor), self._lengths.get(tensor, ())
+        return Shape(
+            Count(length, self.uses, n == axis)
+            if n == axis or (axis is None and length in growing)
+            else length
+            for n, length in enumerate(tensor.shape)
+        )
+
+    def answer(self, name: str, tensor: Tensor, dim: int | None = None) -> Any:
+        """What a function that is `ASKING` gives."""
+        shape = self.shape_of(tensor)
+        if name == "len":  # which Python makes an int
+            return int(shape[0])
+        if name in ("numel", "nelement"):
+            return shape.numel()
+        return shape if dim is None else shape[dim]
+
+    def before(self, name: str, args: Any, kwargs: dict[str, Any]) -> Step:
+        counts = counts_in([args, kwargs])
+        if counts and (site := asking_site()):
+            self.uses.reads.discard(site)  # it was torch's parser that read them
+        tensors = [each for each in leaves([args, kwargs]) if isinstance(each, Tensor)]
+        shapes = [self.shape_of(each) for each in tensors]
+        is_of_constants = bool(counts_in(shapes)) and not any(map(self._symbol_of, tensors))
+        return Step(name, args, kwargs, counts, shapes, is_of_constants)
+
+    def after(self, step: Step, result: object, is_pygs: bool) -> Iterator[tuple[Tensor, str]]:
+        """Notes the lengths of a function's results. Gives those to be refused, with the reason."""
+        changed = step.args[0] if step.name == "setitem" else result
+        for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
+            if step.counts or counts_in(step.shapes):
+                self._lengths[tensor] = _growing_lengths(step, tensor)
+                if step.name in _ADDING_LOOPS and (reason := self._wrong_with_loops(step)):
+                    yield tensor, reason
+                elif not self._is_same_at_any_size(step, tensor, is_pygs):
+                    is_of_ids = tensor.dtype == torch.int64 and not asking_site()  # PyG sorts some
+                    yield tensor, OTHER_EDGES if is_of_ids else _OF_SIZE
+
+    def _axis_of(self, tensor: Tensor) -> int | None:
+        """That of its vertices or arcs, if it has a symbol that says."""
+        is_of_vertices = bool(tensor.dim()) and len(tensor) in self.uses.vertices
+        match self._symbol_of(tensor):
+            case Rows(axis=axis):
+                return axis
+            case Index():
+                return tensor.dim() - 1
+            case Table() | Refused(place=""):  # the model's, or the example's
+                return 0 if is_of_vertices else None
+            case None | Refused():
+                return None
+        return 0
+
+    def _is_same_at_any_size(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
+        if step.counts and not _only_shapes(step, is_pygs):
+            return False
+        given = [each for each in leaves([step.args, step.kwargs]) if isinstance(each, Tensor)]
+        if step.name == "arange" or any(each in self._numberings for each in given):
+            return self._may_number(step, result)
+        if not step.is_of_constants or step.name in SHAPE_ONLY:
+            return True
+        keeps_a_length = any(each.value in result.shape for each in counts_in(step.shapes))
+        if step.name in ("getitem", "setitem"):
+            return takes_every_row(step.args[1])
+        return keeps_a_length and step.name in _ON_EACH_ROW
+
+    def _may_number(self, step: Step, result: Tensor) -> bool:
+        """A numbering may be made, and used only to look up each vertex's row."""
+        name, args = step.name, step.args
+        if name == "arange" or name in _MOVING:
+            self._numberings[result] = True
+            return name != "arange" or plain(args) in ((len(result),), (0, len(result)))
+        return name in _LOOKING_UP and (args[0] in self._numberings) == (name == "embedding")
+
+    def _wrong_with_loops(self, step: Step) -> str:
+        names = ("edge_index", "edge_attr", "fill_value", "num_nodes")
+        given = dict(zip(names, step.args, strict=False)) | step.kwargs
+        edges, count = self._symbol_of(given["edge_index"]), given.get("num_nodes")
+        if not isinstance(edges, Index):
+            return OTHER_EDGES
+        is_known = type(count) is Count and count.is_whole
+        is_guessed = count is None or (self.has_counted_by_edges and not is_known)
+        return _UP_TO_AN_EDGE if is_guessed and not edges.arcs.is_matrix else ""
+
+
+def takes_every_row(key: object) -> bool:
+    """Whether an index takes only some columns, or adds axes."""
+    first, *rest = key if isinstance(key, tuple) and key else (key,)
+    are_plain = all(each is None or each is ... or isinstance(each, int | slice) for each in rest)
+    is_all = isinstance(first, slice) and first == slice(None)
+    return are_plain and (is_all or (first is ... and rest == [None]))
+
+
+def _only_shapes(step: Step, is_pygs: bool) -> bool:
+    """Whether the counts that a function is given say no more than how long its result is."""
+    place = 1 if step.name == "full" else 2
+    fill = step.args[place : place + 1], step.kwargs.get("fill_value")
+    if step.name in ("full", "new_full", *_ADDING_LOOPS) and counts_in(fill):
+        return False
+    if step.name == "getitem":  # as in x[:count]
+        return not any(type(each) is Count for each in leaves(step.args[1]))
+    return is_pygs or step.name in _SHAPING
+
+
+def _growing_lengths(step: Step, result: Tensor) -> set[int]:
+    shapes = [] if step.name.startswith("new_") else step.shapes
+    growing = {each.value for each in (*counts_in(shapes), *step.counts)}
+    others = {*result.shape} - {each for each in leaves(shapes) if type(each) is int}
+    keys = leaves(step.args[1:]) if step.name == "getitem" else []
+    is_masked = any(isinstance(each, Tensor) and each.dtype == torch.bool for each in keys)
+    if is_masked or step.name.startswith(_SELECTING):  # so that its length may be anything
+        return {*result.shape[:1], *others}
+    return growing & {*result.shape} or (others - {1} if growing else set())

@@ -1,0 +1,200 @@
+"""What a model's Python code decides, by sizes, numbers or its device, is served or refused."""
+
+import builtins
+import logging
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+from torch_geometric import nn, utils
+from torch_geometric.nn.conv.gcn_conv import gcn_norm
+
+import graphtide
+from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
+
+pytestmark = [
+    pytest.mark.filterwarnings("ignore:CUDA is not available"),
+    pytest.mark.filterwarnings("ignore:`torch.jit.script` is deprecated"),
+]
+HUB = 1000  # more edges than any vertex of a trial has
+
+
+@pytest.fixture(autouse=True)
+def _repeatable_torch():
+    torch.manual_seed(0)
+
+
+def degrees(x, e):
+    return utils.degree(e[1], x.size(0), dtype=x.dtype)[:, None]
+
+
+def damping(degrees: torch.Tensor):
+    return (1000 / degrees.clamp(min=1)).clamp(max=1)
+
+
+def zeroes_hubs(m, x, e):
+    hubs = degrees(x, e)[degrees(x, e) > HUB]
+    return 0 * x if len(hubs) else m.conv(x, e)
+
+
+def needs_two_sizes(m, x, e):
+    is_large, is_dense = len(x) > HUB, e.size(1) > 9 * HUB
+    return m.conv(x, e) / (2 if is_large and is_dense else 1)
+
+
+def halves(m, x, e):
+    count, h = len(x), m.conv(x, e)
+    while count > HUB:
+        count, h = count // 2, h / 2
+    return h
+
+
+def masks_the_later_vertices(m, x, e):
+    mask = torch.ones(len(x), 1)
+    mask[HUB:] = 0
+    return m.conv(x, e) * mask
+
+
+@torch.inference_mode()
+def caps_through_a_view(m, x, e):
+    counts = degrees(x, e)
+    counts.view(-1).clamp_(max=HUB)
+    return m.conv(x, e) * counts
+
+
+def damps_in_a_thread(m, x, e):
+    with ThreadPoolExecutor(1) as pool:
+        return m.conv(x, e) * pool.submit(damping, degrees(x, e)).result()
+
+
+def in_context(context):
+    def forward(m, x, e):
+        with context(x):
+            return m.conv(x, e).float()
+
+    return forward
+
+
+@torch.autocast("cuda")
+def with_autocast(m, x, e):
+    return m.conv(x, e)
+
+
+@torch.autocast("cuda", enabled=False)
+def without_autocast(m, x, e):
+    return m.conv(x, e)
+
+
+BRANCH, SIZE = "by a comparison in", "computes with the size"
+FROZEN = [
+    (lambda m, x, e: m.conv(x, e) / (2 if len(x) > HUB else 1), BRANCH),
+    (lambda m, x, e: m.conv(x, e[:, -2 * HUB :] if e.shape[1] > 2 * HUB else e), BRANCH),
+    (lambda m, x, e: m.conv(x, e) if e.numel() else x, BRANCH),
+    (lambda m, x, e: m.conv(x, e) / max(1, int(torch.bincount(e[1]).max()) / HUB), BRANCH),
+    (zeroes_hubs, BRANCH),
+    (needs_two_sizes, BRANCH),
+    (halves, BRANCH),
+    (lambda m, x, e: m.conv(x, e) / len(range(0, len(x), HUB)), "as a number"),
+    (lambda m, x, e: m.conv(x, e) / (len(x) // HUB + 1), SIZE),
+    (lambda m, x, e: m.conv(x + (torch.arange(len(x)) >= HUB)[:, None], e), SIZE),
+    (lambda m, x, e: m.conv(x, e) / torch.ones(len(x)).sum().clamp(min=HUB), SIZE),
+    (masks_the_later_vertices, "in place|" + SIZE),
+    (lambda m, x, e: m.conv(x, utils.add_self_loops(e)[0]), "pass num_nodes"),
+    (lambda m, x, e: m.conv(x, gcn_norm(e)[0]), "pass num_nodes"),
+    (lambda m, x, e: m.conv(x, e) / max(HUB, np.bincount(e[1].numpy()).max()), "by numpy"),
+    (lambda m, x, e: m.conv(x, e) * [1, 0.5][(degrees(x, e) > HUB).any().long()], "applies gt"),
+    (lambda m, x, e: m.conv(x, e) * torch.jit.script(damping)(degrees(x, e)), "TorchScript"),
+    (caps_through_a_view, "in place"),
+    (damps_in_a_thread, "another thread"),
+    (in_context(lambda x: torch.autocast("cuda")), "autocast"),
+    (in_context(lambda x: torch.autocast(x.device.type, enabled=x.is_cuda)), "autocast"),
+    (in_context(lambda x: torch.autocast("cuda", enabled=torch.cuda.is_available())), "autocast"),
+    (lambda m, x, e: m.conv(x.half().to(x.dtype) if x.is_cuda else x, e), "rounds to fewer"),
+    (with_autocast, "autocast"),
+]
+
+
+@pytest.mark.parametrize(("forward", "reason"), FROZEN)
+def test_a_decision_that_no_trial_crosses_is_refused(forward, reason, tmp_path):
+    torch.jit.script(damping)
+    with pytest.raises(graphtide.InvalidInput, match=reason):
+        graphtide.export(model_with(forward), tmp_path / "model", graph())
+
+
+def test_the_number_of_vertices_is_refused_though_it_is_written_into_the_model(tmp_path):
+    def forward(m, x, e):
+        return nn.GraphSizeNorm()(m.conv(x + m.table(torch.arange(COUNT)), e))
+
+    model = model_with(forward, table=torch.nn.Embedding(COUNT, WIDTH))
+    with pytest.raises(graphtide.InvalidInput, match=SIZE):
+        graphtide.export(model, tmp_path / "model", graph())
+
+
+def checks_its_inputs(m, x, e):
+    assert 0 < len(x) < 10**9 and x.shape[1:] == (WIDTH,) and e.size(0) == 2
+    if e.numel() == 0:
+        raise ValueError("no edges")
+    h = m.conv(x, e)
+    return h + x if h.shape == x.shape and len(x) > 1 else h
+
+
+def reports(m, x, e):
+    print(x.shape, f"{len(x):,} vertices", x.mean())
+    logging.getLogger(__name__).error("%d vertices", len(x))
+    if len(x) > HUB:
+        torch.cuda.empty_cache()
+    m.loss = x.square().sum() / len(x)
+    return m.conv(x, e)
+
+
+def has_a_right_short_cut(m, x, e):
+    return m.conv(x, e) if e.size(1) else m.conv.lin_r(x) + m.conv.lin_l.bias
+
+
+def shapes_tensors(m, x, e):
+    count, width = int(x.size(0)), x.shape[1]
+    token = m.head(m.head.bias.expand(count, -1)).relu() + torch.zeros(count, 1, dtype=int)
+    total = x.new_zeros(x.shape).index_add(0, e[1], x[e[0]] * torch.ones(e.size(1), 1).div(2))
+    return (total + token).view(*x.shape[:-1], 2, 2).reshape(count, -1) / math.sqrt(width)
+
+
+HARMLESS = [
+    checks_its_inputs,
+    reports,
+    has_a_right_short_cut,
+    shapes_tensors,
+    lambda m, x, e: m.conv(x, utils.add_self_loops(e, num_nodes=len(x))[0].to(x.device)),
+    lambda m, x, e: x * utils.degree(e[1], len(x) + 0 * e.max().item())[:, None],
+    without_autocast,
+]
+
+
+@pytest.mark.parametrize("forward", HARMLESS)
+def test_what_is_the_same_at_every_size_and_on_every_device_is_served(forward):
+    model, data = model_with(forward), graph()
+    rows = served(model, data)
+    np.testing.assert_allclose(rows, in_float64(model, data.x, data.edge_index), atol=1e-5)
+
+
+def test_a_decoder_may_sample_pairs_and_scale_by_their_width():
+    def forward(m, x, e):
+        h, pairs = m.conv(x, e), utils.negative_sampling(e, len(x), e.size(1))
+        products = h[pairs[0]] * h[pairs[1]]
+        return products.sum(dim=1) / math.sqrt(products.size(1))
+
+    model, data = model_with(forward), graph()
+    own = in_float64(model.conv, data.x, data.edge_index)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def test_tracing_leaves_python_and_torch_as_they_were(tmp_path):
+    def everything():
+        return builtins.len, torch.zeros, torch.finfo, {**vars(torch.Tensor)}, {*globals()}
+
+    model = type("Own", (torch.nn.Module,), {"forward": lambda m, x, e: x[e[0]].sin()})()
+    before = everything()
+    with pytest.raises(graphtide.InvalidInput, match="sin"):
+        graphtide.export(model, tmp_path / "model", graph())
+    assert everything() == before
