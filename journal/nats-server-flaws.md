@@ -59,5 +59,10 @@ With [someone else's servers](../docs/deployment.md#an-existing-nats-cluster) a 
 imports and exports nothing, in which it can send nothing, and hears where the proxies are. So flaw 4 still
 reaches those servers' output, which Graphtide does not read.
 
+**Floods.** We gave the three proxies five floods of 8 s each, with TLS and without, on five cores that the whole cluster shared: reads of a
+7 MB record, commands that do nothing, connections, half-sent messages, and enquiries. An honest writer's slowest
+write took 1.6 s, none failed, and no row was stale. A proxy grew to 0.5 GB, or 1 GB with TLS, and a server to 1.3 GB. That was once, by hand.
+The first version gave each waiting question a task. Cancelling thousands of them at one semaphore kept a proxy busy for a minute.
+
 **What is left.** Anyone who can reach a server's own ports can send it a login, which it parses and refuses.
 Only nodes need those ports, so a firewall can close them to everyone else.

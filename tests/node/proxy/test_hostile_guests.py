@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Iterator
 
 import pytest
@@ -11,6 +12,7 @@ from graphtide.log.nats.connection import address_of, connect
 from graphtide.log.nats.link import Message
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
+from graphtide.node.proxy.parties import ANSWER_BYTES_PER_S
 from graphtide.protocol.access import Address
 from graphtide.protocol.tokens import Role, narrow
 from tests.log.helpers import SCHEMA, found_cluster, read_labels, record
@@ -113,3 +115,19 @@ def test_a_guest_neither_hears_nor_answers_another(cluster: LogCluster) -> None:
             assert "_INBOX.private" not in {each.subject for each in by_hostile}
 
     asyncio.run(spy())
+
+
+def test_a_reader_cannot_have_large_records_sent_without_a_rest(cluster: LogCluster) -> None:
+    size_bytes, reads = 4 << 20, 9
+
+    async def read() -> float:
+        async with cluster.connected() as admin:
+            await Registry(admin).put("large", bytes(size_bytes))
+        guest = await connect(cluster.urls[:1], narrow(cluster.token, Role.READ))
+        began_s = time.monotonic()
+        for _ in range(reads):
+            await Registry(guest).constant("large")
+        await guest.close()
+        return time.monotonic() - began_s
+
+    assert asyncio.run(read()) > 0.9 * (reads - 1) * size_bytes / ANSWER_BYTES_PER_S

@@ -19,6 +19,10 @@ class _CountingReader(asyncio.StreamReader):
         self.arrived_bytes += len(data)
         super().feed_data(data)
 
+    def discard(self) -> None:
+        """Or what is unread would stay until the next collection of cycles."""
+        self._buffer = bytearray()
+
 
 class Connection:
     """Reading raises `Violation`, `EOFError` or `OSError`."""
@@ -76,6 +80,7 @@ class Connection:
             _hang_up(writer)
 
     def close(self) -> None:
+        self._reader.discard()
         _hang_up(self._writer)
 
 

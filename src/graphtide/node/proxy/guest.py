@@ -8,6 +8,7 @@ guest can name. Each guest has its own link, so what a server does to a slow one
 import asyncio
 import functools
 import secrets
+import time
 from dataclasses import dataclass, field
 
 import msgspec
@@ -35,6 +36,7 @@ _MAX_QUESTION_BYTES = 256 << 10  # a commit of the most claims, with the longest
 _MAX_WAITING_BYTES = 16 << 20  # of one guest's questions
 _QUESTION_OVERHEAD_BYTES = 4 << 10
 _MAX_PINGS = 64  # unanswered
+_LEAST_REST_S = 0.05  # so that a burst of small answers holds nothing up
 _INBOX_PREFIX = "_INBOX."
 _BAD_REQUEST = b"NATS/1.0 408 Bad Request\r\n\r\n"
 
@@ -65,6 +67,8 @@ class Guest:
         self._inboxes: dict[str, str] = {}  # the guest's patterns, by its ids for them
         self._forwarded: dict[str, int] = {}  # its other subscriptions, with their ids on the link
         self._questions: dict[str, _Question] = {}  # in flight, by their reply address
+        self._for_registry = asyncio.Queue[_Question]()
+        self._for_sequencer = asyncio.Queue[_Question]()
         self._tasks = asyncio.TaskGroup()
         self._pings = 0
         self._waiting_bytes = 0
@@ -84,6 +88,8 @@ class Guest:
         self._server.subscribe(f"{self._inbox}*", self._on_answer)
         async with self._tasks:
             self._tasks.create_task(self._keep_obeying())
+            self._tasks.create_task(self._keep_asking(self._for_registry, party.to_registry))
+            self._tasks.create_task(self._keep_asking(self._for_sequencer, party.to_sequencer))
             await self._server.closed.wait()
             raise ConnectionError("the link to the server has ended")
 
@@ -140,7 +146,7 @@ class Guest:
         elif subject == REGISTRY.direct:
             self._read_registry(body, reply)
         elif decode_request(subject, body):
-            self._queue(self._party.to_sequencer, _Question(subject, body, reply))
+            self._queue(self._for_sequencer, _Question(subject, body, reply))
 
     def _forbid(self, what: str) -> None:
         self._connection.send(wire.error(f"Permissions Violation for {what}"))
@@ -158,22 +164,36 @@ class Guest:
             self._answer(Message(reply, "", _BAD_REQUEST, b""))
         else:
             question = _Question(REGISTRY.direct, query, reply, has_one_answer)
-            self._queue(self._party.to_registry, question)
+            self._queue(self._for_registry, question)
 
-    def _queue(self, lane: Lane, question: _Question) -> None:
+    def _queue(self, queue: asyncio.Queue[_Question], question: _Question) -> None:
         """If too many wait it is dropped, and its sender will repeat it."""
         if self._waiting_bytes < _MAX_WAITING_BYTES:
             self._waiting_bytes += question.cost_bytes
-            self._tasks.create_task(self._ask(lane, question))
+            queue.put_nowait(question)
 
-    async def _ask(self, lane: Lane, question: _Question) -> None:
-        async with lane.own, lane.shared:
+    async def _keep_asking(self, queue: asyncio.Queue[_Question], lane: Lane) -> None:
+        """A guest waits for one place at a time, so those of a party take turns."""
+        while True:
+            question = await queue.get()
+            if queue is self._for_registry:
+                await self._rest()
+            await lane.own.acquire()
+            asking = self._tasks.create_task(self._ask(question, lane))
+            asking.add_done_callback(lambda _: lane.own.release())
+
+    async def _rest(self) -> None:
+        while (rest_s := self._party.rested_s - time.monotonic()) > _LEAST_REST_S:  # noqa: ASYNC110
+            await asyncio.sleep(rest_s)
+
+    async def _ask(self, question: _Question, lane: Lane) -> None:
+        async with lane.shared:
             self._questions[question.reply] = question
             self._forward(question.subject, question.body, question.reply)
             if not await happens_within(question.is_answered, lane.lost_after_s):
                 self._server.ping(question.is_answered.set)  # behind all that is queued for us
                 await question.is_answered.wait()
-            self._questions.pop(question.reply, None)
+        self._questions.pop(question.reply, None)
         self._waiting_bytes -= question.cost_bytes
 
     def _forward(self, subject: str, body: bytes, reply: str) -> None:
@@ -181,6 +201,7 @@ class Guest:
 
     def _on_answer(self, message: Message) -> None:
         reply = bytes.fromhex(message.subject.removeprefix(f"{self._inbox}x")).decode()
+        self._party.note_answer(len(message.body), time.monotonic())
         question = self._questions.get(reply)
         if question and (question.has_one_answer or message.status):
             question.is_answered.set()

@@ -1,4 +1,4 @@
-"""Sharing a proxy among its guests. No I/O.
+"""Sharing a proxy among its guests. No I/O, and time is an argument.
 
 A *party* is the guests of one role from one host. When something runs short, the party that has the
 most goes without. So however many connections a reader opens, it stops no writer or other host.
@@ -13,6 +13,7 @@ from typing import NamedTuple, Protocol
 from graphtide.protocol.tokens import Role
 
 MAX_HELD_BYTES = 256 << 20  # for all guests
+ANSWER_BYTES_PER_S = 32e6  # for one party, since a question of 10 bytes may be answered with 8 MB
 
 # In flight. An answer from the registry may take 12 MB; the sequencer's are small, but slower.
 _REGISTRY_PLACES, _REGISTRY_LOST_S = 32, 0.1
@@ -40,6 +41,10 @@ class Party:
     to_registry: Lane
     to_sequencer: Lane
     members: set[Member] = field(default_factory=set)
+    rested_s: float = 0.0  # until when it reads no more of the registry
+
+    def note_answer(self, size_bytes: int, now_s: float) -> None:
+        self.rested_s = max(self.rested_s, now_s) + size_bytes / ANSWER_BYTES_PER_S
 
 
 class Parties:
