@@ -2,7 +2,12 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.log.nats.quorum import Elections
-from graphtide.log.nats.routes import STUCK_HEARTBEATS, RouteWatch
+from graphtide.log.nats.routes import (
+    CONNECTING_HEARTBEATS,
+    STALLED_HEARTBEATS,
+    STUCK_HEARTBEATS,
+    RouteWatch,
+)
 from tests.log.nats.test_quorum import running
 
 OWN, FOLLOWER, LEADER = (running(node, "c") for node in "abc")
@@ -38,3 +43,22 @@ def test_a_leader_whose_datagrams_alone_arrive_is_cut_off_until_a_beacon_does():
 )
 def test_a_route_is_not_blamed_for_a_busy_machine_or_link(excuse):
     assert reachable(**excuse)[1] == ["b", "c"]
+
+
+def stalls(from_beat, held_up, heartbeat_of=lambda beat: beat):
+    """For each heartbeat, whether the leader's route is called stalled."""
+    watch, found = RouteWatch(), []
+    for beat in range(from_beat + STALLED_HEARTBEATS):
+        for note in {"note_beacon", "note_report"} - ({held_up} if beat > from_beat else set()):
+            getattr(watch, note)(LEADER.node)
+        watch.look(OWN, [replace(LEADER, heartbeat=1 + heartbeat_of(beat))])
+        found.append(watch.bad_links() == {LEADER.node: "lossy"})
+    return found
+
+
+@pytest.mark.parametrize("held_up", ["note_beacon", "note_report"])
+def test_either_route_may_stall_but_not_while_it_is_made_or_its_machine_is_starved(held_up):
+    *before, last = stalls(2 * CONNECTING_HEARTBEATS, held_up)
+    assert last and not any(before)
+    assert not any(stalls(0, held_up))
+    assert not any(stalls(8 * CONNECTING_HEARTBEATS, held_up, lambda beat: beat // 4))

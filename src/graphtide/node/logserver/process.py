@@ -14,7 +14,7 @@ import secrets
 import time
 from pathlib import Path
 
-from graphtide.log.health import HealthReport, publish_report
+from graphtide.log.health import HealthReport, publish_report, watching_reports
 from graphtide.log.nats.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.disk import LogDisk, is_out_of_room
 from graphtide.log.nats.inspection import Inspector, may_discard, may_step_out, would_fit_afresh
@@ -142,7 +142,7 @@ class LogServer:
             disk=self._space,
             syncs=self._syncs.times(time.monotonic()),
             heartbeat=self._heartbeat,
-            bad_links=self._neighbours.bad_links(),
+            bad_links=self._routes.bad_links() | self._neighbours.bad_links(),
             question=self._keeper.question(self._groups),
             stored=stored,
             stored_after=stored_after,
@@ -164,17 +164,18 @@ class LogServer:
 
     async def _keep_in_touch(self) -> None:
         log = Log([self._url], self._config.token)
-        while True:
-            self._heartbeat += 1
-            self._routes.look(self._presence(), peers := self._neighbours.present())
-            own = self._presence()
-            self._steering.round_trip_s = self._neighbours.longest_round_trip_s()
-            self._steering.steer(log, own, self._reachable(), self._now())
-            self._neighbours.tell(self._presence())
-            if self._system:
-                self._probe(self._system)
-            publish_report(log, self._report([own, *peers]))
-            await asyncio.sleep(TICK_S)
+        with watching_reports(log, lambda report: self._routes.note_report(report.node)):
+            while True:
+                self._heartbeat += 1
+                self._routes.look(self._presence(), peers := self._neighbours.present())
+                own = self._presence()
+                self._steering.round_trip_s = self._neighbours.longest_round_trip_s()
+                self._steering.steer(log, own, self._reachable(), self._now())
+                self._neighbours.tell(self._presence())
+                if self._system:
+                    self._probe(self._system)
+                publish_report(log, self._report([own, *peers]))
+                await asyncio.sleep(TICK_S)
 
     def _probe(self, system: Log) -> None:
         system.ping(self._note_answer)
