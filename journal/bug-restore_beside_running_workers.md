@@ -9,7 +9,8 @@ into the new cluster.
 **Fix.** The description holds a random identity, and reading it binds the connection. A bound connection uses a new link only
 once that has shown the same identity, and drops a link that announces another. Its requests then raise `AnotherCluster`: a node
 restarts and joins the new cluster, and a client fails. Greetings to workers and relays name the partitioning key, for a client
-that cannot reach the log. Stores keep what is not their cluster's.
+that cannot reach the log. So does a `seen` token.
+Stores keep what is not their cluster's.
 
 **Test.** `test_nothing_that_outlives_the_log_acts_on_the_restored_cluster` in `tests/cluster/test_identity.py`,
 `test_a_connection_ends_when_another_cluster_is_founded_on_servers_that_kept_running` in `tests/log/test_registry.py`, and the

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import graphtide
 from graphtide.log.nats.connection import connected
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import Access
@@ -93,6 +94,7 @@ def test_nothing_that_outlives_the_log_acts_on_the_restored_cluster(fleet: Fleet
         for _ in range(20):
             position = outlived.remove_vertices(IDS)
         outlived.read(IDS, at_least=position, timeout=60)
+        seen = outlived.seen()
         for host in LOG_HOSTS:
             fleet.machines[host].terminate()
         for host in LOG_HOSTS:
@@ -107,6 +109,8 @@ def test_nothing_that_outlives_the_log_acts_on_the_restored_cluster(fleet: Fleet
         with pytest.raises(AnotherCluster):
             read_again()
     with fleet.connect() as client:
+        with pytest.raises(graphtide.InvalidInput, match="another cluster"):
+            client.adopt(seen)
         expected = Expected()
         expected.check(client)
         expected.write(client)

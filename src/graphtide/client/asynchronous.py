@@ -148,11 +148,11 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
 
     def seen(self) -> str:
         """What this client has read so far, as a token for another client to `adopt`."""
-        return self._session.follower.reader.min_positions.encode()
+        return self._session.follower.reader.min_positions.encode(self.partitioner.fingerprint)
 
     def adopt(self, seen: str) -> None:
         """From now on, never read anything older than the client that gave `seen` had read."""
-        self._session.follower.reader.min_positions.adopt(seen)
+        self._session.follower.reader.min_positions.adopt(seen, self.partitioner.fingerprint)
 
     async def close(self) -> None:
         """Fail the reads in flight, let the writes in flight end, and disconnect.

@@ -74,10 +74,10 @@ class Backend:
     ) -> tuple[ReadResult, str]:
         """Rows no older than `at_least` or `seen`, and the token that covers them too."""
         deadline_s = time.monotonic() + timeout_s
-        min_positions = MinPositions(RANGES)
-        if seen is not None:
-            min_positions.adopt(seen)
         client = await self.client(timeout_s)
+        min_positions, cluster = MinPositions(RANGES), client.partitioner.fingerprint
+        if seen is not None:
+            min_positions.adopt(seen, cluster)
         checked = check_ids(ids, client.schema, vertex_type_number(type, client.schema))
         ranges = client.partitioner.owners(checked, RANGES)
         wanted = min_positions.of(ranges)
@@ -86,7 +86,7 @@ class Backend:
             result = await client.read(ids, type=type, at_least=at_least, timeout=left_s)
             if not (is_behind := result.positions < wanted).any():
                 min_positions.lift_each(ranges, result.positions)
-                return result, min_positions.encode()
+                return result, min_positions.encode(cluster)
             at_least = int(wanted[is_behind].max())
 
     async def is_ready(self) -> bool:

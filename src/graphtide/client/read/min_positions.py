@@ -43,32 +43,37 @@ class MinPositions:
         """`lift` for two columns, int64 [n]."""
         np.maximum.at(self._column, partitions, positions)
 
-    def encode(self) -> str:
+    def encode(self, cluster: str = "") -> str:
         """The minimum positions as text that is safe in a URL, a header or JSON.
 
         Partitions publish the same few positions, so a thousand minimum positions compress well.
+        `cluster` tells the cluster whose positions they are from others.
         """
         packed = zlib.compress(self._column.astype("<i8").tobytes())
-        return base64.urlsafe_b64encode(_FORMAT + packed).decode()
+        seen = base64.urlsafe_b64encode(_FORMAT + packed).decode()
+        return f"{seen}.{cluster}" if cluster else seen
 
-    def adopt(self, seen: str) -> None:
+    def adopt(self, seen: str, cluster: str = "") -> None:
         """Rise to minimum positions that `encode` gave, whatever number of workers it had."""
-        theirs = _decode(seen)
+        theirs, origin = _decode(seen)
+        if cluster and origin and origin != cluster:
+            raise InvalidInput("this was seen in another cluster, as before a restore: drop it")
         workers = len(self._positions)
         for partition in range(workers):
             others = overlapping(partition, workers, len(theirs))
             self.lift(partition, max(theirs[others.start : others.stop]))
 
 
-def _decode(seen: str) -> list[int]:
+def _decode(seen: str) -> tuple[list[int], str]:
     complaint = "this is not what a client's seen() returns"
     unpacker = zlib.decompressobj()
     try:
-        packed = base64.urlsafe_b64decode(seen)
+        encoded, _, cluster = str.partition(seen, ".")
+        packed = base64.urlsafe_b64decode(encoded)
         unpacked = unpacker.decompress(packed[len(_FORMAT) :], _MAX_UNPACKED_BYTES)
         positions: list[int] = np.frombuffer(unpacked, "<i8").tolist()
     except (ValueError, TypeError, zlib.error) as error:
         raise InvalidInput(complaint) from error
     if not packed.startswith(_FORMAT) or not unpacker.eof or not positions:
         raise InvalidInput(complaint)
-    return positions
+    return positions, cluster
