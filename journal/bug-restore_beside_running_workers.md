@@ -10,7 +10,8 @@ into the new cluster.
 once that has shown the same identity, and drops a link that announces another. Its requests then raise `AnotherCluster`: a node
 restarts and joins the new cluster, and a client fails. Greetings to workers and relays name the partitioning key, for a client
 that cannot reach the log. So does a `seen` token.
-Stores keep what is not their cluster's.
+Stores keep what is not their cluster's. A save checks the identity once it has its upload id, in case the
+streams were deleted under servers that kept running.
 
 **Test.** `test_nothing_that_outlives_the_log_acts_on_the_restored_cluster` in `tests/cluster/test_identity.py`,
 `test_a_connection_ends_when_another_cluster_is_founded_on_servers_that_kept_running` in `tests/log/test_registry.py`, and the

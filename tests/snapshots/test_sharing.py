@@ -10,9 +10,10 @@ from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.saving import Snapshots, open_storage
-from graphtide.snapshots.stores.blobs import Blob, Delivery, checksum
+from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError, checksum
 from graphtide.snapshots.stores.bucket import BucketClient
 from tests.keys import PARTITIONER
+from tests.log.helpers import all_copies_current
 from tests.log.rig import TOKEN, LogCluster
 from tests.snapshots.stores.servers import StoreCluster, eventually, random_image, s3_server
 
@@ -71,3 +72,20 @@ def test_a_store_keeps_the_snapshots_of_the_cluster_that_it_was_in_before(tmp_pa
         (again := stores.folders[0] / blob_of(OURS).name).write_bytes(CONTENT[0])
         eventually(lambda: not again.exists())
         assert all(path.exists() for path in earlier)
+
+
+def test_no_snapshot_is_saved_into_a_log_that_has_been_emptied(tmp_path, bucket):
+    async def scenario():
+        async with asyncio.timeout(60), log.connected() as connection:
+            registry = Registry(connection)
+            await describe(registry, Description(schema=Schema(3), storage=bucket, identity=OURS))
+            await registry.delete(*await registry.keys())
+            await all_copies_current(connection)
+            storage = open_storage(registry, bucket, TOKEN)
+            with pytest.raises(StorageError, match="this cluster's description"):
+                await Snapshots(registry, Layout(1, 1), storage, PARTITIONER).save(
+                    0, random_image(7, 9)
+                )
+
+    with LogCluster(tmp_path, sequencers=False) as log:
+        asyncio.run(scenario())

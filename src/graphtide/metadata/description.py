@@ -140,6 +140,14 @@ async def end_with_cluster(log: Log) -> NoReturn:
     raise AnotherCluster
 
 
+async def is_own_log(registry: Registry) -> bool:
+    """False also if the cluster's streams have been deleted under servers that keep running."""
+    if not registry.log.is_bound:
+        return True
+    entry = await registry.peek(DESCRIPTION_KEY)
+    return entry is not None and identity_in(entry.value) == registry.log.identity
+
+
 async def upgrade_format(registry: Registry) -> None:
     """Shut older releases out, before writing what they would misread. Raises `UnknownFormat`."""
     await _amend(registry, format=LOG_FORMAT)

@@ -13,6 +13,7 @@ from collections import deque
 
 from graphtide.graph.image import Image
 from graphtide.log.registry import Registry
+from graphtide.metadata.description import is_own_log
 from graphtide.metadata.storage import StorageConfig, Stores
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.metadata.topology import Layout
@@ -121,6 +122,8 @@ class Snapshots:
         manifest = await self._catalogue.begin(partition, image.position, endangered)
         if manifest is None:
             return False
+        if not await is_own_log(Registry(self._log)):  # only there can this upload be committed
+            raise StorageError("the log does not have this cluster's description")
         await self._sweep(partition, manifest)  # in case no save ever succeeds
         snapshot = await self.upload(partition, manifest, image, bytes_per_s)
         manifest = await self._catalogue.commit(snapshot)

@@ -169,6 +169,10 @@ class Log:
         """Of the cluster that it is bound to, if any."""
         return self._binding.identity if self._binding else ""
 
+    @property
+    def is_bound(self) -> bool:
+        return self._binding is not None
+
     def bind(self, binding: Binding) -> None:
         """Stay with the cluster that the open links lead to. Raises `AnotherCluster`."""
         if self._binding is None:
