@@ -17,8 +17,9 @@ import numpy as np
 import pyarrow.parquet as pq
 from prometheus_client.parser import text_string_to_metric_families
 
+import graphtide
 from graphtide.cli.options import access, connected
-from graphtide.cluster.backup import back_up
+from graphtide.cluster.backup import MODEL, back_up
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.ports import reserve_ports
 from graphtide.protocol.tokens import Role, narrow
@@ -37,16 +38,28 @@ class Graph:
             del self.features[vertex]
 
 
-def graph_of(rig: Rig, ids: range) -> Graph:
-    """Every copy of an edge and every feature that the workers hold, for some vertices."""
-
-    async def write_backup(folder: Path) -> None:
+def write_backup(rig: Rig, folder: Path) -> None:
+    async def write() -> None:
         cluster = access(rig.folder, None, None)
         async with connected(cluster, Role.ADMIN) as log:
             await back_up(log, cluster.token, folder, PATIENCE_S, lambda _: None)
 
+    asyncio.run(write())
+
+
+@contextmanager
+def restored_from(rig: Rig, root: Path) -> Iterator[Rig]:
+    """A new cluster, loaded from a backup of this one."""
+    write_backup(rig, backup := root / "backup")
+    options = local.Options(graph=backup, model=backup / MODEL, workers=1, cores=1, watchdog=False)
+    with local.running(root / "cluster", options), graphtide.connect(root / "cluster") as client:
+        yield Rig(root / "cluster", client, [])
+
+
+def graph_of(rig: Rig, ids: range) -> Graph:
+    """Every copy of an edge and every feature that the workers hold, for some vertices."""
     with tempfile.TemporaryDirectory() as root:
-        asyncio.run(write_backup(Path(root) / "backup"))
+        write_backup(rig, Path(root) / "backup")
         edges, vertices = (
             pq.read_table(next(Path(root).rglob(name))).to_pylist()
             for name in ("edges", "vertices")

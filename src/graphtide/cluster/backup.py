@@ -27,6 +27,7 @@ from graphtide.graph.vertex_cut import Outdated, Ranks, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log.cuts import Trimmed
 from graphtide.log.feed import LogFeed
+from graphtide.log.named_writers import followed_source, list_writers
 from graphtide.log.nats.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
@@ -36,7 +37,7 @@ from graphtide.metadata.topology import Replica, read_model, read_topology, watc
 from graphtide.model.checking import schema_of
 from graphtide.model.files import read_program, stand_in
 from graphtide.protocol.conventions import Conventions, lasting
-from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.protocol.updates import Batch, Op
@@ -55,12 +56,13 @@ logger = logging.getLogger(__name__)
 
 
 class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
-    """What `MANIFEST` holds. Restoring does not need it."""
+    """What `MANIFEST` holds. The graph can be loaded without it."""
 
     format: int = 1
     position: int  # the backup has exactly the batches up to here
     model: str
     feature_limit: float
+    followed: tuple[str, ...] = ()  # as `Founding.followed`
 
 
 class _Resized(Exception):
@@ -101,6 +103,16 @@ def conventions_of(folder: Path) -> Conventions:
     return lasting(schema_of(read_program(model), DEFAULT_FEATURE_LIMIT).conventions)
 
 
+def followed_in(folder: Path) -> tuple[str, ...]:
+    """The sources whose records a folder's graph holds, if it is a backup. Raises `InvalidInput`."""
+    try:
+        return msgspec.json.decode((folder / MANIFEST).read_bytes(), type=BackupManifest).followed
+    except FileNotFoundError:
+        return ()
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInput(f"cannot read {folder / MANIFEST}: {error}") from error
+
+
 async def _attempt_patiently(
     log: Log, token: str, draft: Path, patience_s: float, progress: Callable[[float], None]
 ) -> BackupManifest:
@@ -124,11 +136,22 @@ async def _attempt_patiently(
             except (Trimmed, Outdated, _Resized) as error:
                 logger.warning("beginning again: %s", error)
                 continue
+        async with asyncio.timeout(patience_s):
+            followed = await _followed(log, description)
         limit = description.schema.feature_limit
-        return BackupManifest(position=position, model=replica.model, feature_limit=limit)
+        return BackupManifest(
+            position=position, model=replica.model, feature_limit=limit, followed=followed
+        )
     raise ClusterError(
         "the log is trimmed, or the cluster is resized, faster than one process can read them"
     )
+
+
+async def _followed(log: Log, description: Description) -> tuple[str, ...]:
+    """A cluster that was itself restored also holds what the one before it had followed."""
+    sources = {followed_source(writer.name) for writer in await list_writers(log)}
+    sources.update(description.founding.followed if description.founding else ())
+    return tuple(sorted(filter(None, sources)))
 
 
 def _clear(draft: Path) -> None:

@@ -236,10 +236,12 @@ def _limit(feature_limit: float | None) -> float:
 
 
 def _founding(options: Options, schema: Schema) -> Founding:
+    from graphtide.cluster.backup import followed_in
     from graphtide.cluster.graph_files import find_pieces, fingerprint
 
     graph = fingerprint(find_pieces(options.graph, schema)) if options.graph else None
-    return Founding(options.shape.workers, options.shape.replicas, options.loaders, graph)
+    followed = followed_in(options.graph) if options.graph else ()
+    return Founding(options.shape.workers, options.shape.replicas, options.loaders, graph, followed)
 
 
 async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:

@@ -80,9 +80,10 @@ def open_destination(
 
     async def connect(dead_letters: DeadLetters | None) -> Destination:
         log = await connected.enter_async_context(connection)
-        schema = (await read_description(Registry(log))).schema
+        description = await read_description(Registry(log))
+        restored = description.founding.followed if description.founding else ()
         sender = Sender(log, options.batch_rows, options.rows_per_s)
-        return Destination(loop, sender, schema, dead_letters)
+        return Destination(loop, sender, description.schema, dead_letters, restored)
 
     with ExitStack() as stack:
         path = options.dead_letters

@@ -19,7 +19,7 @@ from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, BookmarkedWriter, Sender
 from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
-from graphtide.log.named_writers import read_bookmark
+from graphtide.log.named_writers import followed_source, read_bookmark
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padded_updates
@@ -70,6 +70,7 @@ class Destination:
     sender: Sender
     schema: Schema
     dead_letters: DeadLetters | None
+    restored: tuple[str, ...] = ()  # sources that the graph held part of when it was loaded
     updates: int = 0
     bad_records: int = 0
 
@@ -112,6 +113,7 @@ class Stream:
         self.check_source: Callable[[], None] = lambda: None  # raises to keep the bookmark back
         self._most_updates = most_padded_updates(destination.schema)
         self._has_room_for = SMALL_BATCH_ROWS  # of the updates in `out`, as far as is known
+        self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
         self._writer = BookmarkedWriter(destination.sender, _shortened(writer), source)
         self._origins = checksum(origin), checksum(origin + terms)

@@ -83,6 +83,13 @@ class NamedWriter(NamedTuple):
         return self.name.startswith(("kafka/", "postgres/"))
 
 
+def followed_source(writer: str) -> str | None:
+    """For a connector's writer, its slot, or its group and topic."""
+    if writer.startswith("kafka/"):
+        return writer.rpartition("/")[0]
+    return writer if writer.startswith("postgres/") else None
+
+
 async def list_writers(log: Log) -> list[NamedWriter]:
     """In order of name."""
     state = await _current_state(log)

@@ -44,6 +44,7 @@ class Founding(msgspec.Struct, frozen=True):
     replicas: int
     loaders: int | None = None
     graph: int | None = None  # the fingerprint of a folder's files
+    followed: tuple[str, ...] = ()  # if that was a backup, the sources whose records it holds
 
 
 class Description(msgspec.Struct, frozen=True, kw_only=True):

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.waiting import eventually
-from tests.connectors.following import Connector, graph_of, open_connectors
+from tests.connectors.following import Connector, graph_of, open_connectors, restored_from
 from tests.connectors.postgres.shop import Shop, views
 from tests.e2e.rig import Rig, open_rig
 
@@ -96,6 +96,15 @@ def test_a_forged_copy_is_not_applied(shop: Shop) -> None:
         SELECT number, lsn + 1000000000 AS lsn, batch FROM real;
         ALTER TABLE SLOT_copy OWNER TO forger""")
     shop.assert_in_step(shop.start())
+
+
+def test_a_restored_cluster_does_not_copy_the_tables_again(shop: Shop, tmp_path: Path) -> None:
+    shop.kill(shop.follow())
+    shop.drop_slot()
+    (folder := tmp_path / "restored").mkdir()
+    with restored_from(shop.rig, folder) as restored, open_connectors(restored, folder) as others:
+        assert "restored from a backup" in shop.refusal(others.start(shop.mapping()))
+        assert graph_of(restored, shop.ids) == shop.tables()
 
 
 @pytest.mark.parametrize("has_overtaken", [False, True])

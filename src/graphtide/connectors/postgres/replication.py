@@ -122,6 +122,11 @@ class PostgresSource:
             stream = Stream(self._destination, writer, source, origin, msgspec.json.encode(pooled))
         except OtherSource as error:
             raise refusal from error
+        if stream.is_restored:
+            raise SourceError(
+                f"this cluster was restored from a backup that holds what {source} had sent, and "
+                "a new copy would double that. Follow a new slot into an empty cluster"
+            )
         mapping = checksum(msgspec.json.encode(entries))
         if stream.bookmarked[0] and memo_of(stream).mapping not in (0, mapping):
             raise refusal
