@@ -104,7 +104,7 @@ def conventions_of(folder: Path) -> Conventions:
 
 
 def followed_in(folder: Path) -> tuple[str, ...]:
-    """The sources whose records a folder's graph holds, if it is a backup. Raises `InvalidInput`."""
+    """The sources whose records a folder holds, if it is a backup. Raises `InvalidInput`."""
     try:
         return msgspec.json.decode((folder / MANIFEST).read_bytes(), type=BackupManifest).followed
     except FileNotFoundError:

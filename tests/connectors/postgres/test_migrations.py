@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.cluster.waiting import eventually
 from tests.connectors.following import dead_letters
 from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, partition, views
 
@@ -62,6 +63,18 @@ def test_rows_that_change_unsent_stop_it_until_the_difference_is_accepted(
     assert not shop.has_confirmed(end) and later not in shop.graph().edges
     assert shop.catches_up(shop.accept(words))
     assert shop.graph().edges[later] == 1
+
+
+def test_what_was_compared_is_applied_whatever_migration_comes_next(shop: Shop) -> None:
+    shop.kill(shop.follow())
+    for _ in range(10):
+        shop.run(views(2, 20))
+    shop.run("VACUUM FULL month_1")
+    connector, expected = shop.start("--rate", 100), shop.tables()
+    eventually(lambda: "streaming changes" in connector.output())
+    shop.run("TRUNCATE month_1")
+    assert "truncated" in shop.refusal(connector)
+    assert shop.graph() == expected
 
 
 def test_an_accepted_difference_excuses_no_other(shop: Shop) -> None:
@@ -160,6 +173,18 @@ def test_a_vertex_may_have_two_rows_for_a_while(shop: Shop) -> None:
     shop.run("INSERT INTO users VALUES (2, v(4), x(9))")
     shop.run("DELETE FROM east WHERE id = v(4)")
     shop.assert_in_step(connector)
+
+
+def test_a_vertex_may_move_to_another_table_and_back(shop: Shop) -> None:
+    shop.run("""CREATE TABLE former (LIKE users, PRIMARY KEY (id));
+        ALTER TABLE former REPLICA IDENTITY FULL""")
+    both = VERTICES.replace("}", '}, {table = "former", id = "id", features = ["x"]}')
+    connector, expected = shop.follow(entries=EDGES + both), shop.tables()
+    move = "WITH gone AS (DELETE FROM {} WHERE id = v({}) RETURNING *) INSERT INTO {} TABLE gone;"
+    shop.run(move.format("users", 1, "former"))
+    shop.run(move.format("users", 2, "former") + move.format("former", 1, "users"))
+    assert shop.catches_up(connector)
+    assert shop.graph() == expected
 
 
 def test_a_table_may_be_named_in_two_ways_and_its_entries_may_not_exchange_values(

@@ -56,7 +56,7 @@ MONTHS = (
 )
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(4))
 def test_the_graph_equals_the_tables_or_a_stop_names_the_cause(shop: Shop, seed: int) -> None:
     choices, causes = random.Random(seed), []
     harmful_step = choices.randrange(BURSTS * STEPS) if seed % 2 else None

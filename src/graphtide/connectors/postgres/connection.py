@@ -38,6 +38,7 @@ def connect(settings: dict[str, Any], **more: Any) -> Database:
     database = psycopg.connect(autocommit=True, prepare_threshold=sys.maxsize, **settings | more)
     database.execute("SET extra_float_digits = 3")  # or a float's text may be rounded
     database.execute("SET jit = off")  # it can take longer than a query of the catalogue
+    database.execute("SET statement_timeout = 0")  # one statement may read all that the slot holds
     return database
 
 

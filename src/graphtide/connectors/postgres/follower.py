@@ -1,7 +1,9 @@
 """Adding a slot's changes to a stream, for as long as the tables keep their shape."""
 
 import logging
+import math
 from contextlib import suppress
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -10,7 +12,7 @@ from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChang
 from graphtide.connectors.postgres.memo import SUMS, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, lsn_text
-from graphtide.connectors.postgres.snapshots import is_older
+from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
@@ -22,12 +24,15 @@ logger = logging.getLogger(__name__)
 class Follower:
     """For one connection. Any call may raise `ShapeChanged`, before the bookmark passes that."""
 
-    def __init__(self, catalogue: Catalogue, stream: Stream, shape: Shape, since_lsn: int) -> None:
-        """The tables were last compared at `since_lsn`."""
+    def __init__(
+        self, catalogue: Catalogue, stream: Stream, shape: Shape, compared_lsn: int
+    ) -> None:
+        """If the tables have just been compared, that was at `compared_lsn`, and else it is 0."""
         self._catalogue = catalogue
         self._stream = stream
         self._shape = shape
-        self._since_lsn = since_lsn
+        self._compared_lsn = compared_lsn  # until the stream has got there
+        self._known_since = dict.fromkeys(shape.parts, 0)  # an LSN for each partition
         self._memo = memo_of(stream)
         self._decoder = Decoder(catalogue.tables)
         self._mappers: dict[tuple[int, ...], RowMapper] = {}  # by table, and the entries kept
@@ -38,6 +43,8 @@ class Follower:
 
     def take(self, message: bytes) -> None:
         event = self._decoder.take(message)
+        if self._decoder.transaction:
+            self._leave_compared(self._decoder.transaction.commit_lsn)
         if isinstance(event, Change):
             self._take_change(event)
         elif event:
@@ -46,11 +53,16 @@ class Follower:
     def note_sent(self, lsn: int) -> None:
         """The server has sent all that was committed before `lsn`."""
         if self._decoder.transaction is None:
+            self._leave_compared(lsn)
             self._stream.reach((lsn, 0))
 
     def check_shape(self) -> None:
+        if self._compared_lsn:
+            return
         shape = self._catalogue.require_unchanged(self._shape)
         if shape is not self._shape:
+            now_lsn = current_snapshot(self._catalogue.database).lsn
+            self._known_since = dict.fromkeys(shape.parts, now_lsn) | self._known_since
             self._shape = shape
             self._stream.memo = self._memo = replace(self._memo, shape=shape.checksums())
         if (warning := shape.lack_of_old_rows()) and warning != self._warning:
@@ -83,23 +95,37 @@ class Follower:
             self._map(change.offset, table, mapper, old, new)
 
     def _take_commit(self, commit: Commit) -> None:
-        number = commit.changes
-        for net in self._net_rows.values():
-            for old, new in net.changes(self._catalogue.database, commit.transaction.xid):
-                offset = commit.transaction.commit_lsn, number
-                if self._stream.reach(offset, is_boundary=False):
-                    self._map(offset, net.table, net.mapper, old, new)
-                number += 1
-        self._net_rows.clear()
+        if self._net_rows:
+            self._take_net_rows(commit)
         self._stream.reach((commit.end_lsn, 0))
 
+    def _take_net_rows(self, commit: Commit) -> None:
+        """They are numbered on from the changes. Gains come last, as a row may change tables."""
+        nets, self._net_rows = self._net_rows.values(), {}
+        database, transaction = self._catalogue.database, commit.transaction
+        changes = chain(
+            ((net, rows) for net in nets for rows in net.losses(database, transaction.xid)),
+            ((net, rows) for net in nets for rows in net.gains()),
+        )
+        for number, (net, (old, new)) in enumerate(changes, commit.changes):
+            if self._stream.reach(offset := (transaction.commit_lsn, number), is_boundary=False):
+                self._map(offset, net.table, net.mapper, old, new)
+
+    def _leave_compared(self, lsn: int) -> None:
+        """All that was compared is applied, or migrations in a row could undo all progress."""
+        if self._compared_lsn and lsn >= self._compared_lsn:
+            self._stream.flush()
+            self._stream.wait()
+            self._compared_lsn = 0
+
     def _check_partition(self, change: Change) -> None:
-        """One that has come and gone between two looks at the catalogue leaves no trace there."""
-        if change.partition is None or change.partition in self._shape.parts:
+        """A partition, or its rows, may have come and gone between two looks at the catalogue."""
+        if change.partition is None or self._compared_lsn:
             return
-        if change.offset[0] >= self._since_lsn:
+        if change.offset[0] < self._known_since.get(change.partition, math.inf):
             self.check_shape()
-            raise ShapeChanged(f"a partition of {change.table.name} was detached or dropped")
+            name = change.table.name
+            raise ShapeChanged(f"a new partition of {name} was truncated, detached or dropped")
 
     def _set_vertices_aside(self, change: Change) -> RowMapper:
         """Count the rows that must be netted, and return a mapper for the other entries.
@@ -120,7 +146,9 @@ class Follower:
 
     def _must_net(self, change: Change, entry: Vertices) -> bool:
         since_xid = self._keyed_since.get((change.table.oid, entry.id))
-        if since_xid is not None and is_older(since_xid, change.transaction.xid):
+        is_keyed = since_xid is not None and is_older(since_xid, change.transaction.xid)
+        # Nor may it overtake a row of another table that has been set aside.
+        if is_keyed and all(net.entry.type != entry.type for net in self._net_rows.values()):
             return False
         # A row that lacks a column is a bad record as it stands.
         if change.new is None:

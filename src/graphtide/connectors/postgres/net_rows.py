@@ -25,34 +25,35 @@ class NetRows:
     def __init__(self, table: Table, entry: Vertices) -> None:
         self.table = table
         self.mapper = RowMapper([entry])
-        self._entry = entry
+        self.entry = entry
         self._counts: dict[bytes | None, dict[_Cells, int]] = {}  # by id, and newest last
 
     def count(self, change: Change) -> None:
         if change.lacks_old_row:  # so it is taken to replace whatever row the vertex had
-            self._counts.pop((change.old or change.new or {}).get(self._entry.id), None)
+            self._counts.pop((change.old or change.new or {}).get(self.entry.id), None)
         for row, step in (change.old, -1), (change.new, 1):
-            if row and self._entry.id in row:
+            if row and self.entry.id in row:
                 cells = tuple(row.get(name) for name in self.mapper.columns)
-                counts = self._counts.setdefault(row[self._entry.id], {})
+                counts = self._counts.setdefault(row[self.entry.id], {})
                 if count := counts.pop(cells, 0) + step:
                     counts[cells] = count
 
-    def changes(self, database: Database, xid: int) -> Iterator[tuple[Row | None, Row | None]]:
-        """An insert or a delete for each vertex whose rows differ, in the same order each time."""
-        lost = [
-            vertex
+    def losses(self, database: Database, xid: int) -> Iterator[tuple[Row | None, Row | None]]:
+        """For each vertex that has only lost rows, a delete, or an insert of one that is left."""
+        lost = {
+            vertex: next(iter(counts))
             for vertex, counts in self._counts.items()
-            if vertex and max(counts.values() or [0]) < 0
-        ]
-        others = self._other_rows(database, xid, lost) if lost else {}
-        for vertex, counts in self._counts.items():
+            if vertex and counts and max(counts.values()) < 0
+        }
+        others = self._other_rows(database, xid, list(lost)) if lost else {}
+        for vertex, cells in lost.items():
+            yield (None, others[vertex]) if vertex in others else (self._row(cells), None)
+
+    def gains(self) -> Iterator[tuple[Row | None, Row | None]]:
+        """For each other vertex whose rows differ, an insert of the newest."""
+        for counts in self._counts.values():
             if gained := [cells for cells, count in counts.items() if count > 0]:
                 yield None, self._row(gained[-1])
-            elif vertex in others:
-                yield None, others[vertex]
-            elif counts:
-                yield self._row(next(iter(counts))), None
 
     def _other_rows(
         self, database: Database, xid: int, ids: list[bytes]
@@ -63,11 +64,11 @@ class NetRows:
         due to be removed would stay.
         """
         listed = b",".join(each for each in ids if each.isdigit()).decode()
-        condition = sql.SQL("{} = ANY({})").format(sql.Identifier(self._entry.id), f"{{{listed}}}")
-        if self._entry.on_delete == "remove_vertex":
+        condition = sql.SQL("{} = ANY({})").format(sql.Identifier(self.entry.id), f"{{{listed}}}")
+        if self.entry.on_delete == "remove_vertex":
             condition += sql.SQL(" AND age(xmin) > age({}::xid)").format(str(xid))
         await_visibility(database, xid)
-        return {row[self._entry.id]: row for row in find_rows(database, self.table, condition)}
+        return {row[self.entry.id]: row for row in find_rows(database, self.table, condition)}
 
     def _row(self, cells: _Cells) -> Row:
         return dict(zip(self.mapper.columns, cells, strict=True))

@@ -14,7 +14,7 @@ import msgspec
 import psycopg
 
 from graphtide.connectors.mapping import Mapping
-from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
+from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.comparison import require_same_history, require_same_rows
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
 from graphtide.connectors.postgres.first_copy import FirstCopy
@@ -54,7 +54,6 @@ class PostgresSource:
         self._has_streamed = False
         self._is_standing_by = False
         self._doubt = ""  # a change of shape that was seen while streaming, until it is cleared
-        self._compared_lsn = 0
 
     def follow(self) -> None:
         """Returns if the connection is lost, another process has the slot, or a shape changes."""
@@ -96,10 +95,10 @@ class PostgresSource:
         with closing(self._open_stream(msgspec.json.encode([system, name]), tables)) as stream:
             FirstCopy(catalogue, slot, stream, self._destination).complete()
             require_same_history(slot, tables, stream, lsn_number(log_end))
-            shape = self._check_shape(catalogue, slot, stream)
+            follower = self._check_shape(catalogue, slot, stream)
             slot.start(stream.applied[0])
             self._has_streamed = True
-            self._receive(slot, Follower(catalogue, stream, shape, self._compared_lsn), stream)
+            self._receive(slot, follower, stream)
 
     def _take_turn(self, slot: Slot) -> bool:
         is_free = slot.take_turn()
@@ -133,17 +132,18 @@ class PostgresSource:
         remember(stream, mapping=mapping)
         return stream
 
-    def _check_shape(self, catalogue: Catalogue, slot: Slot, stream: Stream) -> Shape:
-        """Returns one under which the graph is in step with the tables."""
+    def _check_shape(self, catalogue: Catalogue, slot: Slot, stream: Stream) -> Follower:
+        """Returns one for a shape under which the graph is in step with the tables."""
         shape, known = catalogue.shape(), memo_of(stream).shape
         check_published(catalogue.database, self._slot, catalogue.tables)
         cause = known.difference(shape.checksums()) if known else "the bookmark has no sum of them"
-        if cause := self._doubt or cause:
-            found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
-            if found.shape.publication != shape.publication:  # which is all that was checked
-                raise ShapeChanged(shape.difference(found.shape))
-            shape, self._compared_lsn, self._doubt = found.shape, found.lsn, ""
-        return shape
+        if not (cause := self._doubt or cause):
+            return Follower(catalogue, stream, shape, 0)
+        found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
+        if found.shape.publication != shape.publication:  # which is the one that was checked
+            raise ShapeChanged(shape.difference(found.shape))
+        self._doubt = ""
+        return Follower(catalogue, stream, found.shape, found.lsn)
 
     def _receive(self, slot: Slot, follower: Follower, stream: Stream) -> None:
         confirm_due_s = 0.0
