@@ -38,6 +38,7 @@ from tests.connectors.following import (
     graph_of,
     open_connectors,
     restart_cluster,
+    restored_from,
 )
 from tests.connectors.test_debezium import change
 from tests.e2e.rig import WIDTH, Rig, open_rig
@@ -456,6 +457,35 @@ def committed(broker: Broker, topic: str) -> int:
         return group.committed([TopicPartition(topic, 0)])[0].offset
 
 
+def commit(broker: Broker, topic: str, offset: int, *sequence: str) -> None:
+    broker.expire(topic, "graphtide")
+    with closing(Consumer(broker.settings | {"group.id": topic})) as group:
+        group.commit(offsets=[TopicPartition(topic, 0, offset, *sequence)], asynchronous=False)
+
+
+def test_a_restored_cluster_needs_offsets_that_were_set_by_hand(
+    rig: Rig, broker: Broker, connectors: Connectors, tmp_path: Path
+) -> None:
+    topic = broker.new_topic()
+    text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    connector = connectors.start(text)
+
+    def apply_one(offset: int) -> None:
+        produce(broker, topic, {"src": 191, "dst": offset})
+        eventually(lambda: connector.check_running() or committed(broker, topic) == offset + 1)
+
+    apply_one(0)
+    (folder := tmp_path / "restored").mkdir()
+    with restored_from(rig, folder) as restored, open_connectors(restored, folder) as others:
+        apply_one(1)
+        connector.kill()
+        assert "restored from a backup" in others.start(text).last_words()
+        commit(broker, topic, 1)
+        connector = others.start(text)
+        apply_one(2)
+        assert graph_of(restored, range(191, 192)).edges == {(191, dst, 0): 1 for dst in range(3)}
+
+
 def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_right(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -467,21 +497,16 @@ def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_r
         produce(broker, topic, {"src": 91, "dst": offset})
         eventually(lambda: connector.check_running() or committed(broker, topic) == offset + 1)
 
-    def commit(offset: int, *sequence: str) -> None:
-        broker.expire(topic, "graphtide")
-        with closing(Consumer(broker.settings | {"group.id": topic})) as group:
-            group.commit(offsets=[TopicPartition(topic, 0, offset, *sequence)], asynchronous=False)
-
     apply_one(0)
     forget(None, rig.folder, idle_hours=0)
     forget([name], rig.folder)  # which would raise, had it gone with the idle ones
     apply_one(1)
     connector.kill()
     forget([name], rig.folder)
-    commit(1, "1")  # as if it had been killed before its last commit
+    commit(broker, topic, 1, "1")  # as if it had been killed before its last commit
     text = text.replace(ONLY, ONLY + 'start = "committed"')
     assert "has forgotten how far" in connectors.start(text).last_words()
-    commit(2)
+    commit(broker, topic, 2)
     connector = connectors.start(text)
     apply_one(2)
     assert graph_of(rig, range(91, 92)).edges == {(91, dst, 0): 1 for dst in range(3)}

@@ -80,7 +80,7 @@ class NamedWriter(NamedTuple):
     @property
     def is_connector(self) -> bool:
         """A quiet source does not write, however healthy it is, and needs its bookmark."""
-        return self.name.startswith(("kafka/", "postgres/"))
+        return followed_source(self.name) is not None
 
 
 def followed_source(writer: str) -> str | None:

@@ -124,6 +124,12 @@ class Partition:
         if (forgotten := stream.forgotten_sequence()) >= 0:
             self._require_exact_commit(forgotten)
             return (committed, 0), forgotten
+        if stream.is_restored and not self._is_set_by_hand() and not self._was_added():
+            raise SourceError(
+                f"the group {self._group.name} has read {self._name}, but not into this cluster, "
+                "which was restored from a backup that holds part of it. Set the group's offset "
+                'to what the graph holds, and give start = "committed"'
+            )
         if committed <= 0:
             return (0 if self._was_added() else self._group.topics.start(self._key), 0), 0
         if not self._group.starts_at_committed:
@@ -133,11 +139,13 @@ class Partition:
             )
         return (committed, 0), 0
 
-    def _require_exact_commit(self, forgotten: int) -> None:
-        """Offsets that somebody has set by hand come without a sequence."""
+    def _is_set_by_hand(self) -> bool:
+        """Whether the group's offset is vouched for. Such an offset comes without a sequence."""
         offset, sequence = self._committed.offset, self._committed.metadata
-        is_vouched_for = self._group.starts_at_committed and not sequence
-        if offset < 0 or not (sequence == str(forgotten) or is_vouched_for):
+        return self._group.starts_at_committed and offset >= 0 and not sequence
+
+    def _require_exact_commit(self, forgotten: int) -> None:
+        if self._committed.metadata != str(forgotten) and not self._is_set_by_hand():
             raise SourceError(
                 f"the cluster has forgotten how far it had read {self._name}, and the group may "
                 "not know. Set the group's offset to what the graph holds, and give "

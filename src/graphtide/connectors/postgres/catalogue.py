@@ -82,14 +82,13 @@ class Checksums(NamedTuple):
     columns: int
     publication: int
 
-    def difference(self, other: "Checksums") -> str:
+    def differences(self, other: "Checksums") -> list[str]:
         causes = (
             "a table or partition was truncated, rewritten, attached, detached or dropped",
             "a mapped column or its key was altered",
             "the publication was altered",
         )
-        changed = (cause for cause, a, b in zip(causes, self, other, strict=True) if a != b)
-        return ", and ".join(changed)
+        return [cause for cause, a, b in zip(causes, self, other, strict=True) if a != b]
 
 
 class Shape(NamedTuple):
@@ -108,7 +107,10 @@ class Shape(NamedTuple):
         parts = self.parts | newer.parts
         changed = self._versions().items() ^ newer._versions().items()
         names = ", ".join(sorted({parts[oid].name for oid, _ in changed}))
-        return self.checksums().difference(newer.checksums()) + (names and f" ({names:.200})")
+        causes = self.checksums().differences(newer.checksums())
+        if names:
+            causes[0] += f" ({names:.200})"
+        return "; ".join(causes)
 
     def lack_of_old_rows(self) -> str:
         """What is wrong and how to cure it, if some deletes would not say what they remove."""

@@ -28,7 +28,7 @@ class Comparison(NamedTuple):
     lsn: int  # of that moment
     rows: int  # the sum that the bookmark should have
     has_truncation: bool
-    lacks_old_rows: bool
+    suspects: set[str]  # what the slot shows that could explain another sum
 
 
 def require_same_history(slot: Slot, tables: list[Table], stream: Stream, log_end: int) -> None:
@@ -66,7 +66,9 @@ def require_same_rows(
         code = f"{checksum(repr((memo.shape, (found.rows - memo.rows) % SUMS)).encode()):016x}"
         # A truncation that is sent is a bad record, which stops the connector or is set aside.
         if memo.shape and not found.has_truncation and code != accepted:
-            raise SourceError(_difference(catalogue.tables, found, cause, code))
+            more = [*memo.shape.differences(found.shape.checksums()), *sorted(found.suspects)]
+            causes = [cause, *(each for each in more if each not in cause)]
+            raise SourceError(_difference(catalogue.tables, causes, code))
     remember(stream, shape=found.shape.checksums(), rows=found.rows)
     return found
 
@@ -81,20 +83,21 @@ def _compare(catalogue: Catalogue, slot: Slot, stream: Stream) -> Comparison:
             for some in read_rows(database, table, SMALL_BATCH_ROWS)
         )
     await_flush(database, snapshot.lsn)
-    has_truncation = lacks_old_rows = False
+    has_truncation, suspects = False, set()
     for change in slot.peek(tables, snapshot.lsn):
         if change.offset >= stream.bookmarked and snapshot.sees(change.transaction.xid):
             rows -= change.checksum()
             has_truncation |= change.is_truncation
-            lacks_old_rows |= change.lacks_old_row
-    return Comparison(shape, snapshot.lsn, rows % SUMS, has_truncation, lacks_old_rows)
+            if change.lacks_old_row:
+                suspects.add(f"changes of {change.table.name} lacked REPLICA IDENTITY FULL")
+            if change.partition and change.partition not in shape.parts:
+                suspects.add(f"a partition of {change.table.name} was detached or dropped")
+    return Comparison(shape, snapshot.lsn, rows % SUMS, has_truncation, suspects)
 
 
-def _difference(tables: list[Table], found: Comparison, cause: str, code: str) -> str:
-    if found.lacks_old_rows:
-        cause += ", and some changes lack their old rows, for want of REPLICA IDENTITY FULL"
+def _difference(tables: list[Table], causes: list[str], code: str) -> str:
     return (
         f"the rows of {', '.join(table.name for table in tables)} are no longer those that were "
-        f"followed: {cause}. Undo that, or follow a new slot into an empty cluster. To go on with "
-        f'a graph that differs from the tables, put accept_difference = "{code}" in [postgres]'
+        f"followed: {'; '.join(causes)}. Undo that, or follow a new slot into an empty cluster. To "
+        f'go on with a graph that differs, put accept_difference = "{code}" in [postgres]'
     )

@@ -136,8 +136,8 @@ class PostgresSource:
         """Returns one for a shape under which the graph is in step with the tables."""
         shape, known = catalogue.shape(), memo_of(stream).shape
         check_published(catalogue.database, self._slot, catalogue.tables)
-        cause = known.difference(shape.checksums()) if known else "the bookmark has no sum of them"
-        if not (cause := self._doubt or cause):
+        causes = known.differences(shape.checksums()) if known else ["the bookmark has no sum"]
+        if not (cause := self._doubt or "; ".join(causes)):
             return Follower(catalogue, stream, shape, 0)
         found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
         if found.shape.publication != shape.publication:  # which is the one that was checked
