@@ -38,7 +38,6 @@ class Node:
     heard: dict[str, Presence] = field(default_factory=dict)
     gate: RejoinGate | None = None
     state: str = "STOPPED"
-    voters: set[str] = field(default_factory=set)
 
     def presence(self):
         """As if it had only just looked at its disk and its server."""
@@ -160,9 +159,10 @@ class Model:
         if node.state != "STOPPED":
             node.disk = replace(node.disk, term=node.disk.term + 1, vote=node.name)
             node.state = "CANDIDATE"
-            counts = self._may_win(node, node.disk.last_entry)
+            # Each run of a server has reply subjects of its own.
+            reply = node.gate if self._may_win(node, node.disk.last_entry) else None
             for other in self._others(node):
-                self._send(other, self._vote, node, node.disk, counts)
+                self._send(other, self._vote, node, node.disk, reply)
 
     def _is_current(self, node, term):
         """Whether a running server takes a message of this term, to which it then moves."""
@@ -170,12 +170,12 @@ class Model:
             node.state, node.disk = "FOLLOWER", replace(node.disk, term=term, vote="")
         return node.state != "STOPPED" and term == node.disk.term
 
-    def _vote(self, node, candidate, its, counts):
+    def _vote(self, node, candidate, its, reply):
         is_free = self._is_current(node, its.term) and node.disk.vote in ("", candidate.name)
         if is_free and its.last_entry >= node.disk.last_entry:
             node.disk = replace(node.disk, vote=candidate.name)
-            if counts and self._may_win(node, its.last_entry):
-                self._send(candidate, self._win, its.term, candidate.gate)
+            if reply and self._may_win(node, its.last_entry):
+                self._send(candidate, self._win, its.term, reply)
 
     def _win(self, node, term, run):
         if node.gate is run and node.state == "CANDIDATE" and node.disk.term == term:
