@@ -39,7 +39,7 @@ that lacks the terms, the floors, the second answer or the proof that an answer 
 One of them failed at first: an emptied server stood again in the same term, and took a vote that was meant for its earlier, longer log.
 A real server draws a new reply subject for each run, so that cannot happen, and the model now does the same.
 
-On real servers, all three were killed under load 92 times, and one kind of file on one node was mostly deleted, cut, or overwritten.
+On real servers, all three were killed under load 87 times, and one kind of file on one node was mostly deleted, cut, or overwritten.
 Writes resumed 3.4 to 6.9 s after the start, on a crowded machine, and all copies were whole within 12 s.
 
 ## What is left

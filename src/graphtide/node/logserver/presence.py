@@ -100,10 +100,10 @@ class Neighbours:
         return max((meter.round_trip_s for meter in self._meters.values()), default=0.0)
 
     def tell(self, presence: Presence) -> None:
-        """Send to all peers, and ping them."""
+        """Send to all peers, and ping them. At first contact only the last datagram gets through."""
         self._told = presence
         for address in self._addresses.values():
-            for message in [presence, *[Ping(self._now())] * BURST_PINGS]:
+            for message in [*[Ping(self._now())] * BURST_PINGS, presence]:
                 self._socket.send(message, address)
 
     def _is_overtaken(self, presence: Presence) -> bool:
