@@ -100,7 +100,7 @@ class Neighbours:
         return max((meter.round_trip_s for meter in self._meters.values()), default=0.0)
 
     def tell(self, presence: Presence) -> None:
-        """Send to all peers, and ping them. At first contact only the last datagram gets through."""
+        """Ping all peers, and send it last: at first contact only the last datagram arrives."""
         self._told = presence
         for address in self._addresses.values():
             for message in [*[Ping(self._now())] * BURST_PINGS, presence]:

@@ -38,6 +38,7 @@ from graphtide.log.nats.setup import (
     server_environment,
     server_settings,
 )
+from graphtide.log.nats.streams import STREAMS
 from graphtide.log.nats.verification import answering_verification
 from graphtide.node.linux import bound_to_this_process
 from graphtide.node.logs import log_as_json
@@ -349,8 +350,8 @@ class LogServer:
                 raise _ServerFailed("it answers pings, but a stream is stuck")
 
     async def _scrub(self) -> None:
-        """Not until the copy is whole: as it starts, the server cuts its streams back in place."""
-        while not self._inspector.is_whole:  # noqa: ASYNC110
+        """Not at once: before the server applies anything, it cuts each stream back in place."""
+        while sum(group.applied > 0 for group in self._groups.values()) <= len(STREAMS):  # noqa: ASYNC110
             await asyncio.sleep(TICK_S)
         self._suspect(await self._disk.scrubber().until_rot_is_found())
         self._has_rot = True
