@@ -226,7 +226,7 @@ class WorkerProcess:
                 return shared(
                     worker.position, worker.recovering and running.epochs.joined is not None
                 )
-            if self._loading.has_failed:  # and may go on failing, so it speaks only for itself
+            if self._loading.keeps_failing:  # perhaps for ever, so it speaks only for itself
                 return Hold(self._loading.position, reader=self._config.node)
             return shared(self._loading.position)
 

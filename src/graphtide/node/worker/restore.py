@@ -19,6 +19,7 @@ from graphtide.snapshots.saving import Snapshots
 from graphtide.snapshots.stores.blobs import Storage, StorageError
 
 _RETRY_PAUSE_S = 0.2
+_MANY_FAILURES = 3  # one may mean only that the snapshot had just been replaced
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +29,11 @@ class Loading:
     """How far a worker has got with its snapshots."""
 
     position: int | None = None  # after which it will need the log
-    has_failed: bool = False
+    failures: int = 0  # in a row
+
+    @property
+    def keeps_failing(self) -> bool:
+        return self.failures >= _MANY_FAILURES
 
 
 async def fetch_start(
@@ -43,18 +48,27 @@ async def fetch_start(
     own = Snapshots(registry, layout, storage, partitioner)
     while True:
         try:
-            if (position := await own.newest_position(partition)) is not None:
-                loading.position = position
-                image = await own.fetch(partition)
-                logger.info("fetched the snapshot at position %d", image.position)
-                return image
-            for old in (await read_topology(registry)).layouts - {layout}:
-                source = Snapshots(registry, old, storage, partitioner)
-                return await _piece_together(registry, source, layout, partition, loading)
+            start = await _try_to_fetch(registry, storage, own, partition, loading)
         except (StorageError, Outdated) as error:
-            loading.has_failed = True
+            loading.failures += 1
             logger.warning("cannot load partition %d yet: %s", partition, error)
-        await asyncio.sleep(_RETRY_PAUSE_S)
+            await asyncio.sleep(_RETRY_PAUSE_S)
+        else:
+            loading.failures = 0
+            return start
+
+
+async def _try_to_fetch(
+    registry: Registry, storage: Storage, own: Snapshots, partition: int, loading: Loading
+) -> Image | Repartition:
+    position = await own.newest_position(partition)
+    if position is None and (others := (await read_topology(registry)).layouts - {own.layout}):
+        old = Snapshots(registry, others.pop(), storage, own.partitioner)
+        return await _piece_together(registry, old, own.layout, partition, loading)
+    loading.position = position
+    image = await own.fetch(partition)
+    logger.info("fetched the snapshot at position %d", image.position)
+    return image
 
 
 async def _piece_together(
