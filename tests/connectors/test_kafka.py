@@ -537,7 +537,8 @@ def test_compaction_is_told_from_transactions(
 
     for producer in producers:
         producer.init_transactions()
-    await_end(1, connector := connectors.start(text))
+    connector = connectors.start(text)
+    eventually(lambda: committed(broker, topic) == 0)
     connector.kill()
     for old, new, is_kept in (None, 1, True), (1, 9, False), (1, 2, True), (2, 3, True):
         (producer := producers[is_kept]).begin_transaction()

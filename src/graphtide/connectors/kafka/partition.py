@@ -130,7 +130,7 @@ class Partition:
                 "which was restored from a backup that holds part of it. Set the group's offset "
                 'to what the graph holds, and give start = "committed"'
             )
-        if committed <= 0:
+        if committed < 0 or (committed == 0 and not self._group.starts_at_committed):
             return (0 if self._was_added() else self._group.topics.start(self._key), 0), 0
         if not self._group.starts_at_committed:
             raise SourceError(
