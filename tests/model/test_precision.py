@@ -104,13 +104,13 @@ def test_a_sum_is_only_as_coarse_as_the_unluckiest_weights_can_bear(gain):
 
 
 def test_rows_on_the_coarse_step_leave_the_sums_only_the_rest_of_the_tolerance():
-    steps = [layer("mean", 14_400 * SAME, NONE), Relu(), layer("mean", 9.49 * SAME, NONE)]
+    steps = [layer("mean", 14_321 * SAME, NONE), Relu(), layer("mean", 9.49 * SAME, NONE)]
     first, _ = load_model(save_chain(Chain(4, "both", steps))).layers
     # Of many features, those whose three roundings add up to the most.
     x = np.linspace(3e-5, 5.5e-5, 1_000_000).astype(np.float32).astype(np.float64)
     scale, step = first.aggregation.scales[0], first.update.output_step
-    hidden = np.round(np.round(x * scale) / scale * 14_400 / step) * step
-    errors = (9.49 * hidden).astype(np.float32) - 9.49 * 14_400 * x
+    hidden = np.round(np.round(x * scale) / scale * 14_321 / step) * step
+    errors = (9.49 * hidden).astype(np.float32) - 9.49 * 14_321 * x
     features = x[np.argsort(-np.abs(errors))[:400]].reshape(-1, 4)
     assert 0.9e-5 < largest_error(steps, features, *[np.arange(100)] * 2) < 1e-5
 

@@ -93,6 +93,7 @@ FROZEN = [
     (lambda m, x, e: m.conv(x, e[:, -2 * HUB :] if e.shape[1] > 2 * HUB else e), BRANCH),
     (lambda m, x, e: m.conv(x, e) if e.numel() else x, BRANCH),
     (lambda m, x, e: m.conv(x, e) / max(1, int(torch.bincount(e[1]).max()) / HUB), BRANCH),
+    (lambda m, x, e: m.conv(x, e) / (2 if x.shape > (HUB, WIDTH) else 1), BRANCH),
     (zeroes_hubs, BRANCH),
     (needs_two_sizes, BRANCH),
     (halves, BRANCH),
@@ -100,6 +101,8 @@ FROZEN = [
     (lambda m, x, e: m.conv(x, e) / (len(x) // HUB + 1), SIZE),
     (lambda m, x, e: m.conv(x + (torch.arange(len(x)) >= HUB)[:, None], e), SIZE),
     (lambda m, x, e: m.conv(x, e) / torch.ones(len(x)).sum().clamp(min=HUB), SIZE),
+    (lambda m, x, e: m.conv(x, e) * (torch.arange(9 * HUB) < HUB)[: len(x), None], "not among"),
+    (lambda m, x, e: m.conv(x, e) + (0 if utils.contains_self_loops(e) else x), BRANCH),
     (masks_the_later_vertices, "in place|" + SIZE),
     (lambda m, x, e: m.conv(x, utils.add_self_loops(e)[0]), "pass num_nodes"),
     (lambda m, x, e: m.conv(x, gcn_norm(e)[0]), "pass num_nodes"),
@@ -130,6 +133,12 @@ def test_the_number_of_vertices_is_refused_though_it_is_written_into_the_model(t
     model = model_with(forward, table=torch.nn.Embedding(COUNT, WIDTH))
     with pytest.raises(graphtide.InvalidInput, match=SIZE):
         graphtide.export(model, tmp_path / "model", graph())
+
+
+def test_the_number_of_vertices_is_followed_where_it_is_an_argument(tmp_path):
+    model, data = model_with(lambda m, x, e, num_nodes: m.conv(x, e) / num_nodes), graph()
+    with pytest.raises(graphtide.InvalidInput, match=SIZE):
+        graphtide.export(model, tmp_path / "model", (data.x, data.edge_index, COUNT))
 
 
 def checks_its_inputs(m, x, e):
@@ -167,6 +176,7 @@ HARMLESS = [
     shapes_tensors,
     lambda m, x, e: m.conv(x, utils.add_self_loops(e, num_nodes=len(x))[0].to(x.device)),
     lambda m, x, e: x * utils.degree(e[1], len(x) + 0 * e.max().item())[:, None],
+    lambda m, x, e: m.conv(x, utils.dropout_node(e, training=m.training)[0]),
     without_autocast,
 ]
 

@@ -268,6 +268,17 @@ def test_gcn_is_served_with_the_heaviest_of_a_vertexs_self_loops():
     np.testing.assert_allclose(rows, in_float64(model, x, *listed), atol=1e-5)
 
 
+def test_a_sum_of_attributes_may_have_negative_terms_if_the_example_has():
+    def forward(m, x, edge_index, edge_weight):
+        return m.conv(x, edge_index) + scatter(edge_weight, edge_index[1], 0, len(x))[:, None]
+
+    model, data = model_with(forward), graph(edge_weight=torch.randn(6 * COUNT))
+    exact = in_float64(model, data.x, data.edge_index, data.edge_weight.double())
+    np.testing.assert_allclose(served(model, data), exact, atol=1e-5)
+    with pytest.raises(graphtide.InvalidInput, match="negative"):
+        served(nn.GCNConv(WIDTH, WIDTH), data)
+
+
 class Contrast(nn.MessagePassing):
     def __init__(self, message, aggr):
         super().__init__(aggr=aggr)

@@ -287,6 +287,9 @@ class Invocation(NamedTuple):
         """`offered` is what the example lacks and the model might take."""
         method, arguments = Method(model, self.method), self.example.arguments(tensors, counts)
         if self.example.is_call:
+            for place, name in enumerate(method.names[: len(arguments)]):
+                if name == "num_nodes" and arguments[place] == self.example.counts.get(None, -1):
+                    arguments[place] = counts[None]
             return method.with_arguments(arguments)
         if not method.parameters:
             return method.with_global(self.example.data, arguments[0])

@@ -91,6 +91,11 @@ class Example:
         edges = np.column_stack([ends, kinds.long().numpy()])
         return edges, np.hstack([np.zeros((len(ends), 0)), *columns]) + 0.0  # -0.0 is 0.0
 
+    def has_negative_weights(self, edge_type: Owner, name: str) -> bool:
+        """In the first column of these attributes."""
+        attributes = self.tensors[Slot(edge_type, name)]
+        return bool((attributes.reshape(-1, attributes.shape[1:].numel())[:, 0] < 0).any())
+
     def with_a_heavier_loop_than_the_last(self, edge_type: Owner) -> Int64s:
         """The vertices that have one, by the first attribute."""
         edges, attributes = self.edges(edge_type)

@@ -232,6 +232,8 @@ class Subject:
                 )
             if name in widths:
                 start = 0 if name == ATTRIBUTES[0] else widths.get(ATTRIBUTES[0], 0)
+                if not start and example.has_negative_weights(owner, name):
+                    tracer.builder.signed.add(arcs.relation.kinds)
                 matrix = np.eye(widths[name], sum(widths.values()), start)
                 return Rows(tracer.builder.add(Attributes(matrix, name), arcs, widths[name]), shape)
         if owner in types and shape[:1] == (trial.counts[owner],) and "label" not in name:

@@ -95,6 +95,7 @@ class Builder:
         self.domains: list[Domain] = []
         self.used_attributes: set[Value] = set()  # by any message, even one that leads nowhere
         self.expansions: dict[object, Any] = {}  # what `messages` has multiplied out
+        self.signed: set[object] = set()  # the kinds of relations whose weights may be negative
         self.has_terms_that_cancel = False  # in a product of differences between two ends
         self._known: dict[object, Value] = {}
 

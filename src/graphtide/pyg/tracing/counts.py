@@ -22,7 +22,13 @@ from graphtide.pyg.tracing.symbols import is_library, leaves
 
 _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
 _MOST_FLIPS = 1000
-_PASSED_THROUGH = ("graphtide.pyg.tracing", "torch.overrides", "torch._tensor", "functools")
+_PASSED_THROUGH: tuple[str, ...] = (
+    "graphtide.pyg.tracing",
+    "torch.overrides",
+    "torch._tensor",
+    "functools",
+)
+_PASSED_THROUGH += ("torch_geometric.utils", "torch_geometric.data")  # which answer their caller
 
 
 class Site(NamedTuple):
@@ -34,6 +40,7 @@ class Site(NamedTuple):
 
 class Branch(NamedTuple):
     site: Site
+    comparison: Callable[..., Any]  # one site may make several, as it does of tuples
     is_for_no_edges: bool  # it asks only whether there are any
 
 
@@ -61,7 +68,7 @@ class Uses:
 
 
 def asking_site() -> Site | None:
-    """Where the current call was made, unless torch, PyG or logging made it."""
+    """Where the current call was made, unless torch, PyG's modules or logging made it."""
     frame: Any = sys._getframe(1)
     while (module := frame.f_globals.get("__name__", "")).startswith(_PASSED_THROUGH):
         frame = frame.f_back
@@ -128,7 +135,7 @@ class Count:
             is_settled = is_for_none and is_of_vertices
         if is_settled or not (site := asking_site()):
             return outcome
-        return self.uses.decide(Branch(site, is_for_none), outcome)
+        return self.uses.decide(Branch(site, function, is_for_none), outcome)
 
 
 for _name in ("eq", "ne", "lt", "le", "gt", "ge"):

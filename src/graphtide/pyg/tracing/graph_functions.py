@@ -413,7 +413,7 @@ def _hgt_source(
 
 
 def _other_edges(call: Call, *args: Any, **kwargs: Any) -> Symbol:
-    """For functions that a decoder may call, and whose work with sizes and ids is its own."""
+    """For functions that a decoder or an assert may call. Their work with ids is not followed."""
     raise Unsupported(OTHER_EDGES)
 
 
@@ -440,6 +440,7 @@ PYG_FUNCTIONS: dict[Callable[..., Any], Callable[..., Any]] = {
     utils.degree: _degree,
     utils.scatter: _scatter,
     utils.softmax: _softmax,
+    utils.is_undirected: _other_edges,
     utils.negative_sampling: _other_edges,
     utils.structured_negative_sampling: _other_edges,
 }

@@ -371,9 +371,10 @@ class _Aggregation:
         scale = term.scale
         if term.edge is not None and not term.edge[:, 1:].any():
             scale, factors = scale * term.edge[:, 0], factors ^ {"edge", "weight"}
+        is_degree = aggregator == "sum" and not builder.signed & {None, arcs.relation.kinds}
         if not factors:
             result = self._count() if aggregator == "sum" else self._any()
-        elif factors == {"weight"} and aggregator == "sum" and len(scale) == 1:
+        elif factors == {"weight"} and is_degree and len(scale) == 1:
             result = builder.aggregate(arcs, None, "sum", "weight")
         elif factors <= {"sent", "weight"}:
             sent = self._along.product(term._replace(scale=scale), self._sender)

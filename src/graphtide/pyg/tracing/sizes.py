@@ -15,7 +15,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 from graphtide.pyg.tracing.counts import Count, Shape, Uses, asking_site, counts_in, plain
 from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
 from graphtide.pyg.tracing.row_functions import CASTS
-from graphtide.pyg.tracing.symbols import Index, Refused, Rows, Symbol, Table, leaves
+from graphtide.pyg.tracing.symbols import KEPT_INSIDE, Index, Refused, Rows, Symbol, Table, leaves
 
 ASKING = {"size", "shape", "len", "numel", "nelement"}
 SHAPE_ONLY = {"zeros_like", "ones_like", "full_like", "new_zeros", "new_ones", "new_full"}
@@ -32,7 +32,10 @@ _ALONG_AN_AXIS |= {"split", "chunk", "tensor_split"}
 _ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "exp"} - _ALONG_AN_AXIS
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
 _ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
-_OF_SIZE = "it computes with the size of the graph; use a constant, or the degree"
+_OF_SIZE = (
+    "it computes with the size of the graph. Use a constant or the degree, and leave edge_index "
+    "as it is"
+)
 _UP_TO_AN_EDGE = (
     "it adds self loops only up to the last vertex that has an edge; pass num_nodes=x.size(0)"
 )
@@ -96,9 +99,10 @@ class Sizes:
                 self._lengths[tensor] = _growing_lengths(step, tensor)
                 if step.name in _ADDING_LOOPS and (reason := self._wrong_with_loops(step)):
                     yield tensor, reason
+                elif self._takes_first_rows_of_a_constant(step):
+                    yield tensor, KEPT_INSIDE
                 elif not self._is_same_at_any_size(step, tensor, is_pygs):
-                    is_of_ids = tensor.dtype == torch.int64 and not asking_site()  # PyG sorts some
-                    yield tensor, OTHER_EDGES if is_of_ids else _OF_SIZE
+                    yield tensor, _OF_SIZE
 
     def _axis_of(self, tensor: Tensor) -> int | None:
         """That of its vertices or arcs, if it has a symbol that says."""
@@ -117,8 +121,7 @@ class Sizes:
     def _is_same_at_any_size(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
         if step.counts and not _only_shapes(step, is_pygs):
             return False
-        given = [each for each in leaves([step.args, step.kwargs]) if isinstance(each, Tensor)]
-        if step.name == "arange" or any(each in self._numberings for each in given):
+        if step.name == "arange" or self._is_numbered(step):
             return self._may_number(step, result)
         if not step.is_of_constants or step.name in SHAPE_ONLY:
             return True
@@ -126,6 +129,17 @@ class Sizes:
         if step.name in ("getitem", "setitem"):
             return takes_every_row(step.args[1])
         return keeps_a_length and step.name in _ON_EACH_ROW
+
+    def _is_numbered(self, step: Step) -> bool:
+        given = leaves([step.args, step.kwargs])
+        return any(isinstance(each, Tensor) and each in self._numberings for each in given)
+
+    def _takes_first_rows_of_a_constant(self, step: Step) -> bool:
+        """Whose later ones differ, and would be reached on a larger graph."""
+        if step.name not in ("getitem", "index_select", "narrow") or self._symbol_of(step.args[0]):
+            return False
+        is_by_size = bool(step.counts) or self._is_numbered(step)
+        return is_by_size and not (step.args[0] == step.args[0][:1]).all()
 
     def _may_number(self, step: Step, result: Tensor) -> bool:
         """A numbering may be made, and used only to look up each vertex's row."""

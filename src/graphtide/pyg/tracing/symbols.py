@@ -16,6 +16,10 @@ WHOLE_GRAPH = (
     "whole graph does, so every update would change every embedding. Use BatchNorm or "
     'LayerNorm(mode="node"), or export the part before it with method='
 )
+KEPT_INSIDE = (
+    "it uses numbers for each vertex or edge that are not among its arguments. Pass them in the "
+    "example, as x, edge_weight or edge_attr, or learn them in an Embedding"
+)
 
 
 class Symbol:
@@ -119,10 +123,7 @@ class Call:
         rows = np.broadcast_to(array(argument), shape)
         first = rows.take([0], axis) if shape[axis] else np.ones(one_row(shape, axis))
         if rows.strides[axis] and not np.array_equal(rows, np.broadcast_to(first, shape), True):
-            raise Unsupported(
-                "it uses numbers for each vertex or edge that are not among its arguments. Pass "
-                "them in the example, as x, edge_weight or edge_attr, or learn them in an Embedding"
-            )
+            raise Unsupported(KEPT_INSIDE)
         return self.builder.constant(domain, first)
 
 

@@ -19,6 +19,7 @@ from torch.nn.parameter import is_lazy
 from torch.overrides import TorchFunctionMode
 from torch.utils.weak import WeakIdKeyDictionary
 from torch_geometric import nn
+from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
@@ -42,7 +43,7 @@ from graphtide.pyg.tracing.symbols import (
 )
 
 _HARMLESS = {"dtype", "device", "layout", "dim", "ndim", "ndimension", "requires_grad", "grad"}
-_HARMLESS |= {"grad_fn", "element_size", "itemsize", "get_device", "type", "stride", "hash", "set"}
+_HARMLESS |= {"grad_fn", "element_size", "itemsize", "get_device", "type", "hash", "set"}
 _HARMLESS |= {"register_hook", "retain_grad", "result_type", "names", "version", *sizes.ASKING}
 _REVEALING = {"item", "tolist", "numpy", "array", "bool", "float", "int", "equal", "allclose"}
 _REVEALING |= {"is_nonzero", "contains", "index", "dlpack"}
@@ -207,7 +208,7 @@ class Tracer(TorchFunctionMode):
         functions: dict[Function, Function] = {len: self._length, torch.finfo: self._limits}
         functions |= {getattr(torch, name): by_name for name in sizes.FACTORIES}
         functions |= {each: partial(self._follow, its) for each, its in PYG_FUNCTIONS.items()}
-        functions[torch.cuda.is_available] = by_name
+        functions |= {torch.cuda.is_available: by_name, maybe_num_nodes: self._number_of_vertices}
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
         methods |= devices.AUTOCAST | threads.watched(self._refuse_in_another_thread)
@@ -216,6 +217,14 @@ class Tracer(TorchFunctionMode):
     def _length(self, function: Function, sized: Any) -> Any:
         is_followed = isinstance(sized, Tensor) and not self._is_inside and sized.dim()
         return sized.size(0) if is_followed else function(sized)
+
+    def _number_of_vertices(
+        self, function: Function, edge_index: Any, num_nodes: Any = None
+    ) -> Any:
+        """PyG's guess, as a `Count`."""
+        is_guessed = num_nodes is None and not self._is_inside and self.note_of(edge_index)
+        is_guessed = is_guessed and edge_index.layout == torch.strided and plain(edge_index.numel())
+        return edge_index.max().item() + 1 if is_guessed else function(edge_index, num_nodes)
 
     def _limits(self, function: Function, dtype: Any = torch.float32) -> Any:
         """The copy's dtype is not the model's."""
