@@ -7,7 +7,7 @@ waited for 34 to 37 s.
 cannot help with, until the gate's 30 s had passed.
 
 **Fix.** It starts as soon as both have said what their disks hold, and votes for any log that
-reaches that: see [the gate](votes-and-floors.md).
+reaches that: see [the gate](votes-and-floors.md). In nine runs, writes then waited 3.1 to 5.5 s.
 
 **Test.** `test_a_node_that_crashes_while_another_is_still_empty_does_not_wait_for_it` in
 `tests/log/nats/test_wrong_disks.py`.
