@@ -242,7 +242,9 @@ def store_port() -> Target:
         assert "/" not in request.blob.name and Blob.parse(request.blob.name) == request.blob
         return True
 
-    blob = msgspec.convert(dict.fromkeys(Blob.__struct_encode_fields__, 7), Blob)
+    blob = msgspec.convert(
+        dict.fromkeys(Blob.__struct_encode_fields__, 7) | {"cluster": "7a"}, Blob
+    )
     wire.send(sent := _Socket(), wire.Request(TOKEN, "put", blob))
     return Target([sent.getvalue()], attempt)
 
@@ -311,7 +313,7 @@ def json_body() -> Target:
     return Target(
         [msgspec.json.encode(rows)],
         lambda data: _is_a_batch(
-            lambda: updates_from_objects(requests.json(data, list[Update]), SCHEMA)
+            lambda: updates_from_objects(requests.json(data, list[Update], max_values=1000), SCHEMA)
         ),
     )
 
