@@ -1,7 +1,8 @@
 # A connector applied its source again to a restored cluster
 
 **How it showed.** A cluster was restored from a backup, and its connector said to drop the old slot. It then copied the tables on top of the graph,
-which doubled every edge. A Kafka group without offsets did the same, and one with `start = "committed"` skipped all since the backup.
+which doubled every edge. By reading, a Kafka group without offsets would do the same, and one with `start = "committed"`
+would skip all since the backup.
 
 **Cause.** A restored cluster has no bookmarks, so it looked like one that had never followed anything.
 

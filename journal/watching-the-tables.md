@@ -27,6 +27,11 @@ And a new, empty partition is so common that a running connector takes it withou
 
 A truncation that the slot does send is a bad record. The sum is for all tables together, so it is then taken afresh.
 
+## Cost
+
+With 100 rows in each transaction, `benchmarks/connectors.py` took 145,000 updates a second before, at 6.0 µs of the connector's CPU each, and 102,000 after, at 9.1 µs.
+That is one run of each, on 3 cores of a busy AMD EPYC. It includes [netting](bug-postgres_moving_a_row_removes_its_edges.md) the benchmark's vertices, whose ids have no unique index.
+
 ## Going on
 
 The error gives a code for this one difference. `accept_difference` with that code takes the tables' sum as the new one. The graph is not mended: we
