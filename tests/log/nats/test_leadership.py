@@ -99,6 +99,13 @@ def test_a_loss_that_shows_on_one_link_at_a_time_does_not_move_leaders_back_and_
     assert watch(detector, range(18, 200), a=bad(c="lossy")).nodes == ("c",)
 
 
+def test_nor_does_a_stall_that_comes_back_after_its_fault_was_dropped():
+    detector = FaultDetector()
+    assert watch(detector, range(10), c=bad(a="lossy")).nodes == ("a", "c")
+    assert watch(detector, range(10, 100)) is None
+    assert watch(detector, range(100, 110), c=bad(b="lossy")).nodes == ("c",)
+
+
 def test_clients_are_sent_to_the_nodes_that_are_fit_and_that_agree():
     def advice(fault=None, **hears):
         own, *peers = (presence(node, hears=heard) for node, heard in hears.items())
