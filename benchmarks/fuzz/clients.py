@@ -243,7 +243,7 @@ def store_port() -> Target:
         return True
 
     blob = msgspec.convert(
-        dict.fromkeys(Blob.__struct_encode_fields__, 7) | {"cluster": "7a"}, Blob
+        dict.fromkeys(Blob.__struct_encode_fields__, 7) | {"cluster": "7" * 16}, Blob
     )
     wire.send(sent := _Socket(), wire.Request(TOKEN, "put", blob))
     return Target([sent.getvalue()], attempt)
