@@ -34,6 +34,10 @@ from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.tokens import Role, narrow, password
 
+PROMISE_S = 2.0  # a row that may be further behind is marked
+# Time daemons change a clock's rate by 0.05% as a rule. This allows for twenty times that.
+CLOCK_RATE_SLACK = 0.01
+
 MAX_IDS = 4096
 ID_BYTES = 8
 UNPUBLISHED = -1  # the position of a worker that has nothing to read yet

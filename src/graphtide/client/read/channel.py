@@ -79,6 +79,7 @@ class Channel(ABC):
         self.trouble: str | None = CONNECTING  # why there is no working connection
         self.tried = asyncio.Event()  # the first attempt to connect has ended, either way
         self.backlog = Backlog()
+        self._clock_s = -math.inf  # the server's, in its last answer
         self._clock_offset_s = math.inf  # the server's clock less ours, or a little below that
         self._greeting = greeting
         self._pacer = pacer
@@ -122,7 +123,8 @@ class Channel(ABC):
             body = received[start:end]
             del received[:end]
             self._pacer.hear(pause_ms)
-            stale, self._clock_offset_s = bool(flags & STALE), clock_s - now_s
+            stale = bool(flags & STALE)
+            self._clock_s, self._clock_offset_s = clock_s, clock_s - now_s
             self.backlog.busy_until_s = now_s + BUSY_FOR_S if flags & BUSY else 0.0
             if flags & BUSY:
                 self._pacer.busy_s = now_s

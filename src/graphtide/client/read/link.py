@@ -4,6 +4,7 @@ Each read sent on a link is reported to its listener exactly once, as answered, 
 Its position is `UNPUBLISHED` whenever it cannot be read from.
 """
 
+import asyncio
 import time
 from collections import deque
 from typing import Generic, Protocol, TypeVar
@@ -11,6 +12,7 @@ from typing import Generic, Protocol, TypeVar
 import numpy as np
 
 from graphtide.client.read.channel import GIBBERISH, Channel, Greeting
+from graphtide.client.read.lost_time import LostTime
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol import reads
 from graphtide.protocol.access import Address
@@ -54,6 +56,12 @@ class Link(Channel, Generic[Tag]):
         self._listener = listener
         self._unanswered: deque[tuple[float, int, Tag]] = deque()  # when sent, and how many ids
         self._watching = False
+        self._lost_time = LostTime()
+        self._connected_s = 0.0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._connected_s = time.monotonic()
+        super().connection_made(transport)
 
     def read(self, ids: Int64s, deadline: float, tag: Tag) -> None:
         """Ask for the rows of `ids`, int64 [1 to MAX_IDS]."""
@@ -84,9 +92,9 @@ class Link(Channel, Generic[Tag]):
         if kind not in (Answer.ROWS, Answer.EXPIRED) or not self._unanswered:
             self._hang_up(GIBBERISH)
             return
-        _, count, tag = self._unanswered.popleft()
+        sent_s, count, tag = self._unanswered.popleft()
         before = (self.position, self.stale, self.late, self.full)
-        self.position, self.stale = number, stale
+        self.position, self.stale = number, self._is_doubted(sent_s) or stale
         self.late = self.late and self._is_overdue()
         self.full = self.full and len(self._unanswered) > MAX_UNANSWERED // 2
         if kind == Answer.ROWS:
@@ -99,9 +107,12 @@ class Link(Channel, Generic[Tag]):
             self._listener.changed(self)
 
     def _take_status(self, position: int, stale: bool) -> None:
-        self.position, self.stale = position, stale
+        self.position, self.stale = position, self._is_doubted(self._connected_s) or stale
         self._watching = False
         self._listener.changed(self)
+
+    def _is_doubted(self, asked_s: float) -> bool:
+        return self._lost_time.casts_doubt(self._clock_s, asked_s, time.monotonic())
 
     def _is_overdue(self) -> bool:
         limit_s = LATE_AFTER_S + self._pacer.pause_ms / 1000 / 2  # a pause spaces its turns too

@@ -19,7 +19,7 @@ from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.exchange.secure_socket import Connection
 from graphtide.node.worker.assignments.ownership import Epoch, Ownership, StartOver
 from graphtide.node.worker.driver import Driver
-from graphtide.node.worker.freshness import PROMISE_S
+from graphtide.protocol.reads import PROMISE_S
 
 # A replica that has not caught up by then may never, unless the writers are held back.
 PATIENT_RECOVERY_S = 8.0

@@ -12,9 +12,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-PROMISE_S = 2.0
-# Time daemons change a clock's rate by 0.05% as a rule. This allows for twenty times that.
-CLOCK_RATE_SLACK = 0.01
+from graphtide.protocol.reads import CLOCK_RATE_SLACK, PROMISE_S
+
 FRESH_FOR_S = PROMISE_S * (1 - CLOCK_RATE_SLACK)
 MAX_PENDING_READ_INDEXES = 4096
 
