@@ -180,7 +180,7 @@ def _state(link: Link[Part], part: Part) -> str:
     if link.trouble is not None:
         return link.trouble
     if link.position < 0:
-        return "it is still loading"
+        return "it is still loading, or disagrees with another replica"
     if link.position < part.min_position:
         return f"it is at position {link.position}, and {part.min_position} is needed"
     return "it has not answered yet" if link.full or link in part.asked else "it is stale"

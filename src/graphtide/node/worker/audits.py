@@ -1,12 +1,15 @@
 """Making the background audits heard, and comparing their digests between replicas.
 
 The dataflow repairs its own findings. Digests that differ although no worker found itself wrong
-mean that the graphs differ. Nobody can tell which one is right, so that is only reported.
+mean that the graphs differ. Unless a majority shares its digest, a worker cannot tell whether it is
+the wrong one. So it gives no rows until that stripe is found equal, or it is restarted.
 """
 
 import asyncio
 import logging
 from collections import deque
+from collections.abc import Sequence
+from typing import Protocol
 
 import msgspec
 
@@ -28,6 +31,12 @@ class _Announcement(msgspec.Struct, frozen=True):
     digest: int
 
 
+class Outlet(Protocol):
+    """A way for a worker's rows to reach a client."""
+
+    def withhold(self, is_withheld: bool) -> None: ...
+
+
 class Digests:
     """The recent digests of one partition. Pure."""
 
@@ -42,12 +51,24 @@ class Digests:
             del self._by_position[min(self._by_position)]
         return [other for other, theirs in by_replica.items() if theirs != digest]
 
+    def is_upheld(self, replica: int, position: int) -> bool | None:
+        """Whether most digests for the position are this replica's; None until it is compared."""
+        by_replica = self._by_position.get(position, {})
+        if replica not in by_replica or len(by_replica) < 2:
+            return None
+        return 2 * list(by_replica.values()).count(by_replica[replica]) > len(by_replica)
+
 
 class AuditWatch:
     """Looks at each report that the dataflow appends to `reports`."""
 
     def __init__(
-        self, log: Log, replica: Replica, assignment: Assignment, reports: deque[AuditReport]
+        self,
+        log: Log,
+        replica: Replica,
+        assignment: Assignment,
+        reports: deque[AuditReport],
+        outlets: Sequence[Outlet],
     ) -> None:
         self.findings = 0
         self.disagreements = 0
@@ -57,6 +78,8 @@ class AuditWatch:
         # Only replicas of one size and model have the same digests.
         self._subject = f"workers.digests.{replica.workers}.{replica.model}.{assignment.partition}"
         self._digests = Digests()
+        self._outlets = outlets
+        self._disputed: set[tuple[int, int]] = set()  # stripes, each with how many there were
 
     async def run(self) -> None:
         """Watch until cancelled."""
@@ -73,6 +96,7 @@ class AuditWatch:
         if report.has_findings:
             self.findings += 1
             logger.critical("AUDIT FAILED, so the derived state is being rebuilt: %s", report)
+            return  # its digest would only cast doubt on the others
         announcement = _Announcement(self._assignment.replica, report.position, report.digest)
         self._log.publish(self._subject, msgspec.msgpack.encode(announcement))  # also to ourselves
 
@@ -91,3 +115,13 @@ class AuditWatch:
                 heard.replica,
                 dissenters,
             )
+        self._settle(heard.position)
+
+    def _settle(self, position: int) -> None:
+        is_upheld = self._digests.is_upheld(self._assignment.replica, position)
+        if is_upheld is not None:
+            reports = list(self._reports)
+            stripes = {(each.stripe, each.stripes) for each in reports if each.position == position}
+            self._disputed = self._disputed - stripes if is_upheld else self._disputed | stripes
+            for outlet in self._outlets:
+                outlet.withhold(bool(self._disputed))

@@ -82,11 +82,16 @@ class Dumps:
         self._loop = asyncio.get_running_loop()
         self._begun: deque[Begin] = deque(maxlen=1)
         self._copy: Copy | None = None
+        self._is_withheld = False
 
     async def run(self) -> None:
         """Answer requests until cancelled."""
         with self._log.subscription(subject(self._assignment), self._answer):
             await self._loop.create_future()
+
+    def withhold(self, is_withheld: bool) -> None:
+        """Whether its rows may be wrong, and must not be fetched."""
+        self._is_withheld = is_withheld
 
     def take_dump_id(self, position: int) -> int:
         """The dump id of a dump that may begin at `position`, or 0."""
@@ -121,13 +126,13 @@ class Dumps:
 
     def _act(self, request: Begin | Fetch | Release) -> Piece | bool:
         if isinstance(request, Begin):
-            if agrees := self._lag_s() <= request.max_lag_s:
+            if agrees := self._lag_s() <= request.max_lag_s and not self._is_withheld:
                 self._begun.append(request)
             return agrees
         copy = self._copy
         if copy is None or copy.dump_id != request.dump_id:
             return False
         if isinstance(request, Fetch):
-            return copy.piece(request.first_row)
+            return not self._is_withheld and copy.piece(request.first_row)
         self._copy = None
         return True

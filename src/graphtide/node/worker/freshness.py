@@ -53,6 +53,12 @@ class Freshness:
         self.last_asked_s = -math.inf  # of the probes that were answered
         self._newest = -1
         self._log_is_moving = False
+        self._is_withheld = False
+
+    def withhold(self, is_withheld: bool) -> None:
+        """Whether the read threads are to show no rows at all."""
+        self._is_withheld = is_withheld
+        self.fresh_until_s[0] = -math.inf if is_withheld else self._complete_as_of_s + FRESH_FOR_S
 
     def record(self, asked_s: float, position: int) -> None:
         """A probe sent after `asked_s`, which is later than all before it, found `position`."""
@@ -69,7 +75,7 @@ class Freshness:
         """How long ago a view at `position` provably lacked nothing; infinite if never."""
         while self._pending and self._pending[0].position <= position:
             self._complete_as_of_s = self._pending.popleft().asked_s
-            self.fresh_until_s[0] = self._complete_as_of_s + FRESH_FOR_S
+            self.withhold(self._is_withheld)
         return now_s - self._complete_as_of_s
 
     def is_stale(self, position: int, now_s: float) -> bool:

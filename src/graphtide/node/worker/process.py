@@ -167,7 +167,7 @@ class WorkerProcess:
         snapshotter = Snapshotter(
             driver, self._registry, snapshots, schedule, copies, self._view.lag_s
         )
-        audits = AuditWatch(self._log, replica, assignment, worker.audits)
+        audits = AuditWatch(self._log, replica, assignment, worker.audits, [self._view, dumps])
         capacity = Capacity(config.node, model, workers, config.cores)
         meter = UsageMeter(
             driver, self._thread.native_ids, config.cores, lambda: self._view.lags(feed.fetched)

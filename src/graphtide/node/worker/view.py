@@ -24,6 +24,10 @@ class ServedView:
         """Its snapshot has been loaded, and no read index has been asked for yet."""
         self.worker, self._seen = worker, worker.position
 
+    def withhold(self, is_withheld: bool) -> None:
+        """Whether its rows may be wrong, and must not be read. It keeps up all the same."""
+        self._freshness.withhold(is_withheld)
+
     @property
     def published(self) -> int | None:
         """The position that a read would be tagged with, or None if reads are not answered yet."""

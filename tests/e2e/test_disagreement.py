@@ -1,0 +1,44 @@
+"""A worker hears a digest that differs from its own, as from a replica whose memory has failed."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+
+import graphtide
+from graphtide.client.target import resolve
+from graphtide.log.nats.connection import connect
+from graphtide.log.registry import Registry
+from graphtide.metadata.topology import read_topology
+from tests.cluster.waiting import eventually
+from tests.e2e.rig import IDS, Rig, open_rig
+
+
+async def announce(folder: Path, **digest: int) -> None:
+    access = resolve(folder, None)
+    log = await connect(access.urls, access.token)
+    [replica] = (await read_topology(Registry(log))).serving
+    log.publish(f"workers.digests.1.{replica.model}.0", msgspec.msgpack.encode(digest))
+    await read_topology(Registry(log))  # so it has been sent
+    await log.close()
+
+
+def refuses_reads(rig: Rig) -> bool:
+    try:
+        rig.client.read(IDS, timeout=0.5)
+    except graphtide.Unavailable as error:
+        return "disagrees with another replica" in str(error)
+    return False
+
+
+def test_rows_in_dispute_are_withheld_until_most_replicas_uphold_them(tmp_path: Path) -> None:
+    with open_rig(tmp_path, workers=1) as rig:
+        rig.write()
+        [own] = rig.audit().reports.values()
+        asyncio.run(announce(rig.folder, replica=8, position=own.position, digest=own.digest ^ 1))
+        eventually(lambda: refuses_reads(rig))
+        position = rig.write()
+        eventually(lambda: rig.worker("worker-0").published >= position)
+        assert refuses_reads(rig)
+        asyncio.run(announce(rig.folder, replica=9, position=own.position, digest=own.digest))
+        rig.check_all_is_there()
