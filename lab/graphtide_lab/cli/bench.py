@@ -74,6 +74,8 @@ def bench(
     seconds: Seconds = 60,
     seed: Seed = None,
     replicas: Replicas = 1,
+    # Measures what encryption costs: read p99 was 9.6 to 11.0 ms, against 8.7 to 11.0. Off as it is
+    # in a new cluster. Turn it on to rate one that encrypts. See journal/security.md.
     tls: Annotated[bool, typer.Option("--tls", help="Encrypt the cluster's traffic.")] = False,
     width: Width = 16,
     model: ModelFile = None,

@@ -11,6 +11,9 @@ import typer
 def simulate(
     seeds: Annotated[int, typer.Option(min=1, help="How many trials to run.")] = 1000,
     first_seed: Annotated[int, typer.Option(min=0, help="The seed of the first.")] = 0,
+    # Covers every kind of layer: 11 of 1,200 such trials once failed, 5 of which passed with the
+    # stand-in. Off because each new architecture is compiled first; that time was not measured.
+    # Turn it on after changing a kernel. See journal/one-form-of-layer.md.
     any_model: Annotated[bool, typer.Option(help="Give each trial a random architecture.")] = False,
 ) -> None:
     """Crash and delay the dataflow's workers in a simulator, and check every answer."""

@@ -15,9 +15,15 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.tokens import Role
 
+# A spare takes over from a worker that has missed 4 s of heartbeats, or that holds up its peers.
+# None by default, since each is an idle node, and the watchdog restarts a dead one. Add some where
+# a machine may not come back. See journal/worker-recovery.md and stragglers.md.
 Spares = Annotated[
     int | None, typer.Option(min=0, help="Idle workers, to replace any that are lost.")
 ]
+# With 32 workers, six relays cut read p99 from 57 to 23 ms. None by default, since they add a hop
+# and need cores, and 8 workers gave 18 ms without. Add them from a few dozen workers on. See
+# journal/scattered-reads.md.
 Relays = Annotated[int | None, typer.Option(min=0, help="Nodes that merge many clients' reads.")]
 Ray = Annotated[str | None, shared.setting("ray", "Run on this Ray cluster.", metavar="ADDRESS")]
 Cpus = Annotated[str | None, typer.Option(metavar="0-7,12", help="Pin all servers to these CPUs.")]

@@ -95,6 +95,9 @@ Graph = Annotated[
 FeatureLimit = Annotated[
     float | None, setting("feature-limit", "Refuse features of a greater magnitude (default 1e4).")
 ]
+# Snapshots then outlive any number of the nodes' disks. Off because it needs a bucket; a save took
+# 0.69 to 0.80 s, against 0.45 to 0.61 to the stores. Turn it on if several workers' disks may be
+# lost together. See journal/snapshots-beside-the-log.md and stores-on-every-node.md.
 S3 = Annotated[str | None, setting("s3", "Keep snapshots in S3.", metavar="s3://BUCKET/PREFIX")]
 S3Options = Annotated[
     list[str] | None,
@@ -116,6 +119,9 @@ MemoryLimit = Annotated[
         metavar="12GiB",
     ),
 ]
+# Encrypts all traffic. Off because it costs: the exchange took 243 ms of CPU for 147 MB, against
+# 116 over plain TCP, and read p99 was 9.6 to 11.0 ms, against 8.7 to 11.0. Turn it on unless the
+# network is private. See journal/security.md.
 Tls = Annotated[bool | None, setting("tls", "Make a cluster that encrypts its traffic.")]
 CertificateFile = Annotated[
     Path | None, setting("certificate", "A PEM certificate of yours, for the gateway's HTTPS.")

@@ -23,6 +23,9 @@ IdleHours = Annotated[
     float | None,
     typer.Option(min=0, help="Only those idle for so many hours; connectors only if named."),
 ]
+# Frees the 16 bytes that a forgotten name keeps, and lets it begin again from sequence 0. Off
+# because a repeat of its last batch would then be applied twice. Use it only for a producer that
+# will never repeat an old write. See journal/bounding-writers.md.
 Erase = Annotated[
     bool, typer.Option("--erase", help="Leave no trace: an old write, if repeated, applies again.")
 ]

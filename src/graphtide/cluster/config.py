@@ -94,6 +94,9 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     ray: str | None = None  # the address of the Ray cluster that the nodes run on, if any
     certificate: Certificate | None = None  # the operator's own, for the gateway
     partitioner: Partitioner | None = None  # if one was asked for. The log has the one in use
+    # A bare `up` sets this, for six fewer processes. It is otherwise off because snapshots and
+    # commits then share an interpreter lock; what that costs in speed was not measured. It is for
+    # trying Graphtide out. See journal/fitting-in.md.
     compact: bool = False  # each log node's programs share one process
     first_name: str | None = None  # keeps `name` when the token changes
     fitted: int = 0  # the `progress` of the topology that its worker nodes are for
