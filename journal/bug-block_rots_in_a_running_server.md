@@ -13,3 +13,6 @@ start, or when they are read.
 **Test.** `tests/log/nats/test_rot.py`.
 
 **Cost.** Each log node reads what it stores once more from memory, and up to 8 MiB/s from its disk.
+
+**Still open.** That first 0.2 s, and the Raft log's own files. The other two copies are unharmed. Checking the server's own checksums
+would close it, and needs HighwayHash. `test_a_block_that_rots_before_it_is_first_hashed_is_found` is expected to fail.

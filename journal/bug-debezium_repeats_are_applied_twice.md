@@ -12,3 +12,7 @@ sequence.
 envelopes are written by hand: Debezium itself has not been run.
 
 **Cost.** An envelope of edges is parsed twice.
+
+**Still open.** Repeats from other databases, and from several tables in one topic. Each database marks its place differently, and we have
+no real Debezium to learn from: a wrong guess would drop changes. A bookmark has room for one table's progress.
+`test_repeats_that_no_sequence_gives_away_are_new_only_once` is expected to fail.

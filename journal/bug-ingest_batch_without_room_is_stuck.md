@@ -10,3 +10,6 @@ room first, it still waits until there is as much again.
 **Test.** `test_a_batch_is_cut_to_the_room_that_the_workers_have`.
 
 **Cost.** One more request to the sequencer for each such batch.
+
+**Still open.** That wait. A process that was only paused may yet send the whole batch, so it cannot shrink until the sequencer can refuse
+one sequence for good. `test_a_batch_whose_room_was_taken_after_its_bookmark_can_be_cut` is expected to fail.

@@ -10,3 +10,6 @@ more than a footer shows, so on Linux `ingest` also caps its own growth at 4 GiB
 JSON may have 32 MB.
 
 **Test.** Three tests at the end of `tests/connectors/test_files.py`, the last in a process with a lower cap.
+
+**Still open.** The loaders of an admin's `--graph` have the footer's bound, but no cap, since their memory grows with the graph.
+`test_what_the_loaders_read_at_once_is_bounded_without_that_cap` is expected to fail.

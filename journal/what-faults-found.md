@@ -86,7 +86,7 @@ take one every 30 s. Forty more corruptions with that interval still did not pro
 
 ## What a third check found, on 15 machines
 
-It ran [a grid, a resize and a rollout](../docs/guarantees.md#from-the-documents-alone-on-separate-machines) through
+It ran [a grid, a resize and a rollout](earlier-fault-runs.md#from-the-documents-alone-on-separate-machines) through
 power losses and cuts, and saw no wrong answer.
 
 **Spares stampeded.** The judge lists every stretch without a fresh read, and one lasted 29 s, after a machine with

@@ -63,3 +63,16 @@ def test_a_second_snapshot_is_refused(between: list[bytes]) -> None:
     assert new_among(earlier) == earlier
     with pytest.raises(InvalidInput, match="second snapshot"):
         new_among([*earlier, change("r", 1, None, 60)])
+
+
+@pytest.mark.xfail(reason="journal/bug-debezium_repeats_are_applied_twice.md", strict=True)
+@pytest.mark.parametrize(
+    "changes",
+    [
+        [change("c", dst, 0, 0, sequence=None, file="bin.000003", pos=dst) for dst in (1, 2)],
+        [change("c", 1, 5, 10), change("c", 2, 15, 20, table="likes")],
+    ],
+    ids=["from MySQL", "two tables in one topic"],
+)
+def test_repeats_that_no_sequence_gives_away_are_new_only_once(changes: list[bytes]) -> None:
+    assert new_among(changes + changes) == changes

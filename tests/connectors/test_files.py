@@ -13,6 +13,7 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.connectors import files
 from graphtide.connectors.files import bounded_memory, open_input
+from graphtide.protocol.parquet import MAX_READ_BYTES, open_parquet, read_rows
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
 from graphtide.protocol.updates import Batch
 from tests.protocol.schemas import RATES, TYPED
@@ -138,3 +139,11 @@ def test_a_small_file_that_stands_for_much_more_meets_a_cap(tmp_path: Path) -> N
         pytest.raises(InvalidInput, match=r"cannot read .*alloc"),
     ):
         pool.submit(read_in_little_memory, path).result()
+
+
+@pytest.mark.xfail(reason="journal/bug-small_file_fills_ingests_memory.md", strict=True)
+def test_what_the_loaders_read_at_once_is_bounded_without_that_cap(tmp_path: Path) -> None:
+    kind = pa.DictionaryArray.from_arrays(np.zeros(500, np.int32), ["x" * 200_000])
+    pq.write_table(pa.table({"kind": kind}), path := tmp_path / "0.parquet", store_schema=False)
+    with pa.OSFile(str(path)) as file:
+        assert next(read_rows(open_parquet(file), ["kind"], [0])).nbytes <= MAX_READ_BYTES

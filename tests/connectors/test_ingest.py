@@ -15,7 +15,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide import Updates
+from graphtide import Overloaded, Updates
 from graphtide.cli.options import access, connected
 from graphtide.cluster.local import commands as local
 from graphtide.connectors import exactly_once
@@ -295,6 +295,22 @@ def test_a_batch_is_cut_to_the_room_that_the_workers_have(
     with applying_once(rig, updates):
         ingest_here(rig, path, 400)
     assert max(sizes) <= 40
+
+
+@pytest.mark.xfail(reason="journal/bug-ingest_batch_without_room_is_stuck.md", strict=True)
+def test_a_batch_whose_room_was_taken_after_its_bookmark_can_be_cut(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pq.write_table(as_table(rig.batch(400)), path := tmp_path / "updates.parquet")
+
+    async def refuse(_: Sender, record: bytes, *identity: object) -> None:
+        raise Overloaded(count_additions(record))
+
+    monkeypatch.setattr(Sender, "write", refuse)
+    for batch_rows in (400, 40):
+        with pytest.raises(Overloaded) as refusal:
+            ingest_here(rig, path, batch_rows)
+        assert refusal.value.args[0] <= batch_rows
 
 
 def test_a_file_that_was_moved_or_copied_is_not_applied_again(rig: Rig, tmp_path: Path) -> None:

@@ -191,6 +191,7 @@ def test_deltas_have_the_bits_of_a_scan_or_say_that_they_lost_them(messages):
         messages.scan(SCANNED, senders.repeat(repeats), arcs.repeat(repeats))
         lost = totals.maxima[OTHER] == LOST
         assert says_lost == lost.any() or messages.aggregation.attends
+        assert says_lost or not lost.any()
         assert old is not None or not says_lost
         totals.maxima[OTHER, lost], losses = totals.maxima[SCANNED, lost], losses + says_lost
         if says_lost and messages.aggregation.attends:

@@ -13,7 +13,6 @@ from graphtide.log.flow_control import (
     LEAST_BYTES,
     MOST_BYTES,
     MOST_HOLD_S,
-    MOST_QUEUEING_S,
     Census,
     CongestionWindow,
     stretched_hold_s,
@@ -76,7 +75,7 @@ def test_a_thousand_writers_keep_a_log_busy_and_its_queue_short(size_bytes):
         heapq.heapreplace(sends, (now_s + latency_s + rest_s, writer))
         latencies_s += [latency_s] * (now_s >= 10)
     assert len(latencies_s) * size_bytes / 20 > 0.9 * 30e6
-    assert statistics.median(latencies_s) < MOST_QUEUEING_S
+    assert statistics.median(latencies_s) < 0.2
     assert max(latencies_s) < 0.6
 
 

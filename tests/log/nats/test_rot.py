@@ -63,6 +63,21 @@ def test_a_block_that_rots_under_a_running_server_is_replaced(tmp_path):
     run(tmp_path, scenario)
 
 
+@pytest.mark.xfail(reason="journal/bug-block_rots_in_a_running_server.md", strict=True)
+def test_a_block_that_rots_before_it_is_first_hashed_is_found(tmp_path):
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        block = max((tmp_path / NODE).rglob("streams/shard*/msgs/*.blk"), key=os.path.getsize)
+        copy.write_bytes(block.read_bytes())
+
+    (copy := tmp_path / "streams" / "shard0" / "msgs" / "1.blk").parent.mkdir(parents=True)
+    run(tmp_path, scenario)
+    flip(copy, 100)
+    scrubber = Scrubber(tmp_path / "streams")
+    scrubber.follow()
+    assert scrubber.find_rot(ALL_BYTES)[0] == copy
+
+
 def test_a_server_that_cuts_its_streams_back_as_it_starts_is_not_taken_for_rotten(tmp_path):
     async def scenario(cluster, history):
         cluster.kill(*NODES)

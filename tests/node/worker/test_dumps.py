@@ -6,7 +6,7 @@ import numpy as np
 
 from graphtide.node.worker import dumps
 from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.dumps import Copy, Dumps, Fetch
+from graphtide.node.worker.dumps import Begin, Copy, Dumps, Fetch
 
 
 def test_a_worker_holds_one_copy_and_not_for_ever(monkeypatch):
@@ -20,5 +20,16 @@ def test_a_worker_holds_one_copy_and_not_for_ever(monkeypatch):
         assert held.held_bytes == 3 * (8 + 4 * 4)
         await asyncio.sleep(0.05)
         assert not held._act(Fetch(2, 0))
+
+    asyncio.run(scenario())
+
+
+def test_rows_in_dispute_are_not_dumped():
+    async def scenario():
+        held = Dumps(None, Assignment(0, 0), lambda: 0.0)
+        held._keep(Copy(1, 7, np.arange(3), np.zeros((3, 4), np.float32)))
+        for is_withheld in (True, False):
+            held.withhold(is_withheld)
+            assert bool(held._act(Fetch(1, 0))) == held._act(Begin(2, 0, 1.0)) != is_withheld
 
     asyncio.run(scenario())
