@@ -16,6 +16,8 @@ from graphtide.metadata.membership import Member, set_member
 from graphtide.node.worker.assignments import machine_plan, rules, search
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.stragglers.diagnosis import Fault
+from graphtide.node.worker.stragglers.messages import ReplacementRequests
 from tests.log.helpers import SCHEMA, found_cluster
 from tests.log.rig import LogCluster
 
@@ -146,6 +148,29 @@ def test_too_few_spares_for_two_replicas_make_one_of_them_whole(
             await assign(log, f"y{partition}", Assignment(1, partition))
         first, second = await seek(log, "a0"), await seek(log, "b0")
         assert {first, second} == {Assignment(first.replica, 0), Assignment(first.replica, 1)}
+
+    with_two_replicas(tmp_path, 2, test)
+
+
+@pytest.mark.parametrize(("living", "taken"), [(["b0", "c0"], 0), (["b0"], 1), (["c0"], 0)])
+def test_a_spare_replaces_a_straggler_only_if_no_other_holder_is_silent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, living: list[str], taken: int
+) -> None:
+    """The straggler is b0. Its own silence, as behind a bad link, protects nobody."""
+    monkeypatch.setattr(search, "would_do_well", AsyncMock(return_value=True))
+    monkeypatch.setattr(rules, "MISSED_HEARTBEATS", 4 if taken else NEVER)
+    monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={*living}))
+
+    class Asking(ReplacementRequests):
+        def fault_of(self, member: Member | None) -> Fault | None:
+            return Fault("starved", True) if member and member.node == "b0" else None
+
+    async def test(log: Log) -> None:
+        await assign(log, "b0", Assignment(0, 0))
+        await assign(log, "c0", Assignment(0, 1))
+        config = msgspec.structs.replace(config_of("a0"), replica=0)
+        assignment, _ = await find_assignment(Registry(log), config, Asking())
+        assert assignment == Assignment(0, taken)
 
     with_two_replicas(tmp_path, 2, test)
 

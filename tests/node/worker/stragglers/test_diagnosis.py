@@ -67,6 +67,13 @@ def test_only_the_starved_worker_is_blamed(workers):
     assert (index, fault.cause, fault.is_replaceable) == (1, "starved", True)
 
 
+@SIZES
+def test_a_worker_on_a_crowded_host_is_not_blamed_while_it_waits_for_a_peer(workers):
+    crowded = {"working": 0.02, "waiting": 0.95, "used_cores": 0.02, "denied_cores": 0.6}
+    assert blamed(workers, {1: crowded}) == {}
+    assert blamed(workers, {1: crowded}, twins=[replace(WAITING, lag_s=0.5)]) == {}
+
+
 @pytest.mark.parametrize("workers", [1, 2, 16])
 @pytest.mark.parametrize("trouble", [STARVED, BUSY])
 def test_nobody_is_blamed_while_the_log_gives_no_read_indexes(workers, trouble):

@@ -134,6 +134,10 @@ class Heartbeats:
                 self._missed[holding] = earlier.get(holding, 0) + 1
         return self._silent_for(self._enough)
 
+    def silent_assignments(self) -> list[Assignment]:
+        """Those whose holders have missed the last call, and may soon prove to be dead."""
+        return self._silent_for(1)
+
     def neglected_assignments(self) -> list[Assignment]:
         """Abandoned assignments that other spares have had time to take.
 

@@ -2,6 +2,7 @@
 way.
 
 A holder gives way if it is silent, if it is a straggler, or if its machine is in two replicas.
+The silent go first: a living holder still answers reads, and its replica is stale without them.
 
 The decisions are in `rules`. Another's assignment, or one that nobody has had, is first reserved,
 so that of many nodes that want it, those who lose the race need only choose again.
@@ -155,6 +156,8 @@ class _Search:
         wanted = [
             assignment for assignment in allowed if requests.fault_of(members.get(assignment.key))
         ]
+        if allowed.intersection(self._heartbeats.silent_assignments()).difference(wanted):
+            return None
         if not wanted and self._keeps_apart and len(held) < 2:
             wanted = list(
                 allowed.intersection(misplaced_assignments(self._topology, self.membership))

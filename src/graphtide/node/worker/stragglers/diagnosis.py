@@ -3,7 +3,8 @@
 Workers go in lockstep, so all of them lag, and following who waits for whom leads round the grid.
 Instead each looks for a cause on its own machine, and compares itself with a few witnesses.
 It blames itself only if it stands out, so trouble that all have is nobody's fault. While the log is
-stalled all lag too, and a worker that happens to be short of CPU is not the cause.
+stalled all lag too, and a worker that happens to be short of CPU is not the cause. Nor is it while
+it waits for a peer itself.
 
 An overloaded replica has a slowest worker too. So being named is not enough to be replaced: it also
 takes a sign that another machine would do better.
@@ -33,6 +34,7 @@ _HEAVY_CORES = 0.25
 _HEAVY_BYTES_PER_S = 10e6
 _HEAVY_TRAFFIC = 1.5  # among three workers, the busiest has at most twice the others'
 _ALWAYS_WORKING = 0.7
+_ALWAYS_WAITING = 0.8
 _WORKS_LONGER = 1.5
 _MOSTLY_IDLE = 0.33
 
@@ -59,6 +61,7 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     idle_lag_s: float = 0.0
     is_recovering: bool = False
     working: float = 0.0  # the fraction of the time that it neither rested nor waited for peers
+    waiting: float = 0.0  # likewise, for peers, in an epoch or before one
     used_cores: float = 0.0
     denied_cores: float = 0.0  # that it was ready to use, and did not get
     bytes_per_s: float = 0.0  # to and from peers
@@ -158,7 +161,8 @@ def _is_bottleneck(own: Vitals) -> bool:
 
 
 def _is_starved(own: Vitals) -> bool:
-    return own.cpu_share <= _STARVED_SHARE and own.denied_cores >= _STARVED_CORES
+    is_short = own.cpu_share <= _STARVED_SHARE and own.denied_cores >= _STARVED_CORES
+    return is_short and own.waiting < _ALWAYS_WAITING
 
 
 def _used(vitals: Vitals) -> float:

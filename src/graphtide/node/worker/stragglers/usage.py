@@ -20,7 +20,7 @@ STALE_TICK_S = 0.05
 
 
 class Totals(NamedTuple):
-    """Running totals. All but the last are in seconds."""
+    """Running totals. All but the bytes are in seconds."""
 
     clock: float
     working: float
@@ -30,6 +30,7 @@ class Totals(NamedTuple):
     dataflow_queued: float
     stolen: float  # by the host, from as many CPUs as the worker may use
     exchanged_bytes: float
+    waiting: float = 0.0  # for peers
 
 
 def denied_s(spent: Totals) -> float:
@@ -56,7 +57,7 @@ class UsageMeter:
         self._cores = cores
         self._lags = lags
         self._run_queues = threads.RunQueues()
-        self._working_s = self._stalled_s = 0.0
+        self._working_s = self._waiting_s = self._stalled_s = 0.0
         self._worst = Lags(math.inf, 0.0, 0.0)  # since the last call of `vitals`
         self._history = deque([(self._read(), self._worst)])
 
@@ -68,7 +69,9 @@ class UsageMeter:
             await asyncio.sleep(tick_s)
             passed_s, ran_s = time.monotonic() - began_s, time.process_time() - ran_s
             self._stalled_s += max(0.0, passed_s - tick_s - ran_s)
-            if self._driver.timer.phase not in (REST, JOIN) and not self._driver.traffic.is_waiting:
+            if self._driver.is_waiting:
+                self._waiting_s += passed_s
+            elif self._driver.timer.phase not in (REST, JOIN):
                 self._working_s += passed_s
 
     def vitals(self, node: str) -> Vitals:
@@ -87,6 +90,7 @@ class UsageMeter:
             idle_lag_s=worst.idle_lag_s,
             is_recovering=self._driver.worker.recovering,
             working=spent.working / spent.clock,
+            waiting=spent.waiting / spent.clock,
             used_cores=spent.process_ran / spent.clock,
             denied_cores=denied_s(spent) / spent.clock,
             bytes_per_s=spent.exchanged_bytes / spent.clock,
@@ -103,4 +107,5 @@ class UsageMeter:
             sum(map(self._run_queues.waited_s, self._native_ids)),
             threads.stolen_s() * min(1.0, self._cores / len(os.sched_getaffinity(0))),
             traffic.sent_bytes + traffic.received_bytes,
+            self._waiting_s,
         )
