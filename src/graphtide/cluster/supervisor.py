@@ -189,9 +189,9 @@ def main() -> None:
     """Supervise the node whose run folder is named on the command line."""
     run = RunFolder(Path(sys.argv[1]))
     plan = Plan(**json.loads(run.plan.read_bytes()))
-    log_as_json(plan.node, "supervisor")
     if plan.cpus:
         os.sched_setaffinity(0, plan.cpus)
+    log_as_json(plan.node, "supervisor")
     try:
         supervise(run, Path(plan.data), plan.commands)
     except ClusterError as error:

@@ -9,6 +9,8 @@ from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
+from graphtide.node.logs import exit_at_once
+
 Config = TypeVar("Config", bound=msgspec.Struct)
 
 logger = logging.getLogger(__name__)
@@ -22,7 +24,7 @@ def read_config(kind: type[Config], argument: int = 1) -> Config:
 def crash(message: str, error: BaseException | None) -> NoReturn:
     """Exit at once: an orderly exit would wait for other threads, and those for their peers."""
     logger.critical("%s", message, exc_info=error)
-    os._exit(os.EX_SOFTWARE)
+    exit_at_once(os.EX_SOFTWARE)
 
 
 def crash_on_failed_callbacks() -> None:

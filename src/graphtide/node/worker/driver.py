@@ -62,10 +62,11 @@ class Driver:
         worker.on_phase = self.timer.begin
         self.largest_hubs: dict[int, int] = {}
         self.edge_ends = 0
+        self.has_mesh = False
         self.fullness: dict[str, float] = {}
         self._hubs_due_s = self._edges_due_s = 0.0
         self._thread = thread
-        self._has_memory = self._has_mesh = False
+        self._has_memory = False
         self._on_published = on_published
         self._dumps = dumps
         self._image_requests: SimpleQueue[Future[Image]] = SimpleQueue()
@@ -79,18 +80,13 @@ class Driver:
         arrays = [array() for array in self._image_arrays]
         return self._dumps.held_bytes + sum(each.nbytes for each in arrays if each is not None)
 
-    @property
-    def is_waiting(self) -> bool:
-        """Whether it can do nothing until a peer comes, or sends or takes something."""
-        return not self._has_mesh or self.traffic.is_waiting
-
     async def run(self, mesh: Mesh) -> None:
         """Work until the epoch ends in `LinkBroken` or `Trimmed`, which is raised."""
-        self._has_mesh = True
+        self.has_mesh = True
         try:
             await asyncio.wrap_future(self._thread.submit(partial(self._run, mesh)))
         finally:
-            self._has_mesh = False
+            self.has_mesh = False
 
     async def image(self) -> Image:
         """A copy of the graph, as it is after the next window."""

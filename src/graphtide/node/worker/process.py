@@ -38,7 +38,7 @@ from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.listener import CONNECTIONS
-from graphtide.node.logs import log_as_json
+from graphtide.node.logs import exit_at_once, log_as_json
 from graphtide.node.memory import MemoryGauge, resident_bytes
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.source import ViewSource
@@ -312,7 +312,7 @@ async def _run(config: WorkerConfig) -> None:
         await WorkerProcess(config, log).run()
     except* (StartOver, AnotherCluster) as reasons:
         logger.warning("starting over: %s", reasons.exceptions[0])
-        os._exit(os.EX_TEMPFAIL)  # without waiting for the dataflow thread
+        exit_at_once(os.EX_TEMPFAIL)
     except* RolledBack as proofs:  # its rows are marked from now on, for lack of read indexes
         await raise_alarm(log, config.node, proofs)
     except* Exception as errors:  # noqa: BLE001

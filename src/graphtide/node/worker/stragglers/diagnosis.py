@@ -39,7 +39,7 @@ _WORKS_LONGER = 1.5
 _MOSTLY_IDLE = 0.33
 
 LinkTrouble = Literal["cut off", "lossy", "delayed"]
-Cause = Literal["cut off", "lossy", "delayed", "starved", "overworked"]
+Cause = Literal["cut off", "lossy", "delayed", "starved", "overworked", "hung"]
 
 _STATES: dict[Cause, str] = {
     "cut off": "is cut off from its peers",
@@ -47,6 +47,7 @@ _STATES: dict[Cause, str] = {
     "delayed": "has a slow network",
     "starved": "is starved of CPU",
     "overworked": "has more work than its peers, or a slower processor",
+    "hung": "has hung",
 }
 _LINK_STATES: dict[Cause, str] = {"cut off": "is cut", "lossy": "is lossy", "delayed": "is slow"}
 
@@ -60,6 +61,7 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     read_index_age_s: float = 0.0  # likewise, this and the next: see `Lags`
     idle_lag_s: float = 0.0
     is_recovering: bool = False
+    is_hung: bool = False
     working: float = 0.0  # the fraction of the time that it neither rested nor waited for peers
     waiting: float = 0.0  # likewise, for peers, in an epoch or before one
     used_cores: float = 0.0
@@ -98,7 +100,7 @@ def has_symptoms(own: Vitals) -> bool:
     """Whether witnesses are worth asking. A worker that only waits for others has none."""
     if own.lag_s <= HELD_UP_LAG_S:
         return False
-    return own.bad_links > 0 or (own.lag_s > FRESH_FOR_S and _is_bottleneck(own))
+    return own.is_hung or own.bad_links > 0 or (own.lag_s > FRESH_FOR_S and _is_bottleneck(own))
 
 
 def diagnose(
@@ -110,6 +112,8 @@ def diagnose(
     """
     if not has_symptoms(own):
         return None
+    if own.is_hung:  # which no load brings about, so there is nothing to compare
+        return Fault("hung", True)
     fault = _link_fault(own, far_ends) or _cpu_fault(own, witnesses)
     if fault and fault.peer is None and any(twin.is_fresh for twin in twins):
         return replace(fault, is_replaceable=True)

@@ -23,7 +23,8 @@ async def would_do_well(
 ) -> bool:
     """Whether a spare on `host` should take `assignment`, whose holder has `fault` or none."""
     holder = membership.members[assignment.key]
-    if holder.host == host and not (fault and fault.cause == "starved"):  # as under a quota
+    may_be_local = fault and fault.cause in ("starved", "hung")  # as with a quota, or one disk
+    if holder.host == host and not may_be_local:
         return False
     needed = LEAST_CPU_SHARE
     if fault and fault.cause in ("starved", "overworked"):

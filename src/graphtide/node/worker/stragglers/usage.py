@@ -17,10 +17,11 @@ from graphtide.node.worker.stragglers.diagnosis import Vitals
 SPAN_S = 3.0
 CALM_TICK_S = 0.25
 STALE_TICK_S = 0.05
+SIGN_OF_LIFE = 0.001  # of a core. A thread that only looks whether another is done takes less
 
 
 class Totals(NamedTuple):
-    """Running totals. All but the bytes are in seconds."""
+    """Running totals. All but the bytes and the rounds are in seconds."""
 
     clock: float
     working: float
@@ -30,7 +31,10 @@ class Totals(NamedTuple):
     dataflow_queued: float
     stolen: float  # by the host, from as many CPUs as the worker may use
     exchanged_bytes: float
-    waiting: float = 0.0  # for peers
+    meeting: float = 0.0  # with no epoch
+    waiting: float = 0.0  # for peers, in an epoch
+    waited: float = 0.0  # the same by the dataflow's own count, to which it adds as it wakes
+    rounds: float = 0.0
 
 
 def denied_s(spent: Totals) -> float:
@@ -40,6 +44,16 @@ def denied_s(spent: Totals) -> float:
     """
     behind_others_s = max(0.0, spent.dataflow_queued - (spent.process_ran - spent.dataflow_ran))
     return max(behind_others_s + spent.stolen, spent.working - spent.process_ran, spent.stalled)
+
+
+def is_hung(spent: Totals) -> bool:
+    """Whether the dataflow stood still for nobody's sake, while the rest of the process ran.
+
+    Even with nothing to do it takes part in a round several times a second.
+    """
+    wanted_cpu = spent.dataflow_ran + spent.dataflow_queued > SIGN_OF_LIFE * spent.clock
+    was_paused = spent.stalled > spent.clock / 2
+    return not (spent.rounds or spent.waited or spent.meeting or wanted_cpu or was_paused)
 
 
 def _worst_of(samples: Sequence[Lags]) -> Lags:
@@ -57,7 +71,7 @@ class UsageMeter:
         self._cores = cores
         self._lags = lags
         self._run_queues = threads.RunQueues()
-        self._working_s = self._waiting_s = self._stalled_s = 0.0
+        self._working_s = self._meeting_s = self._waiting_s = self._stalled_s = 0.0
         self._worst = Lags(math.inf, 0.0, 0.0)  # since the last call of `vitals`
         self._history = deque([(self._read(), self._worst)])
 
@@ -69,7 +83,9 @@ class UsageMeter:
             await asyncio.sleep(tick_s)
             passed_s, ran_s = time.monotonic() - began_s, time.process_time() - ran_s
             self._stalled_s += max(0.0, passed_s - tick_s - ran_s)
-            if self._driver.is_waiting:
+            if not self._driver.has_mesh:
+                self._meeting_s += passed_s
+            elif self._driver.traffic.is_waiting:
                 self._waiting_s += passed_s
             elif self._driver.timer.phase not in (REST, JOIN):
                 self._working_s += passed_s
@@ -89,8 +105,9 @@ class UsageMeter:
             read_index_age_s=worst.read_index_age_s,
             idle_lag_s=worst.idle_lag_s,
             is_recovering=self._driver.worker.recovering,
+            is_hung=is_hung(spent),
             working=spent.working / spent.clock,
-            waiting=spent.waiting / spent.clock,
+            waiting=(spent.meeting + spent.waiting) / spent.clock,
             used_cores=spent.process_ran / spent.clock,
             denied_cores=denied_s(spent) / spent.clock,
             bytes_per_s=spent.exchanged_bytes / spent.clock,
@@ -107,5 +124,8 @@ class UsageMeter:
             sum(map(self._run_queues.waited_s, self._native_ids)),
             threads.stolen_s() * min(1.0, self._cores / len(os.sched_getaffinity(0))),
             traffic.sent_bytes + traffic.received_bytes,
+            self._meeting_s,
             self._waiting_s,
+            traffic.waited_s,
+            traffic.rounds,
         )

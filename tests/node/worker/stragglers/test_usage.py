@@ -1,0 +1,83 @@
+"""What a worker measures of a real dataflow thread."""
+
+import asyncio
+import contextlib
+import socket
+import threading
+
+from graphtide.dataflow.ports import EmptyFeed
+from graphtide.dataflow.worker import Worker
+from graphtide.model.files import load_model, stand_in
+from graphtide.node.exchange.link import LinkBroken
+from graphtide.node.exchange.mesh import Mesh
+from graphtide.node.worker import driver as driving
+from graphtide.node.worker.config import Assignment
+from graphtide.node.worker.driver import Driver
+from graphtide.node.worker.dumps import Dumps
+from graphtide.node.worker.freshness import Lags
+from graphtide.node.worker.priority import DataflowThread
+from graphtide.node.worker.stragglers.diagnosis import Fault, diagnose
+from graphtide.node.worker.stragglers.usage import UsageMeter
+from tests.client.fakes import on_loop
+
+
+@contextlib.asynccontextmanager
+async def measured(workers):
+    """Worker 0 of a stale replica, and its meter."""
+    thread, worker = DataflowThread(), Worker(load_model(stand_in()), 0, workers, None)
+    dumps = Dumps(None, Assignment(0, 0), lambda: 5.0)
+    driver = Driver(worker, EmptyFeed(), thread, lambda: None, dumps)
+    meter = UsageMeter(driver, thread.native_ids, 1, lambda: Lags(5.0, 0.0, 0.0))
+    measuring = asyncio.create_task(meter.run())
+    try:
+        async with asyncio.timeout(120):
+            yield driver, meter
+    finally:
+        measuring.cancel()
+
+
+@contextlib.asynccontextmanager
+async def in_an_epoch(driver, connections):
+    mesh = Mesh(0, connections, driver.traffic)
+    working = asyncio.create_task(driver.run(mesh))
+    try:
+        yield
+    finally:
+        mesh.abort()
+        with contextlib.suppress(LinkBroken):
+            await working
+        mesh.close()
+
+
+async def vitals_once(meter, condition):
+    while True:
+        await asyncio.sleep(0.2)
+        if condition(vitals := meter.vitals("w0")):
+            return vitals
+
+
+@on_loop
+async def test_a_dataflow_that_blocks_between_two_windows_has_hung(monkeypatch):
+    is_blocked, is_thawed = threading.Event(), threading.Event()
+    monkeypatch.setattr(driving.logger, "info", lambda *_: is_blocked.set() or is_thawed.wait())
+    async with measured(1) as (driver, meter), in_an_epoch(driver, {}):
+        try:
+            vitals = await vitals_once(meter, lambda each: is_blocked.is_set() and each.is_hung)
+        finally:
+            is_thawed.set()
+    assert diagnose(vitals, [], [], []) == Fault("hung", True)
+
+
+@on_loop
+async def test_one_whose_peer_is_missing_or_silent_only_waits():
+    ours, theirs = socket.socketpair()
+    async with measured(2) as (driver, meter):
+        assert not (await vitals_once(meter, lambda each: each.waiting > 0.8)).is_hung
+        with theirs:
+            async with in_an_epoch(driver, {1: ours}):
+                await vitals_once(meter, lambda _: driver.traffic.waited_s > 4)
+                waited_s = driver.traffic.waited_s
+                assert not (
+                    await vitals_once(meter, lambda _: driver.traffic.waited_s > waited_s)
+                ).is_hung
+                await vitals_once(meter, lambda each: each.waiting > 0.8)
