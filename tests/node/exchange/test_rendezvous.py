@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 import pytest
 
 from graphtide.node.exchange.rendezvous import Rendezvous, _local_name
+from graphtide.node.worker.stragglers.links import probe
 from graphtide.protocol import certificates, tls
 from graphtide.protocol.certificates import new_admin_token
 from tests.client.fakes import on_loop, until
@@ -141,3 +142,43 @@ async def test_workers_meet_whatever_their_clocks_show(monkeypatch):
     monkeypatch.setattr(certificates, "_VALID_FROM", datetime(9000, 1, 1, tzinfo=UTC))
     async with meeting(new_admin_token(is_encrypted=True)) as (port, waiting, dial):
         await asyncio.gather(dial((ELSEWHERE, port)), waiting)
+
+
+class NarrowTap(Tap):
+    """One way, nothing gets past the first message that is larger than a usual packet."""
+
+    def __init__(self, connect, is_narrow_there):
+        super().__init__(connect)
+        self._is_narrow_there = is_narrow_there
+
+    async def _copy(self, reader, writer, record):
+        is_narrow, is_stuck = (record is self.said) == self._is_narrow_there, False
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(1 << 16):
+                is_stuck |= is_narrow and len(data) > 4000
+                writer.write(b"" if is_stuck else data)
+
+
+@pytest.mark.parametrize(("token", "is_narrow_there"), [("token", True), (TOKEN, False)])
+@on_loop
+async def test_a_link_that_loses_large_packets_keeps_workers_apart_and_counts_as_cut(
+    token, is_narrow_there
+):
+    async def until_found(trouble, address):
+        while await probe([address], 2, token) != {HOST: trouble}:  # a busy machine may blur one
+            pass
+
+    async with meeting(token) as (port, waiting, dial):
+        tap = NarrowTap(lambda: asyncio.open_connection(HOST, port), is_narrow_there)
+        with contextlib.closing(await asyncio.start_server(tap, HOST)) as server:
+            dialling = dial(narrow := server.sockets[0].getsockname())
+            await until(lambda: tap.ended or dialling.done())
+            assert not dialling.done() and not waiting.done()
+            await until_found("cut off", narrow)
+            await until_found(None, (HOST, port))
+
+
+@on_loop
+async def test_a_worker_that_is_too_busy_to_answer_does_not_count_as_cut_off():
+    with socket.create_server((HOST, 0)) as paused:
+        assert await probe([paused.getsockname()], 2, TOKEN) != {HOST: "cut off"}

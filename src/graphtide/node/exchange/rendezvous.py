@@ -5,6 +5,9 @@ without sending the token, that they hold it and that they mean this epoch, thes
 this very connection. So a greeting can be neither replayed nor passed on. A connection that says
 anything else, or nothing, is closed and has no other effect.
 
+Before the proof, the caller sends padding and gets it back. So two workers whose link loses large
+packets never meet, and both know whom they lack, instead of breaking one epoch after another.
+
 A peer of the same user in the same network namespace is reached by a Unix socket named after its
 address, which moves bytes for half the CPU time of TCP. Any other peer is reached by TCP, and by
 TLS if the token says so.
@@ -20,6 +23,7 @@ import secrets
 import socket
 import struct
 from collections.abc import Collection, Mapping
+from contextlib import closing
 from dataclasses import dataclass, field
 
 from graphtide.node.exchange.secure_socket import (
@@ -39,6 +43,7 @@ from graphtide.protocol.tls import is_encrypted
 logger = logging.getLogger(__name__)
 
 GREETING_BYTES = 32
+PADDING_BYTES = 9 << 10  # more than a jumbo frame, and less than a new connection may send at once
 HANDSHAKE_TIMEOUT_S = 2.0
 REDIAL_S = 0.05
 
@@ -129,6 +134,7 @@ class Rendezvous:
             connection = secured(plain, self._as_client, is_client=True)
             nonce = secrets.token_bytes(GREETING_BYTES)
             challenge = nonce + await _ask(connection, nonce)
+            await _ask(connection, bytes(PADDING_BYTES))
             challenge += channel_binding(connection, is_client=True)
             answer = await _ask(connection, self._greeting(meeting, meeting.index, peer, challenge))
             expected = self._greeting(meeting, peer, meeting.index, challenge)
@@ -152,7 +158,9 @@ class Rendezvous:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 challenge = await receive_exactly(connection, GREETING_BYTES) + nonce
             challenge += channel_binding(connection, is_client=False)
-            self._welcome(await _ask(connection, nonce), challenge, connection)
+            await _ask(connection, nonce, PADDING_BYTES)
+            greeting = await _ask(connection, bytes(PADDING_BYTES), GREETING_BYTES)
+            self._welcome(greeting, challenge, connection)
         except OSError as error:
             logger.debug("turned a caller away: %r", error)
             connection.close()
@@ -177,10 +185,34 @@ class Rendezvous:
         return hmac.digest(self._token, claim + challenge, "sha256")
 
 
-async def _ask(connection: Connection, message: bytes) -> bytes:
-    async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+async def loses_large_packets(plain: socket.socket, token: str, timeout_s: float) -> bool:
+    """Take over a connection to an exchange port, and begin a handshake.
+
+    A process that does not answer even the short message is busy, which says nothing of the link.
+    """
+    context = openssl.client_context(token) if is_encrypted(token) else 0
+    has_answered = False
+    with closing(secured(plain, context, is_client=True)) as connection:
+        try:
+            await _ask(connection, bytes(GREETING_BYTES), timeout_s=timeout_s)
+            has_answered = True
+            await _ask(connection, bytes(PADDING_BYTES), timeout_s=timeout_s)
+        except OSError as error:
+            logger.debug("no echo: %r", error)
+            return has_answered and isinstance(error, TimeoutError)
+    return False
+
+
+async def _ask(
+    connection: Connection,
+    message: bytes,
+    answer_bytes: int | None = None,
+    timeout_s: float = HANDSHAKE_TIMEOUT_S,
+) -> bytes:
+    """The answer is as long as the message, unless `answer_bytes` says otherwise."""
+    async with asyncio.timeout(timeout_s):
         await send_short(connection, message)
-        return await receive_exactly(connection, GREETING_BYTES)
+        return await receive_exactly(connection, answer_bytes or len(message))
 
 
 def _local_name(address: Address) -> str:

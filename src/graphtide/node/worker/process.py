@@ -172,7 +172,9 @@ class WorkerProcess:
         meter = UsageMeter(
             driver, self._thread.native_ids, config.cores, lambda: self._view.lags(feed.fetched)
         )
-        watch = StragglerWatch(self._log, ownership, epochs, rendezvous, meter, workers)
+        watch = StragglerWatch(
+            self._log, ownership, epochs, rendezvous, meter, workers, config.token
+        )
         self._running = _Running(server, driver, epochs, snapshotter, audits, capacity, watch)
         for part in (epochs, snapshotter, audits, dumps, watch):
             tasks.create_task(part.run())

@@ -8,7 +8,7 @@ import hashlib
 import time
 
 from graphtide.metadata.membership import Membership
-from graphtide.node.worker.config import Assignment
+from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import links
 from graphtide.node.worker.stragglers.diagnosis import Fault
 from graphtide.node.worker.stragglers.watch import OUTSIDER_PROBES, even_sample, one_for_each_host
@@ -19,12 +19,12 @@ LEAST_CPU_SHARE, ENOUGH_CPU_SHARE = 0.1, 0.75
 
 
 async def would_do_well(
-    host: str, assignment: Assignment, membership: Membership, fault: Fault | None
+    config: WorkerConfig, assignment: Assignment, membership: Membership, fault: Fault | None
 ) -> bool:
-    """Whether a spare on `host` should take `assignment`, whose holder has `fault` or none."""
+    """Whether this spare should take `assignment`, whose holder has `fault` or none."""
     holder = membership.members[assignment.key]
     may_be_local = fault and fault.cause in ("starved", "hung")  # as with a quota, or one disk
-    if holder.host == host and not may_be_local:
+    if holder.host == config.host and not may_be_local:
         return False
     needed = LEAST_CPU_SHARE
     if fault and fault.cause in ("starved", "overworked"):
@@ -35,7 +35,8 @@ async def would_do_well(
         each for key, each in sorted(membership.members.items()) if key[0] == assignment.replica
     )
     peers = even_sample(one_for_each_host(replica, but=holder.host))
-    troubles = await links.probe((each.exchange_address for each in peers), OUTSIDER_PROBES)
+    addresses = (each.exchange_address for each in peers)
+    troubles = await links.probe(addresses, OUTSIDER_PROBES, config.token)
     return 2 * sum(each is not None for each in troubles.values()) <= len(troubles)
 
 

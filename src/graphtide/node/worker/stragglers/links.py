@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple, Protocol
 
+from graphtide.node.exchange.rendezvous import loses_large_packets
 from graphtide.node.worker.stragglers.diagnosis import LinkTrouble
 from graphtide.protocol.access import Address
 
@@ -21,6 +22,7 @@ LOSSY_SEGMENTS = 2
 CUT_TIMEOUTS = 3  # in a row, which takes 1.4 s
 LOSS_SPAN_S = 6.0
 PROBE_TIMEOUT_S = 1.5  # a lost SYN is sent again after 1 s
+ECHO_TIMEOUT_S = 0.7  # on a link that connected promptly, and for each of two messages
 
 _TCP_INFO = struct.Struct("=2xBB64xI28xI52xI")  # the fields of `Counts`, in `struct tcp_info`
 _GRAVEST_FIRST: tuple[LinkTrouble, ...] = ("cut off", "delayed", "lossy")
@@ -81,19 +83,25 @@ class LinkWatch:
         return found
 
 
-async def probe(addresses: Iterable[Address], times: int) -> dict[str, LinkTrouble | None]:
-    """By host: what comes of connecting to each address so many times."""
+async def probe(
+    addresses: Iterable[Address], times: int, token: str
+) -> dict[str, LinkTrouble | None]:
+    """By host: what comes of connecting to each exchange port so many times.
+
+    Connecting takes only small packets. If it goes well, data is sent there and back too.
+    """
 
     async def trouble_at(address: Address) -> tuple[str, LinkTrouble | None]:
         found = await asyncio.gather(*(_connect(address) for _ in range(times)))
         reached = [each for each in found if each != "cut off"]
         is_lossy = 0 < len(reached) < times
-        return address[0], "lossy" if is_lossy else gravest(found)
+        return address[0], "lossy" if is_lossy else gravest(found) or await _connect(address, token)
 
     return dict(await asyncio.gather(*map(trouble_at, addresses)))
 
 
-async def _connect(address: Address) -> LinkTrouble | None:
+async def _connect(address: Address, token: str | None = None) -> LinkTrouble | None:
+    """With a token, it also tries data."""
     with socket.socket() as connection:
         connection.setblocking(False)
         try:
@@ -103,6 +111,8 @@ async def _connect(address: Address) -> LinkTrouble | None:
             logger.debug("%s is out of reach: %r", address, error)
             return "cut off"
         counts = Counts.of(connection)
+        if token is not None and await loses_large_packets(connection, token, ECHO_TIMEOUT_S):
+            return "cut off"
     if counts.resent_segments:
         return "lossy"
     return "delayed" if counts.round_trip_us >= SLOW_ROUND_TRIP_S * 1e6 else None

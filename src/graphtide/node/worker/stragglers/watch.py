@@ -10,6 +10,7 @@ import socket
 import time
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
 
 from msgspec.structs import replace
@@ -85,6 +86,7 @@ class StragglerWatch:
         rendezvous: Rendezvous,
         meter: UsageMeter,
         workers: int,
+        token: str,
     ) -> None:
         self.verdict = Verdict(workers, time.monotonic())
         self._log = log
@@ -92,6 +94,7 @@ class StragglerWatch:
         self._epochs = epochs
         self._rendezvous = rendezvous
         self._meter = meter
+        self._probe = partial(links.probe, token=token)
         self._own = ownership.member
         self._members: Mapping[tuple[int, int], Member] = {}
         self._others = _Others({}, [], [])
@@ -153,7 +156,7 @@ class StragglerWatch:
         found = self._links.troubles(hosts, time.monotonic())
         if may_probe:
             missing = self._elsewhere(filter(None, map(peers.get, self._rendezvous.missing)))
-            probes = [links.probe((each.exchange_address for each in missing), PEER_PROBES)]
+            probes = [self._probe((each.exchange_address for each in missing), PEER_PROBES)]
             if (missing or any(found.values())) and len(self._elsewhere(peers.values())) < 2:
                 probes.append(self._probe_outsiders())
             for probed in await asyncio.gather(*probes):
@@ -168,7 +171,7 @@ class StragglerWatch:
         peers, outsiders, _ = self._others
         ports = dict([*self._spares, *(each.exchange_address for each in outsiders)])
         hosts = sorted(ports.keys() - {each.host for each in [self._own, *peers.values()]})
-        return await links.probe(((h, ports[h]) for h in even_sample(hosts)), OUTSIDER_PROBES)
+        return await self._probe(((h, ports[h]) for h in even_sample(hosts)), OUTSIDER_PROBES)
 
     async def _diagnose_sparingly(self, bad: dict[str, LinkTrouble]) -> Fault | None:
         """In an overload all workers have symptoms, and the log has no time for their questions."""
