@@ -183,8 +183,14 @@ class Log:
             raise AnotherCluster
 
     @property
+    def sockets(self) -> list[socket.socket]:
+        """Of the open links, for reading their options. That of the link in use is first."""
+        links = sorted(self._inboxes, key=lambda link: link is not self._current)
+        return [each for link in links if (each := link.socket)]
+
+    @property
     def socket(self) -> socket.socket | None:
-        """Of the link in use, for reading its options."""
+        """Of the link in use."""
         return self._current.socket if self._current else None
 
     def publish(self, subject: str, body: bytes, reply: str = "") -> None:

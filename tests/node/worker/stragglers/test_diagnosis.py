@@ -9,7 +9,7 @@ from graphtide.dataflow.exchange.grid import Grid
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.node.worker.stragglers import diagnosis
 from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals, diagnose
-from graphtide.node.worker.stragglers.links import Counts, trouble_between
+from graphtide.node.worker.stragglers.links import _TCP_INFO, Counts, LogLinkWatch, trouble_between
 from graphtide.node.worker.stragglers.usage import Totals, denied_s
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.node.worker.view import ServedView
@@ -17,6 +17,7 @@ from graphtide.node.worker.view import ServedView
 WAITING = Vitals(node="", lag_s=5.0, working=0.1, used_cores=0.15, bytes_per_s=1e6)
 STARVED = {"working": 0.9, "used_cores": 0.1, "denied_cores": 0.8}
 BUSY = {"working": 0.95, "used_cores": 0.95}
+WAITS_FOR_LOG = {"idle_lag_s": 2.5}
 SIZES = pytest.mark.parametrize("workers", [2, 3, 16, 1000])
 LOG, SPARE = -1, -2
 
@@ -30,6 +31,7 @@ def blamed(workers, changes=None, is_bad=lambda *_: False, trouble="cut off", tw
         bad.append([peer for peer in linked if is_bad({index, peer})])
         links = {"links": len(linked), "bad_links": len(bad[index])}
         links["link_trouble"] = trouble if bad[index] else None
+        links["log_trouble"] = trouble if LOG in bad[index] else None
         vitals.append(replace(WAITING, node=f"w{index}", **links, **(changes or {}).get(index, {})))
     for index, own in enumerate(vitals):
         far_ends = even_sample([vitals[peer] for peer in bad[index] if peer >= 0])
@@ -46,6 +48,39 @@ def test_only_the_worker_with_a_bad_network_is_blamed(workers, trouble):
         return 1 in ends and LOG not in ends
 
     assert blamed(workers, is_bad=is_bad, trouble=trouble) == {1: Fault(trouble, True)}
+
+
+@pytest.mark.parametrize("workers", [1, 2, 16, 1000])
+@pytest.mark.parametrize("trouble", ["lossy", "delayed"])
+def test_a_worker_that_alone_waits_for_the_log_over_bad_links_is_blamed(workers, trouble):
+    def is_bad(ends):
+        return ends == {0, LOG}
+
+    assert blamed(workers, {0: WAITS_FOR_LOG}, is_bad, trouble) == {0: Fault(trouble, True)}
+    assert blamed(workers, {}, is_bad, trouble) == {}  # it has fetched more than it can apply
+
+
+@SIZES
+def test_bad_links_to_the_log_are_no_fault_if_others_have_them_or_wait_too(workers):
+    assert blamed(workers, {0: WAITS_FOR_LOG}, lambda ends: LOG in ends, "lossy") == {}
+    all_wait = dict.fromkeys(range(workers), WAITS_FOR_LOG)
+    assert blamed(workers, all_wait, lambda ends: ends == {0, LOG}, "lossy") == {}
+
+
+def test_one_bad_server_is_not_held_against_a_workers_links_to_the_log():
+    class Connection:
+        def __init__(self, round_trip_us):
+            self._counts = (Counts(0, 0, round_trip_us, 0, sent) for sent in (10, 11))
+
+        def getsockopt(self, *_):
+            return _TCP_INFO.pack(*next(self._counts))
+
+    def trouble(*round_trips_us):
+        watch, connections = LogLinkWatch(), list(map(Connection, round_trips_us))
+        return [watch.trouble(connections, now_s) for now_s in (0, 1)][-1]
+
+    assert trouble(800_000, 800_000, 800_000) == "delayed"
+    assert trouble(800_000, 500, 500) is trouble(500, 800_000, 800_000) is trouble() is None
 
 
 def test_a_few_machines_that_are_cut_off_together_are_all_blamed():

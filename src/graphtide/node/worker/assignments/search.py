@@ -167,7 +167,8 @@ class _Search:
             return None
         random.shuffle(wanted)  # so that spares seldom want the same
         assignment, fault = wanted[0], requests.fault_of(members[wanted[0].key])
-        is_wise = await would_do_well(self._config, assignment, self.membership, fault)
+        log, config = self._registry.log, self._config
+        is_wise = await would_do_well(log, config, assignment, self.membership, fault)
         if is_wise and (fault or await self._are_others_fresh(assignment.replica)):
             alike = [
                 each for each in wanted if members[each.key].host == members[assignment.key].host

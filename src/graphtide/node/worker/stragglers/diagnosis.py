@@ -10,7 +10,7 @@ An overloaded replica has a slowest worker too. So being named is not enough to 
 takes a sign that another machine would do better.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from statistics import median_high
 from typing import Literal
 
@@ -70,6 +70,7 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     links: int = 0  # to other machines, with the log counting as one
     bad_links: int = 0
     link_trouble: LinkTrouble | None = None  # the commonest among them
+    log_trouble: LinkTrouble | None = None
 
     @property
     def is_fresh(self) -> bool:
@@ -114,7 +115,7 @@ def diagnose(
         return None
     if own.is_hung:  # which no load brings about, so there is nothing to compare
         return Fault("hung", True)
-    fault = _link_fault(own, far_ends) or _cpu_fault(own, witnesses)
+    fault = _log_fault(own, witnesses) or _link_fault(own, far_ends) or _cpu_fault(own, witnesses)
     if fault and fault.peer is None and any(twin.is_fresh for twin in twins):
         return replace(fault, is_replaceable=True)
     return fault
@@ -139,7 +140,25 @@ def _is_log_stalled(own: Vitals, witnesses: Sequence[Vitals]) -> bool:
     """A starved worker is itself slow to fetch and to probe, so others are the better judges."""
     if not witnesses:
         return own.read_index_age_s > FRESH_FOR_S
-    return _usual(witnesses, lambda v: max(v.read_index_age_s, v.idle_lag_s)) > HELD_UP_LAG_S
+    return _usual(witnesses, _wait_for_log_s) > HELD_UP_LAG_S
+
+
+def _wait_for_log_s(vitals: Vitals) -> float:
+    return max(vitals.read_index_age_s, vitals.idle_lag_s)
+
+
+def _log_fault(own: Vitals, witnesses: Sequence[Vitals]) -> Fault | None:
+    """It waits for the log over bad links, and the others do neither.
+
+    In an overload its links may be congested, but then it has fetched more than it can apply.
+    """
+    if own.log_trouble is None or _wait_for_log_s(own) <= HELD_UP_LAG_S:
+        return None
+    if witnesses and not are_most([each.log_trouble is None for each in witnesses]):
+        return None
+    if _usual(witnesses, _wait_for_log_s) > HELD_UP_LAG_S:
+        return None
+    return Fault("delayed" if own.log_trouble == "delayed" else "lossy", True)
 
 
 def _link_fault(own: Vitals, far_ends: Sequence[Vitals]) -> Fault | None:
@@ -167,6 +186,11 @@ def _is_bottleneck(own: Vitals) -> bool:
 def _is_starved(own: Vitals) -> bool:
     is_short = own.cpu_share <= _STARVED_SHARE and own.denied_cores >= _STARVED_CORES
     return is_short and own.waiting < _ALWAYS_WAITING
+
+
+def are_most(findings: Collection[object]) -> bool:
+    """Whether over half of them are true."""
+    return 2 * sum(map(bool, findings)) > len(findings)
 
 
 def _used(vitals: Vitals) -> float:

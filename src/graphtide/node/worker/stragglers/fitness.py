@@ -7,10 +7,12 @@ import asyncio
 import hashlib
 import time
 
-from graphtide.metadata.membership import Membership
+from graphtide.log.nats.connection import Log
+from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import links
-from graphtide.node.worker.stragglers.diagnosis import Fault
+from graphtide.node.worker.stragglers.diagnosis import Fault, are_most
+from graphtide.node.worker.stragglers.messages import gather_vitals
 from graphtide.node.worker.stragglers.watch import OUTSIDER_PROBES, even_sample, one_for_each_host
 
 SPIN_S = 0.5  # several periods of a cgroup's quota
@@ -19,7 +21,11 @@ LEAST_CPU_SHARE, ENOUGH_CPU_SHARE = 0.1, 0.75
 
 
 async def would_do_well(
-    config: WorkerConfig, assignment: Assignment, membership: Membership, fault: Fault | None
+    log: Log,
+    config: WorkerConfig,
+    assignment: Assignment,
+    membership: Membership,
+    fault: Fault | None,
 ) -> bool:
     """Whether this spare should take `assignment`, whose holder has `fault` or none."""
     holder = membership.members[assignment.key]
@@ -35,9 +41,19 @@ async def would_do_well(
         each for key, each in sorted(membership.members.items()) if key[0] == assignment.replica
     )
     peers = even_sample(one_for_each_host(replica, but=holder.host))
+    is_network = fault and fault.cause in ("delayed", "lossy")
+    if await _is_farther_from_log(log, peers or ([] if is_network else [holder])):
+        return False
     addresses = (each.exchange_address for each in peers)
     troubles = await links.probe(addresses, OUTSIDER_PROBES, config.token)
-    return 2 * sum(each is not None for each in troubles.values()) <= len(troubles)
+    return not are_most(troubles.values())
+
+
+async def _is_farther_from_log(log: Log, others: list[Member]) -> bool:
+    if not are_most([links.Counts.of(each).is_slow for each in log.sockets]):
+        return False
+    heard = await gather_vitals(log, (each.node for each in others))
+    return not are_most([each.log_trouble for each in heard.values()])
 
 
 def _cpu_share() -> float:

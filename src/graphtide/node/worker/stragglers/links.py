@@ -9,11 +9,11 @@ import logging
 import socket
 import struct
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from graphtide.node.exchange.rendezvous import loses_large_packets
-from graphtide.node.worker.stragglers.diagnosis import LinkTrouble
+from graphtide.node.worker.stragglers.diagnosis import LinkTrouble, are_most
 from graphtide.protocol.access import Address
 
 SLOW_ROUND_TRIP_S = 0.15  # an acknowledgement may be held back for 0.04
@@ -48,15 +48,21 @@ class Counts(NamedTuple):
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         return cls._make(_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")))
 
+    @property
+    def is_slow(self) -> bool:
+        return self.round_trip_us >= SLOW_ROUND_TRIP_S * 1e6
 
-def trouble_between(before: Counts, after: Counts) -> LinkTrouble | None:
+
+def trouble_between(
+    before: Counts, after: Counts, least_resent: int = LOSSY_SEGMENTS
+) -> LinkTrouble | None:
     if max(after.timeouts, after.unanswered_probes) >= CUT_TIMEOUTS:
         return "cut off"
     sent = after.sent_segments - before.sent_segments
-    if sent and after.round_trip_us >= SLOW_ROUND_TRIP_S * 1e6:
+    if sent and after.is_slow:
         return "delayed"
     resent = after.resent_segments - before.resent_segments
-    return "lossy" if resent >= max(LOSSY_SEGMENTS, LOSSY_FRACTION * sent) else None
+    return "lossy" if resent >= max(least_resent, LOSSY_FRACTION * sent) else None
 
 
 def gravest(troubles: Iterable[LinkTrouble | None]) -> LinkTrouble | None:
@@ -67,7 +73,8 @@ def gravest(troubles: Iterable[LinkTrouble | None]) -> LinkTrouble | None:
 class LinkWatch:
     """Compares the counts of connections with what they were a few seconds ago."""
 
-    def __init__(self) -> None:
+    def __init__(self, least_resent: int = LOSSY_SEGMENTS) -> None:
+        self._least_resent = least_resent
         self._history: dict[Socket, deque[tuple[float, Counts]]] = {}
 
     def troubles(self, hosts: Mapping[Socket, str], now_s: float) -> dict[str, LinkTrouble | None]:
@@ -78,9 +85,23 @@ class LinkWatch:
             history.append((now_s, Counts.of(connection)))
             while now_s - history[0][0] > LOSS_SPAN_S:
                 history.popleft()
-            trouble, host = trouble_between(history[0][1], history[-1][1]), hosts[connection]
+            trouble = trouble_between(history[0][1], history[-1][1], self._least_resent)
+            host = hosts[connection]
             found[host] = gravest([trouble, found.get(host)])
         return found
+
+
+class LogLinkWatch:
+    """The links to the log's servers count as one. If just one is bad, that server may be."""
+
+    def __init__(self) -> None:
+        self._links = LinkWatch(least_resent=1)  # those not in use carry only a few pings
+
+    def trouble(self, connections: Sequence[Socket], now_s: float) -> LinkTrouble | None:
+        """That of the first, which is in use, if most have any."""
+        names = {each: str(place) for place, each in enumerate(connections)}
+        found = self._links.troubles(names, now_s)
+        return found["0"] if are_most(found.values()) else None
 
 
 async def probe(
@@ -115,4 +136,4 @@ async def _connect(address: Address, token: str | None = None) -> LinkTrouble | 
             return "cut off"
     if counts.resent_segments:
         return "lossy"
-    return "delayed" if counts.round_trip_us >= SLOW_ROUND_TRIP_S * 1e6 else None
+    return "delayed" if counts.is_slow else None

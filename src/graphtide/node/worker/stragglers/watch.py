@@ -99,6 +99,7 @@ class StragglerWatch:
         self._members: Mapping[tuple[int, int], Member] = {}
         self._others = _Others({}, [], [])
         self._links = links.LinkWatch()
+        self._log_links = links.LogLinkWatch()
         self._vitals = Vitals(node=self._own.node, is_recovering=True)
         self._spares: list[Address] = []
         self._spares_asked_s = 0.0
@@ -122,6 +123,7 @@ class StragglerWatch:
         bad = {host: trouble for host, trouble in found.items() if trouble}
         commonest = Counter(bad.values()).most_common(1)[0][0] if bad else None
         vitals = replace(vitals, links=len(found), bad_links=len(bad), link_trouble=commonest)
+        vitals = replace(vitals, log_trouble=found[_LOG])
         self._vitals, named = vitals, self.verdict.fault
         fault = await self._diagnose_sparingly(bad)
         self.verdict.note(fault, vitals.lag_s, time.monotonic(), is_recovering=vitals.is_recovering)
@@ -152,8 +154,8 @@ class StragglerWatch:
             for peer, connection in self._epochs.connections.items()
             if connection.family != socket.AF_UNIX and peer in peers
         }
-        hosts |= dict.fromkeys(filter(None, [self._log.socket]), _LOG)
         found = self._links.troubles(hosts, time.monotonic())
+        found[_LOG] = self._log_links.trouble(self._log.sockets, time.monotonic())
         if may_probe:
             missing = self._elsewhere(filter(None, map(peers.get, self._rendezvous.missing)))
             probes = [self._probe((each.exchange_address for each in missing), PEER_PROBES)]
