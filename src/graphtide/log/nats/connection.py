@@ -193,6 +193,11 @@ class Log:
         """Of the link in use."""
         return self._current.socket if self._current else None
 
+    @property
+    def round_trip_s(self) -> float:
+        """To the server in use, as of a moment ago."""
+        return self._current.round_trip_s if self._current else 0.0
+
     def publish(self, subject: str, body: bytes, reply: str = "") -> None:
         """Send a message that may be lost."""
         if self._current:

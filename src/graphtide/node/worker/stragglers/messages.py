@@ -30,9 +30,11 @@ def answering_with_vitals(
 
 
 async def gather_vitals(log: Log, nodes: Iterable[str]) -> dict[str, Vitals]:
-    """Of those that answer in time, by node."""
-    questions = (log.request(_vitals_subject(node), b"", MOST_PATIENCE_S) for node in set(nodes))
-    answers = await asyncio.gather(*(if_answered(each, ANSWER_TIMEOUT_S) for each in questions))
+    """Of those that answer in time, by node. The asker's own slow link is not held against them."""
+    wait_s = ANSWER_TIMEOUT_S + log.round_trip_s
+    patience_s = wait_s + MOST_PATIENCE_S  # a request that timed out would move the connection
+    questions = (log.request(_vitals_subject(node), b"", patience_s) for node in set(nodes))
+    answers = await asyncio.gather(*(if_answered(each, wait_s) for each in questions))
     found = (msgspec.msgpack.decode(each.body, type=Vitals) for each in answers if each)
     return {vitals.node: vitals for vitals in found}
 
@@ -53,7 +55,7 @@ async def addresses_of_spares(log: Log) -> list[Address]:
         found.append(msgspec.msgpack.decode(answer, type=Address))
         return False
 
-    await canvass(log, [_SPARES_SUBJECT], take, ANSWER_TIMEOUT_S)
+    await canvass(log, [_SPARES_SUBJECT], take, ANSWER_TIMEOUT_S + log.round_trip_s)
     return found
 
 
