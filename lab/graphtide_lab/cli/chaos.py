@@ -30,6 +30,7 @@ def chaos(
         list[str] | None, typer.Option(help="Only this kind of fault; may be repeated.")
     ] = None,
     stragglers: Annotated[bool, typer.Option(help="Also slow workers down.")] = False,
+    gray: Annotated[bool, typer.Option(help="Also faults that let probes through.")] = False,
     relays: Annotated[int, typer.Option(min=0, help="Read through so many relays.")] = 0,
     replace: Annotated[bool, typer.Option(help="Keep resizing and rolling out models.")] = False,
     ballast: Ballast = 200,
@@ -46,7 +47,8 @@ def chaos(
         raise typer.BadParameter(f"{keep} already exists")
     obstacle = "new nodes get no namespaces" if replace else sandbox.obstacle()
     seed = secrets.randbelow(1_000_000) if seed is None else seed
-    drawn = plan.draw(seed, faults, _possible_kinds(only, obstacle, stragglers), relays)
+    wanted = only or plan.kinds_for(stragglers=stragglers, gray=gray, relays=relays)
+    drawn = plan.draw(seed, faults, _possible_kinds(wanted, obstacle, relays), relays)
     drawn = msgspec.structs.replace(drawn, replaces=replace)
     folder = keep.resolve() if keep else Path(tempfile.mkdtemp(prefix="graphtide-chaos-"))
     typer.echo(f"Seed {seed}: {drawn.shape}, snapshots every {drawn.snapshot_interval_s:g} s")
@@ -112,16 +114,15 @@ def judge(history: HistoryFolder) -> None:
         raise typer.Exit(1)
 
 
-def _possible_kinds(
-    only: list[str] | None, obstacle: str | None, stragglers: bool = False
-) -> list[str]:
-    from graphtide_lab.faults.plan import ALL_KINDS, KINDS
+def _possible_kinds(wanted: list[str], obstacle: str | None, relays: int) -> list[str]:
+    from graphtide_lab.faults.plan import ALL_KINDS
 
-    wanted = only or list(ALL_KINDS if stragglers else KINDS)
     if unknown := set(wanted) - set(ALL_KINDS):
         raise typer.BadParameter(
             f"no fault is called {min(unknown)}; choose from {list(ALL_KINDS)}"
         )
+    if not relays and any(ALL_KINDS[kind].needs_relays for kind in wanted):
+        raise typer.BadParameter("a relay's faults need --relays")
     left_out = [kind for kind in wanted if obstacle and ALL_KINDS[kind].needs_sandbox]
     if left_out == wanted:
         raise typer.BadParameter(f"none of these faults is possible here, since {obstacle}")

@@ -2,21 +2,29 @@
 
 import random
 import signal
+import socket
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from typing import NamedTuple
 
 import psutil
 
 from graphtide.cluster.local.processes import send_signal
-from graphtide_lab.faults import disks
+from graphtide_lab.faults import disks, threads
 from graphtide_lab.faults.network import Way
 from graphtide_lab.runners.chaos.rig import CLIENT_HOSTS, Rig
 
 REFILL_S = 0.02
 DELAY_S = 0.3  # each way
+LONG_DELAY_S = 0.6  # a round trip then outlasts every wait of 1 s
 LOSS = 0.2  # each way
+LARGEST_PACKET_BYTES = 1280
+THIN_LINK_BYTES_PER_S = 50_000
 STARVED_SLICE_S, STARVED_PAUSE_S = 0.002, 0.1
+
+_WAYS = Way.SENT, Way.RECEIVED, Way.BOTH
+_PROTOCOL_BYTE = 9  # of an IPv4 header
 
 
 class Strike(NamedTuple):
@@ -104,6 +112,63 @@ def lose_packets(strike: Strike, way: Way = Way.BOTH) -> None:
     _degrade(strike, 0.0, LOSS, way)
 
 
+def delay_long(strike: Strike) -> None:
+    _degrade(strike, LONG_DELAY_S, 0.0, Way.BOTH)
+
+
+def delay_to_log(strike: Strike) -> None:
+    _harm(strike, strike.rig.config.shape.log_names(), LONG_DELAY_S, lambda _: False)
+
+
+def lose_large_packets(strike: Strike) -> None:
+    """As with too small an MTU: on all of the victim's links, one way or both."""
+    _harm(strike, strike.bystanders, 0.0, is_large, strike.rng.choice(_WAYS))
+
+
+def lose_large_packets_to_peers(strike: Strike) -> None:
+    _harm(strike, _other_workers(strike), 0.0, is_large, strike.rng.choice(_WAYS))
+
+
+def is_large(packet: bytes) -> bool:
+    return len(packet) > LARGEST_PACKET_BYTES
+
+
+def thin_link(strike: Strike) -> None:
+    """TCP beyond a small rate is dropped, and datagrams get through."""
+    paid_until_s = 0.0
+
+    def is_excess(packet: bytes) -> bool:
+        nonlocal paid_until_s
+        if packet[_PROTOCOL_BYTE] != socket.IPPROTO_TCP:
+            return False
+        if paid_until_s > (now_s := time.monotonic()) + 1:
+            return True
+        paid_until_s = max(paid_until_s, now_s) + len(packet) / THIN_LINK_BYTES_PER_S
+        return False
+
+    _harm(strike, strike.bystanders, 0.0, is_excess)
+
+
+def cut_tcp(strike: Strike) -> None:
+    """The victim's datagrams reach the other log nodes, and its connections do not."""
+    others = [node for node in strike.rig.config.shape.log_names() if node != strike.victim]
+    _cut(strike, [([strike.victim], others), (others, [strike.victim])], "tcp")
+
+
+def strand(strike: Strike) -> None:
+    """A relay and one replica are cut off from the other nodes, and clients still reach them."""
+    rack = [strike.victim, *_first_replica(strike)]
+    _split(strike, rack, [node for node in strike.rig.nodes if node not in rack])
+
+
+def hang(strike: Strike) -> None:
+    """The victim answers heartbeats, and does nothing else."""
+    with ExitStack() as stack:
+        for program in strike.rig.processes(strike.victim)[1:]:
+            stack.enter_context(threads.all_but_the_first_hung(program))
+        time.sleep(strike.seconds)
+
+
 def starve(strike: Strike) -> None:
     """The victim runs in short slices, as under a CPU quota."""
     until = time.monotonic() + strike.seconds
@@ -116,10 +181,7 @@ def starve(strike: Strike) -> None:
 
 def maroon(strike: Strike) -> None:
     """A client, and a worker or a whole replica, are left alone with a leader that is deposed."""
-    workers = [each.worker for each in strike.rig.status().nodes if each.worker]
-    replica = [
-        worker.node for worker in workers if worker.assignment and worker.assignment.replica == 0
-    ]
+    replica = _first_replica(strike)
     castaways = strike.rng.choice([replica, strike.rng.sample(replica, min(1, len(replica)))])
     island = [strike.victim, CLIENT_HOSTS[0], *castaways]
     _split(strike, island, [host for host in strike.bystanders if host not in island])
@@ -190,10 +252,25 @@ def _other_workers(strike: Strike) -> list[str]:
     return [node for node in strike.rig.config.shape.assignments() if node != strike.victim]
 
 
+def _first_replica(strike: Strike) -> list[str]:
+    workers = [each.worker for each in strike.rig.status().nodes if each.worker]
+    return [each.node for each in workers if each.assignment and each.assignment.replica == 0]
+
+
 def _degrade(strike: Strike, delay_s: float, loss: float, way: Way) -> None:
+    _harm(strike, strike.bystanders, delay_s, lambda _: strike.rng.random() < loss, way)
+
+
+def _harm(
+    strike: Strike,
+    others: list[str],
+    delay_s: float,
+    is_lost: Callable[[bytes], bool],
+    way: Way = Way.BOTH,
+) -> None:
     network = strike.rig.network
     assert network is not None
-    with network.degraded(strike.victim, delay_s, lambda: strike.rng.random() < loss, way):
+    with network.harmed(strike.victim, others, delay_s, is_lost, way):
         time.sleep(strike.seconds)
 
 
@@ -201,10 +278,10 @@ def _split(strike: Strike, one_side: list[str], other_side: list[str]) -> None:
     _cut(strike, [(one_side, other_side), (other_side, one_side)])
 
 
-def _cut(strike: Strike, directions: list[tuple[list[str], list[str]]]) -> None:
+def _cut(strike: Strike, directions: list[tuple[list[str], list[str]]], protocol: str = "") -> None:
     network = strike.rig.network
     assert network is not None
     for senders, receivers in directions:
-        network.cut(senders, receivers)
+        network.cut(senders, receivers, protocol)
     time.sleep(strike.seconds)
     network.heal()

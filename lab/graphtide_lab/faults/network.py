@@ -12,8 +12,8 @@ import subprocess
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from enum import Flag
 from functools import partial
 from pathlib import Path
@@ -66,11 +66,22 @@ class Network:
         _ip([f"rule del {rule}" for rule in self._cuts])
         self._cuts = []
 
-    @contextmanager
     def degraded(
         self, name: str, delay_s: float, is_lost: Callable[[], bool], way: Way = Way.BOTH
+    ) -> AbstractContextManager[None]:
+        """Delay or lose the packets that a host sends, those that it receives, or both."""
+        return self.harmed(name, self._subnets.keys() - {name}, delay_s, lambda _: is_lost(), way)
+
+    @contextmanager
+    def harmed(
+        self,
+        name: str,
+        others: Collection[str],
+        delay_s: float,
+        is_lost: Callable[[bytes], bool],
+        way: Way = Way.BOTH,
     ) -> Iterator[None]:
-        """Delay or lose the packets that a host sends, those that it receives, or both.
+        """As `degraded`, on the links to `others` alone, and with each packet in view.
 
         Not every kernel has netem, so they take a detour through this process.
         """
@@ -78,9 +89,9 @@ class Network:
             fcntl.ioctl(tunnel, _TUNSETIFF, struct.pack("16sH22x", b"detour", _TUN_NO_HEADER))
             for device in "all", "detour":
                 Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
-            host, others = self.placement(name).host, self._subnets.keys() - {name}
-            rules = [f"iif {name} table 1"] if Way.SENT in way else []
-            rules += [f"iif {each} to {host} table 1" for each in others if Way.RECEIVED in way]
+            links = [(name, each) for each in others if Way.SENT in way]
+            links += [(each, name) for each in others if Way.RECEIVED in way]
+            rules = [f"iif {one} to {self.placement(other).host} table 1" for one, other in links]
             _ip(["link set detour txqueuelen 10000 up", "route add default dev detour table 1"])
             with in_background(partial(_forward, tunnel.fileno(), delay_s, is_lost)):
                 _ip([f"rule add {rule}" for rule in rules])
@@ -90,7 +101,7 @@ class Network:
 
 
 def _forward(
-    tunnel: int, delay_s: float, is_lost: Callable[[], bool], over: threading.Event
+    tunnel: int, delay_s: float, is_lost: Callable[[bytes], bool], over: threading.Event
 ) -> None:
     held: deque[tuple[float, bytes]] = deque()
     while not over.is_set():
@@ -99,7 +110,7 @@ def _forward(
             os.write(tunnel, held.popleft()[1])
         elif select.select([tunnel], [], [], wait_s)[0]:
             packet = os.read(tunnel, 1 << 16)
-            if not is_lost():
+            if not is_lost(packet):
                 held.append((time.monotonic() + delay_s, packet))
 
 

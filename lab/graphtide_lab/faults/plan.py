@@ -62,6 +62,10 @@ class Kind(NamedTuple):
     needs_sandbox: bool = False
     write_gap_limit_s: float | None = None  # if one is promised, when it is the only fault
 
+    @property
+    def needs_relays(self) -> bool:
+        return self.roles == (Role.RELAY,)
+
 
 def _on_a_log_network(degrade: Callable[[nemesis.Strike, Way], None], way: Way) -> Kind:
     return Kind(lambda strike: degrade(strike, way), LOG_ROLES, True, WRITE_GAP_LIMIT_S)
@@ -99,7 +103,20 @@ STRAGGLER_KINDS = {
     "lose-packets": Kind(nemesis.lose_packets, (Role.WORKER,), needs_sandbox=True),
     "starve": Kind(nemesis.starve, (Role.WORKER,)),
 }
-ALL_KINDS = KINDS | STRAGGLER_KINDS
+# Likewise. Each lets probes through, and holds up the real work.
+GRAY_KINDS = {
+    "lose-large-packets": Kind(nemesis.lose_large_packets, (Role.WORKER,), needs_sandbox=True),
+    "lose-large-to-peers": Kind(nemesis.lose_large_packets_to_peers, (Role.WORKER,), True),
+    "delay-long": Kind(nemesis.delay_long, (Role.WORKER,), needs_sandbox=True),
+    "delay-to-log": Kind(nemesis.delay_to_log, (Role.WORKER,), needs_sandbox=True),
+    "hang": Kind(nemesis.hang, (Role.WORKER,), needs_sandbox=True),
+    "log-cut-tcp": Kind(nemesis.cut_tcp, LOG_ROLES, True, WRITE_GAP_LIMIT_S),
+    "log-lose-large-packets": Kind(nemesis.lose_large_packets, LOG_ROLES, True, WRITE_GAP_LIMIT_S),
+    "log-thin-link": Kind(nemesis.thin_link, LOG_ROLES, True, WRITE_GAP_LIMIT_S),
+    "relay-cut-from-workers": Kind(nemesis.cut_from_peers, (Role.RELAY,), needs_sandbox=True),
+    "relay-stranded": Kind(nemesis.strand, (Role.RELAY,), needs_sandbox=True),
+}
+ALL_KINDS = KINDS | STRAGGLER_KINDS | GRAY_KINDS
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -117,6 +134,12 @@ class Plan(msgspec.Struct, frozen=True):
     steps: list[Step]
     snapshot_interval_s: float = 2.0
     replaces: bool = False  # whether to keep resizing and rolling out models meanwhile
+
+
+def kinds_for(*, stragglers: bool, gray: bool, relays: int) -> list[str]:
+    """Those that a run draws from, unless it is told which."""
+    kinds = KINDS | (STRAGGLER_KINDS if stragglers else {}) | (GRAY_KINDS if gray else {})
+    return [name for name, kind in kinds.items() if relays or not kind.needs_relays]
 
 
 def draw(seed: int, count: int, kinds: list[str], relays: int = 0) -> Plan:
@@ -139,5 +162,5 @@ def _steps(rng: random.Random, kinds: list[str], relays: int) -> Iterator[Step]:
             role = rng.choice(ALL_KINDS[kind].roles)
             if relays and ALL_KINDS[kind].roles == ANY_ROLE and rng.random() < RELAY_CHANCE:
                 role = Role.RELAY
-            seconds = rng.choice(STRAGGLER_SECONDS if kind in STRAGGLER_KINDS else SECONDS)
+            seconds = rng.choice(SECONDS if kind in KINDS else STRAGGLER_SECONDS)
             yield Step(kind, role, seconds, rng.random() < OVERLAP_CHANCE)

@@ -18,6 +18,7 @@ from graphtide.node.worker.stragglers.diagnosis import REPLACED_AFTER_S
 from graphtide_lab.checkers.history import FailedRead, Fault, History
 from graphtide_lab.checkers.judge import judge
 from graphtide_lab.faults import nemesis
+from graphtide_lab.faults.network import Way
 from graphtide_lab.runners.chaos.background import in_background
 from graphtide_lab.runners.chaos.clients import Load
 from graphtide_lab.runners.chaos.recorder import recording
@@ -53,12 +54,24 @@ def lossy(rig: Rig, victim: str) -> AbstractContextManager[None]:
     return rig.network.degraded(victim, 0.0, lambda: rng.random() < nemesis.LOSS)
 
 
+def narrow(rig: Rig, victim: str) -> AbstractContextManager[None]:
+    """The victim's own connections show nothing: it only fails to get its peers' large packets."""
+    others = rig.config.shape.assignments().keys() - {victim}
+    return rig.network.harmed(victim, others, 0.0, nemesis.is_large, Way.RECEIVED)
+
+
+def far_from_log(rig: Rig, victim: str) -> AbstractContextManager[None]:
+    return rig.network.harmed(victim, rig.config.shape.log_names(), 0.4, lambda _: False)
+
+
 STRAGGLERS = {  # with what `status` may call each
     "cut": (cut, {"cut off"}),
     "one-way": (lambda rig, victim: cut(rig, victim, both_ways=False), {"cut off"}),
     "delay": (lambda rig, victim: rig.network.degraded(victim, 0.3, lambda: False), {"delayed"}),
     "loss": (lossy, {"lossy", "delayed", "cut off"}),
     "starve": (starved, {"starved"}),
+    "narrow": (narrow, {"cut off", "lossy"}),
+    "far": (far_from_log, {"delayed"}),
 }
 
 
