@@ -344,7 +344,11 @@ def test_a_store_that_misses_a_question_about_its_copies_is_asked_again(rig, par
         registry.log.publish = lose_the_first
         return (await survey_snapshots(registry.log, LAYOUT, 30))[partition].copies
 
-    assert rig.connected(copies) >= 2  # so many had it when it was saved
+    def copies_with_no_loss():
+        return rig.connected(lambda keys: survey_snapshots(keys.log, LAYOUT, 10))[partition].copies
+
+    eventually(lambda: copies_with_no_loss() == 3)  # a file is there before it has been checked
+    assert rig.connected(copies) == 3
 
 
 def test_a_copy_that_is_deleted_or_changed_behind_its_stores_back_stops_counting(rig, partition):
