@@ -8,7 +8,7 @@ of theirs, so its vertices could not be read either. [Kestrelmart's 111 s](kestr
 **Cause.** A worker that is short of CPU asked to be replaced if its replica was stale and its peers were idle, and a missing peer makes both
 true. A spare heeded that within a second, and took 4 s to call a holder dead.
 
-**Fix.** A worker measures how long it waits for peers, in an epoch or before one. If that is four fifths of the time, it is not what they wait
+**Fix.** A worker measures how long it waits for peers, in an epoch or before one. If that is two thirds of the time, it is not what they wait
 for, whether the cause is dead, paused or behind a slow link. And a spare replaces no living worker while a holder whose place it could take
 has missed the last heartbeat.
 

@@ -34,7 +34,7 @@ _HEAVY_CORES = 0.25
 _HEAVY_BYTES_PER_S = 10e6
 _HEAVY_TRAFFIC = 1.5  # among three workers, the busiest has at most twice the others'
 _ALWAYS_WORKING = 0.7
-_ALWAYS_WAITING = 0.8
+_MOSTLY_WAITING = 0.67
 _WORKS_LONGER = 1.5
 _MOSTLY_IDLE = 0.33
 
@@ -185,7 +185,7 @@ def _is_bottleneck(own: Vitals) -> bool:
 
 def _is_starved(own: Vitals) -> bool:
     is_short = own.cpu_share <= _STARVED_SHARE and own.denied_cores >= _STARVED_CORES
-    return is_short and own.waiting < _ALWAYS_WAITING
+    return is_short and own.waiting < _MOSTLY_WAITING
 
 
 def are_most(findings: Collection[object]) -> bool:
