@@ -1,6 +1,9 @@
 """A model is served only on a graph that was saved as it reads it."""
 
+import asyncio
+import shutil
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pyarrow.parquet as pq
 import pytest
@@ -9,8 +12,9 @@ from torch_geometric import nn
 from torch_geometric.data import Data
 
 import graphtide
-from graphtide.cluster import backup
+from graphtide.cluster import backup, replacement
 from graphtide.cluster.bootstrap import _agreed_schema, checked_model
+from graphtide.metadata.topology import Design
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
 from tests.pyg.graphs import Form
@@ -87,6 +91,37 @@ def test_up_refuses_a_folder_that_lacks_a_reverse_which_the_model_reads_as_its_o
     exported(nn.to_hetero(nn.GraphSAGE((-1, -1), 2, 1), whole.metadata()), sampled)
     graphtide.save_graph(whole, GRAPH)
     with pytest.raises(graphtide.InvalidInput, match=r"rev_rates.* as directed"):
+        up()
+
+
+def rolled_out(serving, cluster, **wish):
+    """What `rollout` would make of the exported model, in a cluster with this schema."""
+    with pytest.MonkeyPatch.context() as patch:
+        for name, result in [("read_model", serving), ("read_description", Mock(schema=cluster))]:
+            patch.setattr(replacement, name, AsyncMock(return_value=result))
+        patch.setattr(replacement, "store_model", AsyncMock(return_value="new"))
+        step = replacement._Replacement(Mock(), "", Mock(), Mock())
+        wished = replacement.Wish(model=MODEL.read_bytes(), **wish)
+        return asyncio.run(step._design(wished, Design(1, 1, "old", 2))).model
+
+
+def test_the_table_of_another_training_is_refused_unless_its_rows_are_to_be_written():
+    exported(WithTable(), data := example(PAIRS))
+    graphtide.save_graph(data, GRAPH)
+    cluster, first = up(), MODEL.read_bytes()
+    assert rolled_out(first, cluster) == "new"
+    exported(WithTable(), data)
+    for serving in (first, stand_in()):
+        with pytest.raises(graphtide.InvalidInput, match=r"tables as those .* --new-tables"):
+            rolled_out(serving, cluster)
+    assert rolled_out(first, cluster, has_new_tables=True) == "new"
+    assert rolled_out(MODEL.read_bytes(), cluster) == "new"
+    shutil.rmtree(GRAPH)
+    (GRAPH / "edges").mkdir(parents=True)
+    (GRAPH / backup.MANIFEST).touch()
+    (GRAPH / backup.MODEL).write_bytes(first)
+    up(GRAPH / backup.MODEL)
+    with pytest.raises(graphtide.InvalidInput, match=r"tables as those .* is a backup"):
         up()
 
 

@@ -16,6 +16,12 @@ Workers = Annotated[
 Cores = Annotated[int | None, typer.Option(min=1, help="That each worker uses (default: as now).")]
 Replicas = Annotated[int | None, typer.Option(min=1, help="How many replicas (default: as now).")]
 Timeout = Annotated[float, typer.Option(help="Seconds after which to give up, and go back.")]
+NewTables = Annotated[
+    bool,
+    typer.Option(
+        "--new-tables", help="Its embedding tables differ, and you will write their rows."
+    ),
+]
 
 
 def resize(
@@ -41,10 +47,11 @@ def rollout(
     log: shared.LogUrls = None,
     token: shared.Token = None,
     timeout: Timeout = 1800,
+    new_tables: NewTables = False,
     config: shared.ConfigFile = None,
 ) -> None:
     """Serve another model, with no downtime."""
-    _replace(folder, log, token, workers, cores, replicas, model, timeout)
+    _replace(folder, log, token, workers, cores, replicas, model, timeout, new_tables)
 
 
 def _replace(
@@ -56,6 +63,7 @@ def _replace(
     replicas: int | None,
     model: Path | None,
     timeout_s: float,
+    has_new_tables: bool = False,
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import Patience
@@ -65,7 +73,7 @@ def _replace(
 
     if cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
-    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores)
+    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores, has_new_tables)
     access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
     asyncio.run(_require_up(access))
     with progress_bar() as report:

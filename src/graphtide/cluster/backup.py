@@ -100,7 +100,7 @@ def conventions_of(folder: Path) -> Conventions:
         return ()
     if (model := (folder / MODEL).read_bytes()) == stand_in():
         return ()
-    return lasting(schema_of(read_program(model), DEFAULT_FEATURE_LIMIT).conventions)
+    return schema_of(read_program(model), DEFAULT_FEATURE_LIMIT).conventions
 
 
 def followed_in(folder: Path) -> tuple[str, ...]:

@@ -31,7 +31,7 @@ from graphtide.metadata.topology import (
 )
 from graphtide.node.worker.status import gather_status
 from graphtide.protocol.access import Access
-from graphtide.protocol.compatibility import as_read_by, require_same_graph
+from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
 from graphtide.protocol.errors import ClusterError
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
@@ -55,6 +55,7 @@ class Wish(NamedTuple):
     replicas: int | None = None
     model: bytes | None = None
     cores: int | None = None
+    has_new_tables: bool = False  # the model has, and the operator is to write their rows
 
 
 class Nodes(Protocol):
@@ -177,6 +178,8 @@ class _Replacement:
             for content in (wish.model, await read_model(self._registry, serving.model))
         ]
         require_same_graph(model.schema, as_read_by(old.schema, schema))
+        if not wish.has_new_tables:
+            require_same_tables(model.schema, old.schema, schema)
         name = await store_model(self._registry, wish.model)
         return design._replace(
             model=name,

@@ -5,12 +5,16 @@ It may differ in all else: in the embeddings' widths, and in which types and rev
 
 from collections.abc import Iterator
 
-from graphtide.protocol.conventions import lasting, merged, require_agreement
+from graphtide.protocol.conventions import lasting, merged, of_tables, require_agreement
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import EdgeType, Schema
 from graphtide.protocol.type_names import triple
 
 _REMEDY = "Export it with an example of this graph, or start a new cluster for it"
+_NEW_TABLES = (
+    "It was trained with other rows than the vertices have. Start a new cluster from its own "
+    "save_graph, or roll it out with --new-tables and write the rows with set_features"
+)
 
 
 def require_same_graph(model: Schema, graph: Schema) -> None:
@@ -23,6 +27,12 @@ def require_same_graph(model: Schema, graph: Schema) -> None:
             "the model tells kinds of edge apart, but the graph has been accepting edges without "
             "one. If every edge has its kind, start a new cluster for it from a backup"
         )
+
+
+def require_same_tables(model: Schema, serving: Schema, graph: Schema) -> None:
+    """The graph is taken to hold the tables of the model that serves, or else those it was given."""
+    held = merged(graph.conventions, serving.conventions)
+    require_agreement(of_tables(model.conventions), held, _NEW_TABLES)
 
 
 def as_read_by(model: Schema, graph: Schema) -> Schema:

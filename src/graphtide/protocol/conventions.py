@@ -32,6 +32,10 @@ def lasting(record: Conventions) -> Conventions:
     return tuple(each for each in record if not each[0].startswith(TABLES))
 
 
+def of_tables(record: Conventions) -> Conventions:
+    return tuple(each for each in record if each not in lasting(record))
+
+
 def require_agreement(model: Conventions, graph: Conventions, remedy: str) -> None:
     """Raises `InvalidInput`, which names the first difference."""
     theirs = dict(graph)
