@@ -9,7 +9,7 @@ import torch
 from torch.nn import functional
 from torch_geometric import nn, transforms
 from torch_geometric.data import Data, HeteroData
-from torch_geometric.utils import degree, scatter
+from torch_geometric.utils import add_self_loops, degree, scatter
 
 import graphtide
 from graphtide.pyg import subject, translation
@@ -303,6 +303,49 @@ def test_products_of_differences_lose_nothing_to_their_terms(message, aggr):
     model, data = Contrast(message, aggr), graph(x=torch.rand(COUNT, WIDTH) + 9000)
     exact = in_float64(model, data.x, data.edge_index)
     np.testing.assert_allclose(served(model, data), exact, rtol=0, atol=1e-5 * 9000 / 8)
+
+
+class LoopedContrast(Contrast):
+    def forward(self, x, edge_index):
+        return self.propagate(add_self_loops(edge_index, num_nodes=len(x))[0], x=x)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        Contrast(lambda i, j: (j - i) ** 2 / 2, "sum"),
+        Contrast(lambda i, j: (j - i) * i.sigmoid(), "sum"),
+        LoopedContrast(lambda i, j: (j - i + 1e-3) ** 2, "sum"),
+        LoopedContrast(lambda i, j: (j - i + 1) ** 2, "mean"),
+    ],
+)
+def test_a_sum_of_squared_differences_is_exact_at_a_hub(model):
+    data = graph(x=9876.543 + torch.randint(2, (COUNT, WIDTH)) / 1024)
+    hub = torch.stack([torch.randint(COUNT, (100_000,)), torch.zeros(100_000, dtype=torch.int64)])
+    with graphtide.serve(model, data) as client:
+        for _ in range(20):
+            client.add_edges(*hub.numpy())
+        rows = client.read(np.arange(COUNT)).embeddings
+    exact = in_float64(model, data.x, torch.cat([data.edge_index, *[hub] * 20], dim=1))
+    np.testing.assert_allclose(rows, exact, rtol=0, atol=1e-5 * 9876 / 8)
+
+
+def test_a_sum_of_another_product_is_refused_though_it_is_exact_at_small_degrees():
+    with pytest.raises(graphtide.InvalidInput, match="too large to cancel"):
+        graphtide.export(Contrast(lambda i, j: (j - i) * (i - j), "sum"), "model", graph())
+
+
+def test_a_sum_of_weighted_squares_whose_terms_would_not_cancel_at_a_hub_is_refused():
+    def forward(m, x, edge_index, edge_weight):
+        src, dst = edge_index
+        return scatter((x[src] - x[dst]) ** 2 * edge_weight[:, None], dst, 0, len(x))
+
+    data = graph(edge_weight=torch.rand(6 * COUNT))
+    with pytest.raises(graphtide.InvalidInput, match="too large to cancel"):
+        graphtide.export(model_with(forward), "model", data)
+    graphtide.export(
+        model_with(lambda m, x, e, w: forward(m, x.tanh(), e, w)), "model", (*data.values(),)
+    )
 
 
 def test_a_power_of_a_difference_whose_terms_are_too_large_is_refused():

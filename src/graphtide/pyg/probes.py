@@ -16,7 +16,8 @@ from graphtide.pyg.tracing.tracer import ROUNDED, Pick
 from graphtide.pyg.trials import Trial
 
 _MOST_WAYS = 64  # through the branches on sizes
-_MARGIN = 1e-3  # of the tolerance, for terms that cancel, since other graphs have larger hubs
+# Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
+_MARGIN, _MARGIN_OF_A_SUM = 1e-3, 2.0**-23
 _BY_ZERO = (
     "it divides by a number that may be 0, such as a sum of weights, and makes something finite of "
     "the infinity. Clamp the number before dividing, or set the infinity to 0, as GCN does"
@@ -28,7 +29,7 @@ _BRANCHES = (
 _CANCELS = (
     "its message multiplies differences between the two ends' rows. That is served term by term, "
     "and the terms are too large to cancel exactly. Use just the square of a difference, bound the "
-    "rows with tanh, or pass a lower feature_limit="
+    "rows with tanh, take a mean in place of a sum, or pass a lower feature_limit="
 )
 
 
@@ -110,10 +111,13 @@ def _check_weights_of_zero(subject: Subject, program: Program, run: Run, limit: 
 
 def _check_terms_that_cancel(subject: Subject, program: Program, run: Run, limit: float) -> None:
     """The model never computes those terms, so the tolerance must not grow with them."""
-    if run.tracer.builder.has_terms_that_cancel:
-        for own, rows in subject.outputs(program, subject.random_trial(SIZES[0], limit, "alike")):
+    if run.tracer.builder.cancelling:
+        is_summed = run.tracer.builder.sums_what_cancels
+        margin = _MARGIN_OF_A_SUM if is_summed else _MARGIN
+        trial = subject.random_trial(SIZES[0], limit, "crowded" if is_summed else "alike")
+        for own, rows in subject.outputs(program, trial):
             tolerances = rows._replace(rows=own).without_products(limit).tolerances
-            if not _is_within(own - rows.rows, _MARGIN * tolerances):
+            if not _is_within(own - rows.rows, margin * tolerances):
                 raise run.tracer.refusal(Refused(_CANCELS))
 
 

@@ -15,9 +15,10 @@ from graphtide.pyg.layout import Layout
 
 _SIZES = (0.01, 1.0, np.inf)  # of the features of a graph's three parts; the last is near the limit
 _EDGES_A_VERTEX = 6
+_COPIES = 8  # of each edge, in a crowded graph
 _WEIGHTLESS = 4  # where weights are 0, they are so at one vertex in this many
 
-Style = Literal["mixed", "alike", "weightless"]
+Style = Literal["mixed", "alike", "crowded", "weightless"]
 
 
 class Trial(NamedTuple):
@@ -70,7 +71,8 @@ def random_trial(
 
     A model with a table for its vertices needs so many `times` the example's number of them.
     Any other is given 0 times, and the size decides. Features that are "alike" are all near the
-    limit, so that their differences are small. "weightless" gives many edges a weight of 0.
+    limit, so that their differences are small. "crowded" also has each edge several times, so that
+    sums of squares no longer fit float64 exactly. "weightless" gives many edges a weight of 0.
     """
     random = np.random.default_rng(size)
     counts = {
@@ -92,6 +94,7 @@ def random_trial(
         senders, receivers = (used[type] for type in example.ends_of(edge_type))
         # Where the vertices are the same in every trial, the number of edges must still differ.
         edges = _edges(random, senders, receivers, kinds)[size // 50 if times else 0 :]
+        edges = edges.repeat(_COPIES if style == "crowded" else 1, axis=0)
         if any(
             way.written == edge_type and each in example.matrices
             for each, way in directions.of.items()
@@ -161,7 +164,7 @@ def _resized(
 def _features(
     random: np.random.Generator, count: int, width: int, limit: float, style: Style
 ) -> Float64s:
-    if style == "alike":
+    if style in ("alike", "crowded"):
         alike = limit * random.uniform(0.9, 0.9001, (count, width))
         return alike.astype(np.float32).astype(np.float64)
     sizes = np.minimum(np.resize(_SIZES, count), limit / 4)[:, None]

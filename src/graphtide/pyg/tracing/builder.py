@@ -96,7 +96,8 @@ class Builder:
         self.used_attributes: set[Value] = set()  # by any message, even one that leads nowhere
         self.expansions: dict[object, Any] = {}  # what `messages` has multiplied out
         self.signed: set[object] = set()  # the kinds of relations whose weights may be negative
-        self.has_terms_that_cancel = False  # in a product of differences between two ends
+        self.cancelling: set[Value] = set()  # products of differences that were multiplied out
+        self.sums_what_cancels = False  # so that the rounding of its terms grows with the degree
         self._known: dict[object, Value] = {}
 
     def add(self, operation: Struct, domain: Domain, width: int) -> Value:

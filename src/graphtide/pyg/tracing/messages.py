@@ -193,9 +193,8 @@ class _Expansion:
                 return self.terms(left, width) + signed
             case Combine(left, right, "multiply"):
                 lefts, rights = self.terms(left, width), self.terms(right, width)
-                self._builder.has_terms_that_cancel |= _cancel(lefts, rights) or _cancel(
-                    rights, lefts
-                )
+                if _cancel(lefts, rights) or _cancel(rights, lefts):
+                    self._builder.cancelling.add(value)
                 return [self._multiply(one, other) for one in lefts for other in rights]
             case Linear(inner, weight, bias):
                 terms = [self._linear(term, weight) for term in self.terms(inner)]
@@ -278,9 +277,11 @@ class _Aggregation:
         self._looped = _Expansion(builder, arcs, end, is_on_loops=True)
 
     def of(self, message: Value, aggregator: str) -> Value:
-        if aggregator in ("sum", "mean") and (difference := self._squared_in(message)):
-            return self._of_squares(*difference, aggregator)
+        if aggregator in ("sum", "mean") and (square := self._as_square(message)):
+            return self._of_squares(*square, aggregator)
         builder, terms = self._builder, self._along.terms(message)
+        if aggregator == "sum" and builder.cancelling & _parts(builder, message):
+            builder.sums_what_cancels = True
         if any(term.attention for term in terms):
             if aggregator != "sum":
                 raise Unsupported(f'it takes the {aggregator} of attention; use aggr="sum"')
@@ -299,33 +300,47 @@ class _Aggregation:
             return builder.combine(others, aggregator, loop)
         if aggregator in ("var", "std"):
             raise Unsupported(f"it takes a {aggregator} after adding self loops; add none")
-        total = self._linear(terms, "sum", self._looped.terms(message))
+        return self._with_loop(self._linear(terms, "sum", self._looped.terms(message)), aggregator)
+
+    def _as_square(self, message: Value) -> tuple[Value, Float64s] | None:
+        """A sum of the two ends' rows, and a factor, if the message is its square times that."""
+        product = self._builder.operations[message]
+        if not (isinstance(product, Combine) and product.function == "multiply"):
+            return None
+        if (factor := self._builder.row_of(product.right)) is not None:
+            square = self._as_square(product.left)
+            return square and (square[0], square[1] * factor)
+        if product.left != product.right:
+            return None
+        factors = {tuple(term.factors) for term in self._along.terms(product.left)} - {()}
+        return (product.left, np.ones(1)) if factors == {("sent",), ("own",)} else None
+
+    def _of_squares(self, root: Value, factor: Float64s, aggregator: str) -> Value:
+        """By the variance, which is exact. The terms of the square would cancel, and are not."""
+        builder, count = self._builder, self._count()
+
+        def squared(*parts: Value | None) -> Value:
+            total = builder.fold("add", [each for each in parts if each is not None])
+            return builder.combine(total, "multiply", total)
+
+        sent, own, _ = self._along.affine(self._along.terms(root))
+        of_mean = squared(builder.aggregate(self._arcs, sent, "mean"), own)
+        mean = builder.combine(builder.aggregate(self._arcs, sent, "var"), "add", of_mean)
+        is_summed = aggregator == "sum" or self._arcs.has_loops
+        result = builder.combine(mean, "multiply", count if is_summed else self._any())
+        if self._arcs.has_loops:
+            loop = self._looped.affine(self._looped.terms(root))
+            result = self._with_loop(
+                builder.combine(result, "add", squared(loop.sent, loop.own)), aggregator
+            )
+        return builder.with_constant(result, "multiply", factor)
+
+    def _with_loop(self, total: Value, aggregator: str) -> Value:
+        """The sum or the mean, from a total that includes the loop which the model has added."""
         if aggregator == "sum":
             return total
-        count = builder.with_constant(self._count(), "add", 1)
-        return builder.combine(total, "multiply", builder.apply(count, "power", -1))
-
-    def _squared_in(self, message: Value) -> tuple[Value, Value] | None:
-        """The sender's row and the receiver's, if the message is the square of their sum."""
-        square = self._builder.operations[message]
-        is_product = isinstance(square, Combine) and square.function == "multiply"
-        if not is_product or square.left != square.right or self._arcs.has_loops:
-            return None
-        terms = self._along.terms(square.left)
-        if {tuple(term.factors) for term in terms} - {()} != {("sent",), ("own",)}:
-            return None
-        sent, own, _ = self._along.affine(terms)
-        return None if own is None else (sent, own)
-
-    def _of_squares(self, sent: Value, own: Value, aggregator: str) -> Value:
-        """By the variance, which is exact. The terms of the square would cancel, and are not."""
-        builder = self._builder
-        offset = builder.combine(builder.aggregate(self._arcs, sent, "mean"), "add", own)
-        variance = builder.aggregate(self._arcs, sent, "var")
-        mean = builder.combine(variance, "add", builder.combine(offset, "multiply", offset))
-        return builder.combine(
-            mean, "multiply", self._count() if aggregator == "sum" else self._any()
-        )
+        count = self._builder.with_constant(self._count(), "add", 1)
+        return self._builder.combine(total, "multiply", self._builder.apply(count, "power", -1))
 
     def _count(self) -> Value:
         return self._builder.aggregate(self._arcs, None, "sum", "one")
