@@ -12,7 +12,7 @@ from torch_geometric.data import Data, HeteroData
 from torch_geometric.utils import add_self_loops, degree, scatter
 
 import graphtide
-from graphtide.pyg import subject, translation
+from graphtide.pyg import exporter, subject, translation
 from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
 
 pytestmark = pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
@@ -364,6 +364,16 @@ def test_a_product_that_magnifies_the_rounding_of_float64_is_refused():
 
     with pytest.raises(graphtide.InvalidInput, match="magnifying rounding"):
         graphtide.export(model_with(forward), "model", graph())
+
+
+def test_a_model_that_is_too_large_for_a_cluster_is_not_exported(monkeypatch, tmp_path):
+    graphtide.export(model := model_with(plain), "small", data := graph())
+    most = (tmp_path / "small").stat().st_size - 1
+    monkeypatch.setattr(exporter, "MAX_MODEL_BYTES", most, raising=False)
+    with pytest.raises(graphtide.InvalidInput, match="a cluster takes at most"):
+        graphtide.export(model, "model", data)
+    assert not (tmp_path / "model").exists()
+    served(model, data)
 
 
 def test_a_sparse_matrix_that_the_model_does_not_use_is_never_made_dense(monkeypatch):

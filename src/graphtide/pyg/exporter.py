@@ -10,6 +10,7 @@ import numpy as np
 import torch
 
 from graphtide.dataflow.in_process import embed
+from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program
 from graphtide.model.weights import Model
@@ -52,17 +53,24 @@ def export(
     `feature_limit` is the cluster's, if that is not the default.
     """
     with only_invalid_input("export the model"):
-        exported = checked(model, example, options)
+        exported = checked(model, example, options, MAX_MODEL_BYTES)
         Path(path).write_bytes(exported.content)
         remember(example, exported.translation.layout.choices)
     lines = [*exported.translation.decisions, *str(cost_of(exported.model)).splitlines()]
     print(f"Exported {type(model).__name__} to {path}", *lines, sep="\n  ")
 
 
-def checked(model: torch.nn.Module, example: object, options: Options) -> Exported:
+def checked(
+    model: torch.nn.Module, example: object, options: Options, most_bytes: float = np.inf
+) -> Exported:
     """Translate a model, and hold the real dataflow to it on a trial and on the example."""
     translation = translate(model, example, **options)
     content, own = save_program(translation.program), translation.own
+    if len(content) > most_bytes:
+        raise InvalidInput(
+            f"cannot export the model: its file would have {len(content):,} bytes, at 8 for each "
+            f"weight, and a cluster takes at most {most_bytes:,}. Make its layers narrower"
+        )
     loaded = _loaded(model, content, limit := options.get("feature_limit", DEFAULT_FEATURE_LIMIT))
     for graph, expected in translation.expectations:
         served = _served(loaded, graph)
