@@ -11,4 +11,4 @@ example whose last loop at a vertex is not its heaviest is refused, at any size.
 **Test.** `test_gcn_is_served_with_the_heaviest_of_a_vertexs_self_loops` in `tests/pyg/test_own_output.py`, and
 `test_gcn_gets_the_last_weight_of_a_vertexs_self_loops_as_in_pyg` in `test_examples.py`.
 
-**Cost.** Such an example must now be sorted. A file that was exported earlier still serves the mean: export it again.
+**Cost.** Such an example must now be sorted. Files that were exported earlier have [an entry of their own](bug-earlier_gcn_files_average_self_loops.md).

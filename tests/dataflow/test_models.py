@@ -4,11 +4,12 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from graphtide import InvalidInput, Op, Updates
 from graphtide.dataflow.worker import Tuning
 from graphtide.model import bounds
-from graphtide.model.files import load_model, save_chain, stand_in
+from graphtide.model.files import load_model, save_chain, save_program, stand_in
 from graphtide.model.steps import Aggregate, Chain, Normalize, Smooth
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
@@ -16,6 +17,7 @@ from graphtide_lab.checkers.oracle import Oracle
 from graphtide_lab.runners.simulator.models import random_model
 from graphtide_lab.runners.simulator.replica import Replica
 from graphtide_lab.runners.simulator.trial import churn, run_trial
+from tests import programs
 
 SUM = Aggregate(np.array([[1.0, 0.0]]), np.zeros(1), ("sum",))
 
@@ -48,6 +50,20 @@ def test_a_model_as_deep_as_earlier_releases_served_is_exact(depth):
     for updates in stream:
         oracle.apply(updates)
     assert not oracle.reference(ids).wrong(serve(content, stream, ids)).any()
+
+
+def test_a_weighted_gcn_that_an_earlier_release_exported_takes_the_heaviest_self_loop():
+    def served(program, loops):
+        src, dst = [1, 0, *[0] * len(loops)], [0, 1, *[0] * len(loops)]
+        written = Updates(Op.ADD_EDGE, src, dst, attributes=np.float32([1, 3, *loops]))
+        stream = [features([0, 1], np.eye(2, programs.WIDTH)), written]
+        return serve(save_program(program), stream, np.arange(2))
+
+    by_the_mean = programs.gcn(is_weighted=True)
+    exported = structs.replace(by_the_mean, name="GCN")
+    for loops in ([], [9], [9, 2]):
+        expected = served(by_the_mean, loops[:1])
+        np.testing.assert_allclose(served(exported, loops), expected, atol=1e-5)
 
 
 @pytest.mark.parametrize("first_seed", [0, 40])

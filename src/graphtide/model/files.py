@@ -15,6 +15,7 @@ import safetensors.numpy
 
 from graphtide.model.checking import shapes_of
 from graphtide.model.lowering import lower
+from graphtide.model.mending import mended
 from graphtide.model.program import Program
 from graphtide.model.steps import Aggregate, Aggregator, Chain, Relu, Step, program_of
 from graphtide.model.weights import Model
@@ -63,7 +64,7 @@ def _read(data: bytes) -> Program:
         raise InvalidInput(f"the model's description is wrong: {error}") from error
     if tensors:
         raise InvalidInput(f"the model has tensors that it does not use: {sorted(tensors)}")
-    return described if isinstance(described, Program) else program_of(described)
+    return mended(described) if isinstance(described, Program) else program_of(described)
 
 
 def _save(described: Program | Chain) -> bytes:

@@ -1,0 +1,28 @@
+"""What earlier releases exported wrongly, put right when their files are read."""
+
+from msgspec import structs
+
+from graphtide.model.program import Aggregate, Apply, Combine, Operation, Program
+
+
+def mended(program: Program) -> Program:
+    """They gave weighted GCN the mean of a vertex's self loops, where it takes the heaviest."""
+    is_an_earlier_export = program.name and not program.conventions
+    if not is_an_earlier_export:
+        return program
+    known = dict(enumerate(program.operations))  # whose inputs have not been checked yet
+    operations = (_heaviest_loop(each, known) or each for each in program.operations)
+    return structs.replace(program, operations=tuple(operations))
+
+
+def _heaviest_loop(mean: Operation, known: dict[int, Operation]) -> Aggregate | None:
+    """If the operation is the weight of the self loops over their number."""
+    if not (isinstance(mean, Combine) and mean.function == "multiply"):
+        return None
+    match known.get(mean.left), known.get(mean.right):
+        case Aggregate(loops, None, "sum", "weight"), Apply(count, "power", -1):
+            if loops.self_loops == "only" and known.get(count) == Aggregate(
+                loops, None, "sum", "one"
+            ):
+                return Aggregate(loops, None, "max", "weight")
+    return None
