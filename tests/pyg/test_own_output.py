@@ -175,6 +175,20 @@ def test_the_models_own_rounding_is_no_difference(size):
     np.testing.assert_allclose(served(model, data), exact, atol=1e-4)
 
 
+@pytest.mark.parametrize("dtype", [torch.float16, torch.float64])
+def test_a_model_whose_first_weights_have_another_dtype_is_served(dtype):
+    model, data = model_with(lambda m, x, e: m.conv(x, e) * m.scale.float()), graph()
+    model.scale = torch.nn.Parameter(torch.rand(WIDTH).to(dtype))
+    own = model(data.x, data.edge_index).detach()
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def test_a_model_that_returns_only_the_first_vertices_is_served(size):
+    model, data = model_with(lambda m, x, e: m.conv(x, e)[:200]), graph(300)
+    own = model(data.x, data.edge_index).detach()
+    np.testing.assert_allclose(served(model, data)[:200], own, atol=1e-5)
+
+
 def test_a_decoder_of_as_many_pairs_as_vertices_is_still_left_out():
     def forward(m, x, edge_index, edge_label_index):
         h = m.conv(x, edge_index)

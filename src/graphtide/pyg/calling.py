@@ -82,18 +82,22 @@ def uncompiled() -> AbstractContextManager[object]:
     return torch.compiler.set_stance("force_eager") if can_be_told else nullcontext()
 
 
-def dtype_of(model: torch.nn.Module) -> torch.dtype:
-    """That of its weights."""
-    dtypes = (each.dtype for each in model.parameters() if each.is_floating_point())
-    return next(dtypes, torch.float32)
+def dtype_of(model: torch.nn.Module, example: Example) -> torch.dtype:
+    """That of its weights. If they have several, that of the example's features is its own."""
+    dtypes = [each.dtype for each in model.parameters() if each.is_floating_point()]
+    given = [x.dtype for x in map(example.features, example.counts) if x is not None]
+    fitting = (each for each in (*given, torch.float32, *dtypes) if each in dtypes)
+    return next(fitting, torch.float32)
 
 
-def moved(tensors: Mapping[Slot, Tensor], model: torch.nn.Module) -> dict[Slot, Tensor]:
+def moved(
+    tensors: Mapping[Slot, Tensor], model: torch.nn.Module, example: Example
+) -> dict[Slot, Tensor]:
     """On the model's device, and floats in its dtype."""
     device = next((each.device for each in model.parameters()), "cpu")
+    dtype = dtype_of(model, example)
     return {
-        slot: x.to(device, dtype_of(model) if x.is_floating_point() else None)
-        for slot, x in tensors.items()
+        slot: x.to(device, dtype if x.is_floating_point() else None) for slot, x in tensors.items()
     }
 
 

@@ -48,7 +48,7 @@ class OwnOutput(NamedTuple):
         """Raises `InvalidInput` unless its own rounding explains how far these rows are from it."""
         own, noisy = self._candidates(served, nullcontext()), None
         for type, rows in served.items():
-            distances = [_distance(each, rows) for each in own[type]]
+            distances = [_distance(each, rows[: len(each)]) for each in own[type]]
             nearest = min(distances, default=np.inf)
             if nearest <= _SLACK:
                 continue
@@ -78,16 +78,20 @@ class OwnOutput(NamedTuple):
         found = {}
         for type, (leaf, axis) in self.places.items():
             tensors = picked.tensors if leaf is None else results[leaf : leaf + 1]
+            count, width = like[type].shape
             found[type] = [
-                each.movedim(axis, 0).reshape(like[type].shape).float().cpu().numpy()
+                each.movedim(axis, 0).reshape(-1, width).float().cpu().numpy()
                 for each in tensors
-                if isinstance(each, Tensor) and each.numel() == like[type].size
+                if isinstance(each, Tensor)
+                if each.numel() == count * width
+                or (leaf is not None and _is_cut(each, count, width))
             ]
         return found
 
     def _run(self, *modes: Any) -> list[Any]:
-        tensors = trials.as_matrices(self.invocation.example, self.trial)
-        call = self.invocation.of(self.model, calling.moved(tensors, self.model), self.trial.counts)
+        example = self.invocation.example
+        tensors = calling.moved(trials.as_matrices(example, self.trial), self.model, example)
+        call = self.invocation.of(self.model, tensors, self.trial.counts)
         with (
             borrowed(self.model),
             torch.no_grad(),
@@ -132,6 +136,11 @@ class _Noise(TorchDispatchMode):
                 noise = torch.empty(each.shape, dtype=torch.float64)
                 each.mul_(noise.uniform_(1 - size, 1 + size, generator=self._random).to(each))
         return result
+
+
+def _is_cut(result: Tensor, count: int, width: int) -> bool:
+    """Whether it has only the first rows, as `h[:users]` has where a trial is smaller than that."""
+    return bool(result.dim()) and 0 < len(result) < count and result[0].numel() == width
 
 
 def _distance(own: Float32s, other: Float32s) -> float:

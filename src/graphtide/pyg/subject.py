@@ -72,7 +72,7 @@ class Subject:
         """Size the lazy modules of the caller's own model, so that it is what gets exported."""
         model, trial = self.original, self.random_trial(SIZES[-1], DEFAULT_FEATURE_LIMIT)
         modes = {each: each.training for each in model.modules()}
-        tensors = calling.moved(trials.as_matrices(self.example, trial), model)
+        tensors = calling.moved(trials.as_matrices(self.example, trial), model, self.example)
         try:
             with torch.no_grad(), calling.uncompiled():
                 self.invocation.of(model.eval(), tensors, trial.counts)()
@@ -155,7 +155,11 @@ class Subject:
     def _tracer(self, trial: Trial, **pretences: Any) -> Tracer:
         counts = {type or "": count for type, count in trial.counts.items()}
         return Tracer(
-            self._model, counts, self._order, calling.dtype_of(self.original), **pretences
+            self._model,
+            counts,
+            self._order,
+            calling.dtype_of(self.original, self.example),
+            **pretences,
         )
 
     def run_plainly(self, trial: Trial) -> object:
