@@ -4,10 +4,12 @@ import builtins
 import logging
 import math
 from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
 
 import numpy as np
 import pytest
 import torch
+from torch.nn import functional
 from torch_geometric import nn, utils
 from torch_geometric.nn.conv.gcn_conv import gcn_norm
 
@@ -19,6 +21,7 @@ pytestmark = [
     pytest.mark.filterwarnings("ignore:`torch.jit.script` is deprecated"),
 ]
 HUB = 1000  # more edges than any vertex of a trial has
+RUNNING = SimpleQueue(), SimpleQueue()  # to a thread, and back
 
 
 @pytest.fixture(autouse=True)
@@ -69,6 +72,29 @@ def damps_in_a_thread(m, x, e):
         return m.conv(x, e) * pool.submit(damping, degrees(x, e)).result()
 
 
+def damps_in_a_running_thread(m, x, e):
+    requests, answers = RUNNING
+    requests.put(degrees(x, e))
+    return m.conv(x, e) * answers.get()
+
+
+def is_many(rows):
+    return len(rows) > HUB
+
+
+def asks_for_a_late_row(m, x, e):
+    try:
+        return m.conv(x, e) + 0 * x[HUB]
+    except IndexError:
+        return x + m.conv(x, e)
+
+
+def masks_the_later_columns(m, x, e):
+    mask = torch.ones(1, len(x))
+    mask[:, HUB:] = 0
+    return m.conv(x, e) * mask.t()
+
+
 def in_context(context):
     def forward(m, x, e):
         with context(x):
@@ -116,6 +142,18 @@ FROZEN = [
     (in_context(lambda x: torch.autocast("cuda", enabled=torch.cuda.is_available())), "autocast"),
     (lambda m, x, e: m.conv(x.half().to(x.dtype) if x.is_cuda else x, e), "rounds to fewer"),
     (with_autocast, "autocast"),
+    (lambda m, x, e: m.conv(x, e) / len(x.split(HUB)), SIZE),
+    (lambda m, x, e: m.conv(x, e) / (2 if len(x.split(HUB)) > HUB else 1), BRANCH),
+    (lambda m, x, e: torch.cat([h + n for n, h in enumerate(m.conv(x, e).split(HUB))]), "split"),
+    (lambda m, x, e: m.conv(x, e) / max(HUB, len(e.unbind(1))), "as a number"),
+    (lambda m, x, e: m.conv(x, e) / max(3, len(str(len(x)))), "in text"),
+    (lambda m, x, e: m.conv(x, e) / max(HUB, int(f"{len(x)}")), "in text"),
+    (lambda m, x, e: m.conv(x, e) / max(3, len("%d" % len(x))), "in text"),  # noqa: UP031
+    (lambda m, x, e: m.conv(x, e) / max(8 * HUB, torch.ones(len(x)).nbytes), "as a number"),
+    (lambda m, x, e: m.conv(x, e) / [1, 2, 1][sum(len(x) > n for n in (HUB, 9 * HUB))], BRANCH),
+    (lambda m, x, e: m.conv(x, e) / (1 + (is_many(e[0]) and not is_many(x))), BRANCH),
+    (asks_for_a_late_row, "as a number"),
+    (masks_the_later_columns, "in place|" + SIZE),
 ]
 
 
@@ -124,6 +162,17 @@ def test_a_decision_that_no_trial_crosses_is_refused(forward, reason, tmp_path):
     torch.jit.script(damping)
     with pytest.raises(graphtide.InvalidInput, match=reason):
         graphtide.export(model_with(forward), tmp_path / "model", graph())
+
+
+def test_work_that_is_handed_to_a_running_thread_is_refused(tmp_path):
+    requests, answers = RUNNING
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(lambda: [answers.put(damping(each)) for each in iter(requests.get, None)])
+        try:
+            with pytest.raises(graphtide.InvalidInput, match="another thread"):
+                graphtide.export(model_with(damps_in_a_running_thread), tmp_path / "model", graph())
+        finally:
+            requests.put(None)
 
 
 def test_the_number_of_vertices_is_refused_though_it_is_written_into_the_model(tmp_path):
@@ -169,7 +218,38 @@ def shapes_tensors(m, x, e):
     return (total + token).view(*x.shape[:-1], 2, 2).reshape(count, -1) / math.sqrt(width)
 
 
+def require(condition):
+    if not condition:
+        raise ValueError("the graph is too large")
+
+
+def checks_with_helpers(m, x, e):
+    require(len(x) < 10**9)
+    torch._assert(len(x) > 9, "the graph is too small")
+    assert isinstance(x.shape, torch.Size) and x.shape == torch.Size([len(x), WIDTH])
+    return m.conv(x, e) * (2 if type(WIDTH) is int and type(WIDTH) in (int, float) else 1)
+
+
+def computes_sizes_on_the_side(m, x, e):
+    m.masked, batch = int(0.15 * len(x)), torch.zeros(len(x), dtype=torch.int64)
+    print("%d vertices" % len(x), round(e.size(1) / len(x), 2), int(batch.max()))  # noqa: UP031
+    return m.conv(x, e)
+
+
+def makes_constants(m, x, e):
+    state = torch.ones(2, len(x), 2 * WIDTH)[0].cos().softmax(-1).chunk(2, dim=1)[0]
+    kind = functional.one_hot(torch.zeros(len(x), dtype=torch.int64), WIDTH).float()
+    token = m.head.bias[None].repeat_interleave(len(x), 0)
+    return m.conv(x + functional.normalize(state + kind + token), e)
+
+
 HARMLESS = [
+    checks_with_helpers,
+    computes_sizes_on_the_side,
+    makes_constants,
+    lambda m, x, e: nn.SimpleConv()(x, e, torch.ones_like(e[0]).float()),
+    lambda m, x, e: torch.cat([m.head(h) for h in m.conv(x, e).split(HUB)]),
+    in_context(lambda x: torch.autocast("cuda", dtype=torch.float32)),
     checks_its_inputs,
     reports,
     has_a_right_short_cut,
@@ -186,6 +266,12 @@ def test_what_is_the_same_at_every_size_and_on_every_device_is_served(forward):
     model, data = model_with(forward), graph()
     rows = served(model, data)
     np.testing.assert_allclose(rows, in_float64(model, data.x, data.edge_index), atol=1e-5)
+
+
+@pytest.mark.xfail(reason="journal/bug-export_refuses_sizes_that_leave_torch.md", strict=True)
+def test_a_size_may_shape_an_array_of_numpys():
+    model = model_with(lambda m, x, e: m.conv(x, e) + torch.from_numpy(np.ones((len(x), 1))))
+    served(model, graph())
 
 
 def test_a_decoder_may_sample_pairs_and_scale_by_their_width():

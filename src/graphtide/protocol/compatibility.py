@@ -30,7 +30,7 @@ def require_same_graph(model: Schema, graph: Schema) -> None:
 
 
 def require_same_tables(model: Schema, serving: Schema, graph: Schema) -> None:
-    """The graph is taken to hold the tables of the model that serves, or else those it was given."""
+    """The graph holds the tables of the model that serves, or else those that it was given."""
     held = merged(graph.conventions, serving.conventions)
     require_agreement(of_tables(model.conventions), held, _NEW_TABLES)
 

@@ -1,5 +1,6 @@
 """Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
 
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,7 @@ from graphtide.pyg import trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.counts import Branch, is_guard
 from graphtide.pyg.tracing.symbols import Refused, leaves
-from graphtide.pyg.tracing.tracer import ROUNDED, Pick
+from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick
 from graphtide.pyg.trials import Trial
 
 _MOST_WAYS = 64  # through the branches on sizes
@@ -35,6 +36,7 @@ _CANCELS = (
 
 def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
+    _check_other_threads(subject, trial)
     _check_branches(subject, program, trial, run)
     _check_on_a_gpu(subject, program, trial, run)
     _check_weights_of_zero(subject, program, run, limit)
@@ -44,26 +46,44 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
 
 def _check_branches(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
     """However its comparisons of sizes turn out, the model must do the same, or else raise."""
-    content, guards = save_program(program), set[frozenset[Branch]]()
-    branches = run.tracer.sizes.uses.branches
-    if _is_the_same_without_edges(subject, program, trial, run):
-        branches = {each for each in branches if not each.is_for_no_edges}
-    settled, ways = run.tracer.sizes.uses.branches - branches, [frozenset([x]) for x in branches]
-    for flipped in ways:  # which grows
-        if any(each <= flipped for each in guards):
-            continue
+    content, guards, uses = save_program(program), set[frozenset[Branch]](), run.tracer.sizes.uses
+
+    def other_branches(flipped: frozenset[Branch], is_affordable: bool = True) -> set[Branch]:
+        """Those that the model meets on this way, which must give the same program."""
         try:
             other = subject.trace(trial, flipped=flipped)
-            is_same = len(ways) <= _MOST_WAYS and save_program(subject.program(other)) == content
+            if is_affordable and save_program(subject.program(other)) == content:
+                for branch, questions in other.tracer.sizes.uses.questions.items():
+                    uses.questions.setdefault(branch, {}).update(questions)
+                return other.tracer.sizes.uses.branches
         except InvalidInput as failure:
             if is_guard(failure.__cause__, flipped):
                 guards.add(flipped)
-                continue
-            is_same = False
-        if not is_same:
-            names = " and ".join(sorted({each.site.code.co_name for each in flipped}))
-            raise run.tracer.refusal(Refused(_BRANCHES.format(names)))
-        ways += {flipped | {each} for each in other.tracer.sizes.uses.branches - settled} - {*ways}
+                return set()
+        names = " and ".join(sorted({each.site.code.co_name for each in flipped}))
+        raise run.tracer.refusal(Refused(_BRANCHES.format(names)))
+
+    branches = uses.branches
+    if _is_the_same_without_edges(subject, program, trial, run):
+        branches = {each for each in branches if not each.is_for_no_edges}
+    settled, ways = uses.branches - branches, [frozenset([x]) for x in branches]
+    for flipped in ways:  # which grows
+        if not any(each <= flipped for each in guards):
+            met = other_branches(flipped, len(ways) <= _MOST_WAYS) - settled
+            ways += {flipped | {each} for each in met} - {*ways}
+    # A loop or a helper asks several questions in one place, and their answers may differ.
+    several = (each for x, each in uses.questions.items() if x in branches and len(each) > 1)
+    for question in [*chain.from_iterable(several)][:_MOST_WAYS]:
+        other_branches(frozenset([question]))
+
+
+def _check_other_threads(subject: Subject, trial: Trial) -> None:
+    """Any other failure comes from the watching."""
+    try:
+        subject.trace(trial, watches_threads=True)
+    except InvalidInput as failure:
+        if ELSEWHERE in str(failure):
+            raise
 
 
 def _is_the_same_without_edges(subject: Subject, program: Program, trial: Trial, run: Run) -> bool:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from functools import partialmethod
 from types import CodeType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
@@ -22,6 +22,7 @@ from graphtide.pyg.tracing.symbols import is_library, leaves
 
 _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
 _MOST_FLIPS = 1000
+_FAR_MORE = 10**12  # than any graph has of anything
 _PASSED_THROUGH: tuple[str, ...] = (
     "graphtide.pyg.tracing",
     "torch.overrides",
@@ -37,11 +38,22 @@ class Site(NamedTuple):
     code: CodeType
     offset: int
 
+    @property
+    def instruction(self) -> dis.Instruction:
+        earlier = (each for each in dis.get_instructions(self.code) if each.offset <= self.offset)
+        return [*earlier][-1]
+
 
 class Branch(NamedTuple):
     site: Site
     comparison: Callable[..., Any]  # one site may make several, as it does of tuples
-    is_for_no_edges: bool  # it asks only whether there are any
+    is_for_no_edges: bool = False  # it asks only whether there are any
+    operands: tuple[Any, ...] = ()  # or none, for whatever a loop or a helper compares there
+
+
+def shared_branch(function: Callable[..., Any]) -> Branch:
+    """One for all that the model does through this function, so that it stays consistent."""
+    return Branch(Site(function.__code__, 0), function)
 
 
 @dataclass
@@ -51,16 +63,27 @@ class Uses:
     vertices: Collection[int]  # of each type
     flipped: Collection[Branch]  # which are made to take the side that they otherwise do not
     branches: set[Branch] = field(default_factory=set)
+    questions: dict[Branch, dict[Branch, None]] = field(
+        default_factory=dict
+    )  # each one's, in order
     reads: set[Site] = field(default_factory=set)
     flips: int = 0
 
-    def decide(self, branch: Branch, outcome: bool) -> bool:
+    def decide(self, branch: Branch, outcome: bool, *operands: Any) -> bool:
         """The side that the model is to take."""
         self.branches.add(branch)
-        self.flips += branch in self.flipped
+        question = branch._replace(operands=operands)
+        self.questions.setdefault(branch, {})[question] = None
+        is_flipped = branch in self.flipped or question in self.flipped
+        self.flips += is_flipped
         if self.flips > _MOST_FLIPS:
             raise RuntimeError("a loop whose condition is flipped does not end")
-        return outcome != (branch in self.flipped)
+        return outcome != is_flipped
+
+    def text(self, value: Any) -> Any:
+        """The number to print. Text cannot be followed, so another number must change nothing."""
+        is_far_more = asking_site() and self.decide(shared_branch(Uses.text), False)
+        return value + _FAR_MORE if is_far_more else value
 
     def note_a_read(self) -> None:
         if site := asking_site():
@@ -77,12 +100,26 @@ def asking_site() -> Site | None:
 
 def is_guard(error: BaseException | None, flipped: Iterable[Branch]) -> bool:
     """Whether the other side of a branch raised this on purpose, as an assert does."""
-    trace = error.__traceback__ if error else None
-    while trace and trace.tb_next:
+    trace, sites = error.__traceback__ if error else None, []
+    while trace:
+        if not (trace.tb_next and is_library(trace.tb_frame.f_globals.get("__name__", ""))):
+            sites.append(Site(trace.tb_frame.f_code, trace.tb_lasti))
         trace = trace.tb_next
-    if not trace or (code := trace.tb_frame.f_code) not in {each.site.code for each in flipped}:
+    if not sites or sites[-1].instruction.opname != "RAISE_VARARGS":
         return False
-    return dis.opname[code.co_code[trace.tb_lasti]] == "RAISE_VARARGS"
+    caller, raiser = sites[-2:][0], sites[-1]
+    return any(each.site.code == raiser.code or _is_within(each.site, caller) for each in flipped)
+
+
+def _is_within(comparison: Site, call: Site) -> bool:
+    """Whether it is an argument, as in `require(len(x) > 9)`."""
+    inner, outer = (cast(Any, each.instruction.positions) for each in (comparison, call))
+    return (
+        comparison.code == call.code
+        and None not in (*inner, *outer)
+        and (outer.lineno, outer.col_offset) < (inner.lineno, inner.col_offset)
+        and (inner.end_lineno, inner.end_col_offset) < (outer.end_lineno, outer.end_col_offset)
+    )
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -101,10 +138,10 @@ class Count:
         return func(*plain(args), **plain(kwargs or {}))
 
     def __repr__(self) -> str:
-        return repr(self.value)
+        return repr(self.uses.text(self.value))
 
     def __format__(self, specification: str) -> str:
-        return format(self.value, specification)
+        return format(self.uses.text(self.value), specification)
 
     def __deepcopy__(self, _: object) -> "Count":
         return self
@@ -113,6 +150,8 @@ class Count:
         return bool(self._compare(operator.ne, 0))
 
     def _read(self, function: Callable[..., Any]) -> Any:
+        if (site := asking_site()) and site.instruction.argrepr == "%":  # as in "%d" % count
+            return function(self.uses.text(self.value))
         self.uses.note_a_read()
         return function(self.value)
 
@@ -135,7 +174,9 @@ class Count:
             is_settled = is_for_none and is_of_vertices
         if is_settled or not (site := asking_site()):
             return outcome
-        return self.uses.decide(Branch(site, function, is_for_none), outcome)
+        return self.uses.decide(
+            Branch(site, function, is_for_none), outcome, self.value, plain(other)
+        )
 
 
 for _name in ("eq", "ne", "lt", "le", "gt", "ge"):
@@ -143,8 +184,8 @@ for _name in ("eq", "ne", "lt", "le", "gt", "ge"):
 for _name in ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow"):
     setattr(Count, f"__{_name}__", partialmethod(Count._compute, getattr(operator, _name), False))
     setattr(Count, f"__r{_name}__", partialmethod(Count._compute, getattr(operator, _name), True))
-for _name, _function in {"neg": operator.neg, "abs": abs, "ceil": math.ceil}.items():
-    setattr(Count, f"__{_name}__", partialmethod(Count._compute, _function, False))
+for _unary in (operator.neg, operator.pos, abs, round, math.ceil, math.floor, math.trunc):
+    setattr(Count, f"__{_unary.__name__}__", partialmethod(Count._compute, _unary, False))
 for _name, _function in {"index": operator.index, "int": int, "float": float, "hash": hash}.items():
     setattr(Count, f"__{_name}__", partialmethod(Count._read, _function))
 
@@ -154,28 +195,10 @@ def _is_alike_from(fewest: int, comparison: Callable[..., Any], bound: Any) -> b
     return bool(bound < fewest or (bound == fewest and comparison in (operator.lt, operator.ge)))
 
 
-class _LikeInt(type):
-    dtype = np.dtype(int)  # for NumPy
-
-    def __call__(cls, *args: Any, **kwargs: Any) -> Any:
-        given = args[0] if args else None
-        if isinstance(given, torch.Tensor) and given.dtype == torch.int64:
-            return given.item()
-        is_count = type(given) is Count and type(given.value) is int
-        return given if is_count else int(*args, **kwargs)
-
-    def __instancecheck__(cls, instance: object) -> bool:
-        return isinstance(instance, int)
-
-
-class Int(int, metaclass=_LikeInt):
-    """What the name `int` means in the model's own modules, so that `int(count)` is one still."""
-
-    __torch_function__ = Count.__torch_function__
-
-
 class Shape(tuple[Any, ...]):
     """In place of a `torch.Size`, which holds only ints."""
+
+    __class__ = torch.Size  # type: ignore[assignment]  # for isinstance
 
     def numel(self) -> Any:
         """It counts as whole if its lengths do, since it is 0 just when one of them is."""
@@ -189,6 +212,33 @@ class Shape(tuple[Any, ...]):
         return Shape(part) if isinstance(key, slice) else part
 
 
+class Pieces(tuple[torch.Tensor, ...]):
+    """What `split` makes of vertices or arcs. Their number is a count."""
+
+
+class LookAlike(type):
+    """A class of this kind stands for its `original`, except that a call goes to its `make`."""
+
+    original: type
+    make: Callable[..., Any]
+    dtype = np.dtype(int)  # for NumPy, which is given only `Int`
+
+    def __call__(cls, *args: Any, **kwargs: Any) -> Any:
+        return cls.make(*args, **kwargs)
+
+    def __instancecheck__(cls, instance: object) -> bool:
+        return isinstance(instance, cls.original)
+
+    def __subclasscheck__(cls, subclass: type) -> bool:
+        return issubclass(subclass, cls.original)
+
+    def __eq__(cls, other: object) -> bool:
+        return other is cls or other is cls.original
+
+    def __hash__(cls) -> int:
+        return hash(cls.original)
+
+
 def plain(nested: Any) -> Any:
     """With numbers in place of counts."""
     if type(nested) is Count:
@@ -199,7 +249,7 @@ def plain(nested: Any) -> Any:
         return {key: plain(each) for key, each in nested.items()}
     if type(nested) in (list, tuple, Shape):
         return (list if type(nested) is list else tuple)(map(plain, nested))
-    return int if nested is Int else nested
+    return nested.original if type(nested) is LookAlike else nested
 
 
 def counts_in(nested: object) -> list[Count]:

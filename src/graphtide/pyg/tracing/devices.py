@@ -30,7 +30,8 @@ def _enter(original: Callable[..., Any], autocast: Any) -> Any:
     entered = original(autocast)
     if autocast.device == "cuda" and not torch.cuda.device_count():  # leaving it undoes this
         is_asked = getattr(autocast, _ASKED, None)
-        torch.set_autocast_enabled("cuda", not _is_disabled() if is_asked is None else is_asked)
+        is_asked = not _is_disabled() if is_asked is None else is_asked
+        torch.set_autocast_enabled("cuda", is_asked and autocast.fast_dtype != torch.float32)
     return entered
 
 

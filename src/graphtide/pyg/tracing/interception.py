@@ -4,6 +4,7 @@ For as long as a model is traced, each is replaced by a wrapper wherever it has 
 `torch.fx` does. In any other thread, and afterwards, a wrapper only calls its function.
 """
 
+import builtins
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
@@ -26,11 +27,11 @@ def intercepted(
     model: torch.nn.Module,
     functions: Mapping[Function, Function],
     methods: Mapping[tuple[type, str], Function],
-    shadows: Mapping[str, object],
+    shadows: Mapping[str, Any],
 ) -> Iterator[None]:
     """Have their listeners make this thread's calls. A listener is given the function first.
 
-    The `shadows` hide the built-ins of those names, in the modules of the author's classes.
+    Each of the `shadows` hides its `original` under that name, in the author's modules.
     """
     threads = {threading.get_ident()}
 
@@ -59,12 +60,19 @@ def intercepted(
                 undo.callback(namespace.update, originals)
                 namespace.update({name: wrappers[id(each)] for name, each in originals.items()})
         for namespace in _namespaces_of_classes(model):
-            for name in (
-                () if is_library(namespace.get("__name__", "")) else {*shadows} - {*namespace}
-            ):
-                undo.callback(namespace.pop, name)
-                namespace[name] = shadows[name]
+            if not is_library(namespace.get("__name__", "")):
+                _hide(namespace, shadows, undo)
         yield
+
+
+def _hide(namespace: dict[str, Any], shadows: Mapping[str, Any], undo: ExitStack) -> None:
+    for name, shadow in shadows.items():
+        if namespace.get(name, vars(builtins).get(name)) is shadow.original:
+            if name in namespace:
+                undo.callback(namespace.update, {name: shadow.original})
+            else:
+                undo.callback(namespace.pop, name)
+            namespace[name] = shadow
 
 
 def _namespaces(model: torch.nn.Module) -> Iterator[dict[str, Any]]:

@@ -110,7 +110,8 @@ def _join(call: Call, tensors: list[Any], *args: Any, **kwargs: Any) -> Any:
         like = Rows(first.value, tuple(each.shape), first.axis)
         return like.with_value(call.lift(each, like))
 
-    return rearrange(call, [as_rows(each) for each in tensors], *args, **kwargs)
+    filled = (each for each in tensors if isinstance(each, Symbol) or each.numel())
+    return rearrange(call, [as_rows(each) for each in filled], *args, **kwargs)
 
 
 def _shaped_as(call: Call, input: object, other: object) -> Any:

@@ -5,6 +5,7 @@ and of what is refused, are followed from function to function.
 """
 
 from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import Any, NamedTuple
 
 import torch
@@ -12,7 +13,16 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch.utils.weak import WeakIdKeyDictionary
 
-from graphtide.pyg.tracing.counts import Count, Shape, Uses, asking_site, counts_in, plain
+from graphtide.pyg.tracing.counts import (
+    Count,
+    Pieces,
+    Shape,
+    Uses,
+    asking_site,
+    counts_in,
+    plain,
+    shared_branch,
+)
 from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
 from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.symbols import KEPT_INSIDE, Index, Refused, Rows, Symbol, Table, leaves
@@ -25,11 +35,16 @@ FACTORIES = ("zeros", "ones", "empty", "rand", "randn", "arange")
 METHODS = ("new_zeros", "new_ones", "new_empty", "expand", "repeat", "tile", "view", "reshape")
 
 _SHAPING = {*FACTORIES, *METHODS, "full", "new_full", "unflatten", "broadcast_to", "narrow"}
+_SHAPING |= {"repeat_interleave"}
 _LOOKING_UP = {"embedding", "getitem", "index_select"}
-_MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach"}
-_ALONG_AN_AXIS = {"softmax", "log_softmax", "normalize", "index_add", "scatter_add", "narrow"}
-_ALONG_AN_AXIS |= {"split", "chunk", "tensor_split"}
-_ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "exp"} - _ALONG_AN_AXIS
+_MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach", "view", "reshape", "flatten"}
+_PLACE_OF_AXIS = dict.fromkeys(("softmax", "log_softmax", "unbind"), 1)  # among the arguments
+_PLACE_OF_AXIS |= dict.fromkeys(("normalize", "split", "chunk", "tensor_split"), 2)
+_ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "one_hot", "pad"}
+_ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
+_ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
+_EXTREMES = {"max", "min", "amax", "amin"}  # of a constant, whose rows are all alike
+_MANY_PIECES = 100
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
 _ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
 _OF_SIZE = (
@@ -104,6 +119,21 @@ class Sizes:
                 elif not self._is_same_at_any_size(step, tensor, is_pygs):
                     yield tensor, _OF_SIZE
 
+    def split(self, step: Step, result: Any) -> Any:
+        """Its result. Where a larger graph has more pieces, empty ones must change nothing."""
+        if step.name not in ("split", "unbind") or _is_within_rows(step) or not asking_site():
+            return result
+        if step.name == "unbind":
+            self.uses.note_a_read()
+        if step.name == "unbind" or not isinstance(step.args[1], int):
+            return result
+        if self.uses.decide(shared_branch(Sizes.split), False):
+            shape, like = list(plain(step.shapes[0])), step.args[0]
+            shape[_axis_in(step)] = 0
+            empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(_MANY_PIECES))
+            return Pieces([*islice(empty, _MANY_PIECES - 1), *result, *empty])
+        return Pieces(result)
+
     def _axis_of(self, tensor: Tensor) -> int | None:
         """That of its vertices or arcs, if it has a symbol that says."""
         is_of_vertices = bool(tensor.dim()) and len(tensor) in self.uses.vertices
@@ -123,12 +153,14 @@ class Sizes:
             return False
         if step.name == "arange" or self._is_numbered(step):
             return self._may_number(step, result)
-        if not step.is_of_constants or step.name in SHAPE_ONLY:
+        if not step.is_of_constants or step.name in SHAPE_ONLY | _EXTREMES:
             return True
         keeps_a_length = any(each.value in result.shape for each in counts_in(step.shapes))
         if step.name in ("getitem", "setitem"):
-            return takes_every_row(step.args[1])
-        return keeps_a_length and step.name in _ON_EACH_ROW
+            return _takes_all_that_grows(step.args[1], step.shapes[0])
+        if step.name in _PLACE_OF_AXIS:
+            return _is_within_rows(step)
+        return keeps_a_length and (step.name in _ON_EACH_ROW or _is_pointwise(step.name))
 
     def _is_numbered(self, step: Step) -> bool:
         given = leaves([step.args, step.kwargs])
@@ -146,7 +178,9 @@ class Sizes:
         name, args = step.name, step.args
         if name == "arange" or name in _MOVING:
             self._numberings[result] = True
-            return name != "arange" or plain(args) in ((len(result),), (0, len(result)))
+            named = (step.kwargs[each] for each in ("start", "end", "step") if each in step.kwargs)
+            bounds, end = plain((*args, *named)), result.numel()
+            return name != "arange" or bounds in ((end,), (0, end), (0, end, 1))
         return name in _LOOKING_UP and (args[0] in self._numberings) == (name == "embedding")
 
     def _wrong_with_loops(self, step: Step) -> str:
@@ -166,6 +200,33 @@ def takes_every_row(key: object) -> bool:
     are_plain = all(each is None or each is ... or isinstance(each, int | slice) for each in rest)
     is_all = isinstance(first, slice) and first == slice(None)
     return are_plain and (is_all or (first is ... and rest == [None]))
+
+
+def _takes_all_that_grows(key: object, shape: Shape) -> bool:
+    parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
+    if not all(each is ... or isinstance(each, int | slice) for each in parts):
+        return False
+    if ... in parts:
+        gap = parts.index(...)
+        parts[gap : gap + 1] = [slice(None)] * (len(shape) - len(parts) + 1)
+    given = zip(parts, shape, strict=False)
+    return all(part == slice(None) for part, length in given if type(length) is Count)
+
+
+def _axis_in(step: Step) -> int:
+    """Along which a function works that takes one."""
+    place = _PLACE_OF_AXIS[step.name]
+    return (step.args[place] if len(step.args) > place else step.kwargs.get("dim")) or 0
+
+
+def _is_within_rows(step: Step) -> bool:
+    return type(step.shapes[0][_axis_in(step)]) is not Count
+
+
+def _is_pointwise(name: str) -> bool:
+    operator: Any = getattr(torch.ops.aten, name, None)
+    forms = operator.overloads() if hasattr(operator, "overloads") else ()
+    return any(torch.Tag.pointwise in getattr(operator, form).tags for form in forms)
 
 
 def _only_shapes(step: Step, is_pygs: bool) -> bool:

@@ -1,40 +1,26 @@
-"""Noticing work that a traced model hands to another thread, where the tracer does not see it."""
+"""Noticing work that a traced model hands to another thread, where the tracer does not see it.
 
+Torch tells a mode only of its own thread's calls. It tells a tensor's class of any thread's.
+"""
+
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from threading import Thread
 from typing import Any
 
+import torch
 from torch import Tensor
-from torch.overrides import TorchFunctionMode
-
-from graphtide.pyg.tracing.symbols import leaves
 
 
-class _Watcher(TorchFunctionMode):
-    def __init__(self, on_use: Callable[[Tensor], None]) -> None:
-        super().__init__()
-        self._on_use = on_use
+def watched_class(on_use: Callable[[], None]) -> type[Tensor]:
+    """Its tensors report any use of them by a thread other than this one."""
+    owner = threading.get_ident()
 
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        for tensor in (each for each in leaves([args, kwargs]) if isinstance(each, Tensor)):
-            self._on_use(tensor)
-        return func(*args, **(kwargs or {}))
+    class Watched(Tensor):
+        @classmethod
+        def __torch_function__(cls, func: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+            if threading.get_ident() != owner:
+                on_use()
+            with torch._C.DisableTorchFunctionSubclass():
+                return func(*args, **(kwargs or {}))
 
-
-def watched(on_use: Callable[[Tensor], None]) -> dict[tuple[type, str], Callable[..., Any]]:
-    """Listeners to intercept with. They report each tensor that such work gives to torch."""
-
-    def run(work: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-        with _Watcher(on_use):
-            return work(*args, **kwargs)
-
-    def start(original: Callable[..., None], thread: Any) -> None:
-        thread.run = partial(run, thread.run)
-        original(thread)
-
-    def submit(original: Callable[..., Any], pool: object, /, *args: Any, **kwargs: Any) -> Any:
-        return original(pool, run, *args, **kwargs)
-
-    return {(Thread, "start"): start, (ThreadPoolExecutor, "submit"): submit}
+    return Watched

@@ -25,10 +25,11 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing import devices, sizes, threads
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
-from graphtide.pyg.tracing.counts import Branch, Count, Int, Uses, asking_site, counts_in, plain
+from graphtide.pyg.tracing.counts import Branch, Count, Pieces, Uses, asking_site, counts_in, plain
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, intercepted
 from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
+from graphtide.pyg.tracing.shadows import SHADOWS
 from graphtide.pyg.tracing.sizes import Sizes
 from graphtide.pyg.tracing.symbols import (
     Call,
@@ -64,7 +65,7 @@ _READ = (
     "its Python code takes the size of the graph as a number, as range, math and NumPy do, in {}. "
     "Use a size only to shape tensors, or only if self.training"
 )
-_ELSEWHERE = "it computes in another thread, which cannot be followed; keep to the caller's"
+ELSEWHERE = "it computes in another thread, which cannot be followed; keep to the caller's"
 _NARROW = "it counts in integers that a vertex with many edges would overflow; count in floats"
 _FROZEN = (
     "dropout is random even in eval mode, since to_hetero fixed its flag when it traced the model. "
@@ -100,7 +101,8 @@ class Tracer(TorchFunctionMode):
 
     Among types that are equally large, tables go to those in `order` in turn, if it is given.
     `dtype` is that of the weights as they were trained. The model is made to take the other side of
-    the `flipped` branches, and may be told that it `is_on_a_gpu`.
+    the `flipped` branches, and may be told that it `is_on_a_gpu`. To see other threads, it
+    `watches_threads` by giving tensors another class, which a model could notice.
     """
 
     def __init__(
@@ -111,10 +113,12 @@ class Tracer(TorchFunctionMode):
         dtype: torch.dtype,
         flipped: Collection[Branch] = (),
         is_on_a_gpu: bool = False,
+        watches_threads: bool = False,
     ) -> None:
         super().__init__()
         self.sizes = Sizes(Uses(counts.values(), flipped), self._symbol_of)
         self.has_asked_for_device, self._is_on_a_gpu = False, is_on_a_gpu
+        self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
         self._dtype = torch.promote_types(dtype, torch.float32)
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
@@ -138,6 +142,8 @@ class Tracer(TorchFunctionMode):
 
     def mark(self, tensor: Tensor, symbol: Symbol, **more: Any) -> None:
         self._notes[tensor] = Note(symbol, version=_version(tensor), **more)
+        if self._watched and type(tensor) is Tensor and _is_of_graph(symbol):
+            tensor.__class__ = self._watched
         if isinstance(symbol, Ids) and symbol.name == "x":  # the example's is marked first
             self._integer_widths.setdefault(symbol.type, tensor.shape[1:].numel())
         if _is_of_rows(symbol) and tensor.layout == torch.strided:
@@ -175,6 +181,9 @@ class Tracer(TorchFunctionMode):
                 f"cannot export {self.place}: it raised {error!r}. Give export an example= with "
                 "which the model can be called, and name any other method to call with method="
             ) from error
+        finally:
+            for tensor in (each for each in self._notes if type(each) is self._watched):
+                tensor.__class__ = Tensor
         if self._revealed:
             raise self._revealed
         if readers := sorted({site.code.co_name for site in self.sizes.uses.reads}):
@@ -211,10 +220,12 @@ class Tracer(TorchFunctionMode):
         functions |= {torch.cuda.is_available: by_name, maybe_num_nodes: self._number_of_vertices}
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
-        methods |= devices.AUTOCAST | threads.watched(self._refuse_in_another_thread)
-        return intercepted(self._model, functions, methods, {"int": Int})
+        methods |= devices.AUTOCAST
+        return intercepted(self._model, functions, methods, SHADOWS)
 
     def _length(self, function: Function, sized: Any) -> Any:
+        if isinstance(sized, Pieces) and not self._is_inside:
+            return Count(function(sized), self.sizes.uses)
         is_followed = isinstance(sized, Tensor) and not self._is_inside and sized.dim()
         return sized.size(0) if is_followed else function(sized)
 
@@ -230,9 +241,8 @@ class Tracer(TorchFunctionMode):
         """The copy's dtype is not the model's."""
         return function(self._dtype if dtype == torch.float64 else dtype)
 
-    def _refuse_in_another_thread(self, tensor: Tensor) -> None:
-        if (symbol := self._symbol_of(tensor)) and _is_of_graph(symbol):
-            self._revealed = self.refusal(Refused(_ELSEWHERE))
+    def _refuse_another_thread(self) -> None:
+        self._revealed = self.refusal(Refused(ELSEWHERE))
 
     def _follow(self, handler: Any, function: Function, /, *args: Any, **kwargs: Any) -> Any:
         if self._is_inside:
@@ -243,21 +253,30 @@ class Tracer(TorchFunctionMode):
                 self.has_asked_for_device = True
                 if self._is_on_a_gpu:
                     return devices.ON_A_GPU[name]
-            if name in ("repr", "format") and self.note_of(args[0]):  # or it could be read back
-                return "tensor(...)"
             step = self.sizes.before(name, args, kwargs)
+            if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
+                return "tensor(...)"  # or it could be read back
             if name in sizes.ASKING and counts_in(step.shapes):
                 return self.sizes.answer(name, *args, **kwargs)
-            given = mapped(plain((args, kwargs)), devices.on_the_cpu)
-            with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
-                result = self._follow_rows(function, handler, *given)
-            if step.is_of_constants and name in _REVEALING:
-                self.sizes.uses.note_a_read()
-            for tensor, reason in self.sizes.after(step, result, handler is not HANDLERS.get(name)):
-                self._refuse(tensor, reason)
-            return result
+            return self._follow_sizes(step, function, handler)
         finally:
             self._is_inside = False
+
+    def _follow_sizes(self, step: sizes.Step, function: Function, handler: Any) -> Any:
+        name, given = step.name, mapped(plain((step.args, step.kwargs)), devices.on_the_cpu)
+        try:
+            with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
+                result = self._follow_rows(function, handler, *given)
+        except IndexError:  # which the model may catch, and a larger graph would not raise
+            if counts_in(step.shapes):
+                self.sizes.uses.note_a_read()
+            raise
+        are_numbers = not any(isinstance(each, Tensor | None) for each in leaves(result))
+        if step.is_of_constants and are_numbers and not _is_harmless(name):
+            self.sizes.uses.note_a_read()
+        for tensor, reason in self.sizes.after(step, result, handler is not HANDLERS.get(name)):
+            self._refuse(tensor, reason)
+        return self.sizes.split(step, result)
 
     def _follow_rows(self, function: Function, handler: Any, args: Any, kwargs: Any) -> Any:
         self._has_rounded, name = False, _name(function)
@@ -425,7 +444,7 @@ class Tracer(TorchFunctionMode):
         Integers may leave if no write changes them, if PyG sizes a result by them, or as a `Count`.
         """
         is_own = asking_site() is not None
-        if name not in _REVEALING and (not is_own or name in _HARMLESS or name.startswith("is_")):
+        if _is_harmless(name) or not (is_own or name in _REVEALING):
             return result
         are_integers = bool(args) and isinstance(args[0], Tensor) and args[0].dtype == torch.int64
         if are_integers and not any(map(_is_of_graph, symbols)):
@@ -512,6 +531,11 @@ def _name(function: Any) -> str:
     is_property = function.__name__ == "__get__"
     name: str = function.__self__.__name__ if is_property else function.__name__
     return name.strip("_")
+
+
+def _is_harmless(name: str) -> bool:
+    """Whether what this function tells Python is the same for every graph."""
+    return name not in _REVEALING and (name in _HARMLESS or name.startswith("is_"))
 
 
 def _is_float(result: object) -> bool:
