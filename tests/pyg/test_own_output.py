@@ -116,6 +116,14 @@ def test_a_hook_on_the_result_of_to_hetero_is_served():
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
 
 
+def test_an_optional_size_is_not_given_the_method_of_that_name():
+    data = HeteroData(user={"x": torch.randn(9, WIDTH)})
+    data["user", "follows", "user"].edge_index = torch.randint(9, (2, 30))
+    model = nn.HeteroConv({data.edge_types[0]: nn.SAGEConv(WIDTH, WIDTH)})
+    own = model(data.x_dict, data.edge_index_dict)["user"].detach()
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
 def by_hand(m, x, edge_index):
     h, (src, dst) = m.conv(x, edge_index), edge_index
     return nn.MedianAggregation()(h[src] - h[dst], dst, dim_size=len(h))

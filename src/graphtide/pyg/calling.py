@@ -241,7 +241,7 @@ class Method:
         for each in (name, *(x for x in _ALIASES.get(name, ()) if x not in self.names)):
             if each in (store := data if isinstance(data, Data) else data._global_store):
                 return store[each]
-            if isinstance(data, HeteroData) and (by_type := data.collect(each, allow_empty=True)):
+            if isinstance(data, HeteroData) and (by_type := _collected(data, each)):
                 is_single = "label" in parameter and name == parameter and len(by_type) == 1
                 return next(iter(by_type.values())) if is_single else by_type
         return None
@@ -306,6 +306,12 @@ class Invocation(NamedTuple):
             return result if self.output is None else result[self.output]
         except (LookupError, TypeError) as error:
             raise InvalidInput(f"the model's result has no output={self.output!r}") from error
+
+
+def _collected(data: HeteroData, name: str) -> dict[Any, Any]:
+    """By type. PyG also collects its stores' methods, such as `size`."""
+    found = data.collect(name, allow_empty=True)
+    return {type: each for type, each in found.items() if not inspect.ismethod(each)}
 
 
 def _wrapped_by(function: Any) -> Any:
