@@ -5,10 +5,19 @@ import mmap
 import os
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from graphtide.node.logserver.output import Complaints, Trouble, lines, one_line_pipe
+from graphtide.node.logserver import output
+from graphtide.node.logserver.output import (
+    MAX_CALLER_LINES,
+    Complaints,
+    Trouble,
+    lines,
+    one_line_pipe,
+    without_floods,
+)
 
 LISTENING = b"[7] [INF] Listening for client connections on 127.0.0.1:7400\n"
 DAMAGE = b"[7] [WRN] RAFT [Xy12 - S-R3F-abc] Snapshot corrupt, too short\n"
@@ -51,3 +60,31 @@ def test_the_same_words_are_not_believed_when_they_are_quoted(quoting, width):
         assert not troubles(LISTENING, quoting.ljust(width) + b"\n" + words)
     forged = quoting.ljust(width) + b"\n" + NO_ROOM
     assert troubles(LISTENING, forged) == [Trouble.RUMOUR_OF_FULL_DISK]
+
+
+def test_a_flood_of_lines_about_callers_is_cut_short_and_hides_no_trouble(monkeypatch):
+    async def printed():
+        for line in [*[QUOTING[0] + b"no space left on device"] * 5000, NO_ROOM]:
+            yield line
+
+    async def read():
+        return [line async for line in without_floods(printed())]
+
+    monkeypatch.setattr(output, "time", SimpleNamespace(monotonic=lambda: 7.0))
+    assert asyncio.run(read())[MAX_CALLER_LINES:] == [NO_ROOM]
+
+
+def test_a_burst_of_lines_takes_no_turn_of_the_loop_for_each(monkeypatch):
+    async def turns():
+        taken = []
+        async for _ in lines(read_end):
+            asyncio.get_running_loop().call_soon(taken.append, "a turn")
+        return len(taken)
+
+    monkeypatch.setattr(output, "time", SimpleNamespace(monotonic=lambda: 7.0))
+    read_end, write_end = os.pipe2(os.O_DIRECT)
+    for line in QUOTING:
+        os.write(write_end, line)
+    os.close(write_end)
+    assert asyncio.run(turns()) == 0
+    os.close(read_end)

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import socket
 import time
 from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
 
+import psutil
 import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
@@ -16,7 +19,7 @@ from graphtide.node.proxy.parties import ANSWER_BYTES_PER_S
 from graphtide.protocol.access import Address
 from graphtide.protocol.tokens import Role, narrow
 from tests.log.helpers import SCHEMA, found_cluster, read_labels, record
-from tests.log.rig import LogCluster
+from tests.log.rig import NODES, LogCluster
 from tests.node.proxy import intruders
 from tests.node.proxy.intruders import MARK, overhear
 
@@ -131,3 +134,16 @@ def test_a_reader_cannot_have_large_records_sent_without_a_rest(cluster: LogClus
         return time.monotonic() - began_s
 
     assert asyncio.run(read()) > 0.9 * (reads - 1) * size_bytes / ANSWER_BYTES_PER_S
+
+
+@pytest.mark.xfail(reason="journal/bug-strangers_exhaust_the_log_servers.md")
+def test_strangers_cannot_take_all_of_a_servers_descriptors(tmp_path: Path) -> None:
+    with LogCluster(tmp_path, sequencers=False) as cluster, contextlib.ExitStack() as strangers:
+        [server] = psutil.Process(cluster.processes[NODES[0], "logserver"].pid).children()
+        limit, address = server.num_fds() + 100, addresses(cluster, SERVER_OFFSET)[0]
+        server.rlimit(psutil.RLIMIT_NOFILE, (limit, limit))
+        for _ in range(200):
+            strangers.enter_context(socket.create_connection(address, 60))
+        for _ in range(20):
+            time.sleep(0.05)
+            assert server.num_fds() < limit

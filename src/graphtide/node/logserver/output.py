@@ -7,23 +7,36 @@ reader asks for more, the server can print one line after the last that was read
 
 A *line* is all that the server printed at once. It may quote a caller, line breaks and all, but no
 caller can begin one. So only its beginning says who is speaking.
+
+Any stranger can have a line printed, and keeps a descriptor of the server's until that is read. So
+such lines must be read faster than they can be caused, or the server's own would wait behind them.
 """
 
 import asyncio
 import fcntl
+import logging
 import mmap
 import os
 import re
+import select
+import time
 from collections.abc import AsyncIterator
 from enum import Enum, auto
 from pathlib import Path
 
+MAX_CALLER_LINES = 100  # in a second
+
+_TURN_S = 0.01
+_NEXT_PIECE_MS = 1
+_ABOUT_CALLER = re.compile(rb"\[\d+\] \[\w+\] \S+ - [cr]id:\d+ ")
 _WARNING = re.compile(rb"\[\d+\] \[(?:WRN|ERR|FTL)\] +(.*)", re.DOTALL)
 _LISTENING = re.compile(rb"\[\d+\] \[INF\] Listening for ")
 _FROM_RAFT = re.compile(rb"RAFT \[|Filestore \[(S-|_meta_)|Error creating (raft|filestore)")
 _FROM_STORAGE = re.compile(rb"Filestore \[")
 _DAMAGE = re.compile(rb"corrupt|checksum|Error unmarshal|will reset", re.IGNORECASE)
 _NO_ROOM = re.compile(rb"no space left on device|disk quota exceeded")
+
+logger = logging.getLogger(__name__)
 
 
 class Trouble(Enum):
@@ -66,17 +79,39 @@ def one_line_pipe() -> tuple[int, int]:
 
 async def lines(read_end: int) -> AsyncIterator[bytes]:
     """Until the writer ends. Unlike asyncio's streams, this reads nothing ahead."""
-    loop, line = asyncio.get_running_loop(), b""
+    pipe, line, turn_ends_s = select.poll(), b"", 0.0
+    pipe.register(read_end, select.POLLIN)
     while True:
-        readable = asyncio.Event()
-        loop.add_reader(read_end, readable.set)
-        try:
-            await readable.wait()
-        finally:
-            loop.remove_reader(read_end)
+        # In a burst the next piece is a moment away, and a turn of the loop for each is too slow.
+        if time.monotonic() > turn_ends_s or not pipe.poll(_NEXT_PIECE_MS):
+            await _until_readable(read_end)
+            turn_ends_s = time.monotonic() + _TURN_S
         if not (piece := os.read(read_end, mmap.PAGESIZE)):
             return
         line += piece
         if len(piece) < mmap.PAGESIZE:  # a longer write comes in several
             yield line.removesuffix(b"\n")
             line = b""
+
+
+async def without_floods(printed: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    """Of the lines about connections, only the first few of each second."""
+    count, second_ends_s = 0, 0.0
+    async for line in printed:
+        if time.monotonic() > second_ends_s:
+            if count > MAX_CALLER_LINES:
+                logger.warning("left out %d lines about connections", count - MAX_CALLER_LINES)
+            count, second_ends_s = 0, time.monotonic() + 1
+        is_about_caller = bool(_ABOUT_CALLER.match(line))
+        count += is_about_caller
+        if count <= MAX_CALLER_LINES or not is_about_caller:
+            yield line
+
+
+async def _until_readable(descriptor: int) -> None:
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(descriptor, readable.set)
+    try:
+        await readable.wait()
+    finally:
+        loop.remove_reader(descriptor)

@@ -44,7 +44,13 @@ from graphtide.node.linux import bound_to_this_process
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver.elections import Steering
 from graphtide.node.logserver.gate import Gatekeeper
-from graphtide.node.logserver.output import Complaints, Trouble, lines, one_line_pipe
+from graphtide.node.logserver.output import (
+    Complaints,
+    Trouble,
+    lines,
+    one_line_pipe,
+    without_floods,
+)
 from graphtide.node.logserver.presence import SILENCE_S, Neighbours
 from graphtide.node.logserver.votes import VoteRelay
 from graphtide.node.startup import read_config
@@ -293,7 +299,7 @@ class LogServer:
 
     async def _relay_output(self, server: asyncio.subprocess.Process, output: int) -> None:
         complaints = Complaints(self._disk.folder)
-        async for line in lines(output):
+        async for line in without_floods(lines(output)):
             logger.info("%s", line.decode(errors="replace").rstrip())
             match complaints.trouble_in(line):
                 case Trouble.FULL_DISK:

@@ -1,0 +1,21 @@
+# Failed logins, with no token, stopped the log
+
+**How it showed.** For a minute, one loop sent wrong logins to each log server's own port, and another opened connections to its route port. Each
+server reached its limit of 20,000 descriptors and grew by 1.5 GB, one was restarted, and writes timed out for most of that minute.
+The same flood at the proxies' ports held no write for more than 0.7 s.
+
+**Found by.** A tester of the tokens.
+
+**Cause.** The server prints a line for each such caller, and keeps its descriptor until that is done. Its output is a pipe of one page, for each of which
+the node took a turn of its event loop, and it logged every line. Callers came faster than that, and the server's own lines waited behind theirs.
+
+**Fix.** During a burst the node reads on for 10 ms at a time, still in lockstep. It looks at only 100 lines about connections in a second, and says how many it left out.
+Under the same flood no write failed, and the slowest took 1.6 s.
+
+**Test.** The last two of `tests/node/logserver/test_output.py`.
+
+**Cost.** The node's loop may be held for 10 ms at a time while its server prints.
+
+**Still open.** A server keeps each silent stranger for 2 s, and nothing bounds their number. So 10,000 new connections a second can still use up 20,000 descriptors.
+Its `max_connections` does not tell nodes from strangers, or count routes. A listener of ours in front would copy all of the log's traffic through Python.
+Only nodes need those two ports. `test_strangers_cannot_take_all_of_a_servers_descriptors` is expected to fail.
