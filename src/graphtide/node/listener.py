@@ -21,12 +21,15 @@ from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Literal, Self
 
+from graphtide.node.stalls import Stalls
 from graphtide.protocol.tls import as_server
 
 MAX_CLIENTS = 4096  # or half of the descriptors that the process may have
 MAX_STRANGERS = 1024  # or a sixteenth of them, since each may take two and a worker has three ports
 AUTHENTICATE_WITHIN_S = 5.0
 BACKLOG = 4096
+# Clients that have stopped reading, at the ports whose answers are far larger than their requests.
+MAX_STALLED = {"http": 32, "relay": 8}
 
 _WANTED_DESCRIPTORS = 1 << 16
 _SWEEP_S = 0.5
@@ -105,6 +108,7 @@ class Listener:
         self._events.register(listening, select.EPOLLIN)
         self._silent: dict[int, Caller] = {}  # by descriptor
         self._counts = CONNECTIONS[port]
+        self._stalls = Stalls(MAX_STALLED[port]) if port in MAX_STALLED else None
         self._clients: set[Caller] = set()
         # Oldest first, each with its socket, or once it has spoken a duplicate. Shutting that down
         # ends the connection, whether a thread, a TLS handshake or a transport has the original.
@@ -136,6 +140,7 @@ class Listener:
         def sweep() -> None:
             self._sweep = loop.call_later(_SWEEP_S, sweep)
             self._drop_overdue()
+            self._drop_stalled()
             loop.add_reader(self._events.fileno(), take_turn)
 
         sweep()
@@ -276,6 +281,13 @@ class Listener:
         with _lock:
             while (oldest := next(iter(self._strangers), None)) and oldest.deadline_s <= now_s:
                 self._drop(oldest)
+
+    def _drop_stalled(self) -> None:
+        """Their transports then fail, let go of what is unsent, and release them."""
+        if self._stalls:
+            for connection in self._stalls.surplus(each.socket for each in self._clients):
+                with contextlib.suppress(OSError):  # its peer has reset it
+                    connection.shutdown(socket.SHUT_RDWR)
 
     def _drop(self, caller: Caller) -> None:
         self._counts.dropped_strangers += 1
