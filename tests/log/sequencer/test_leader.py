@@ -306,6 +306,14 @@ def test_a_stored_batch_gets_one_position_however_many_identities_claim_it():
     assert verdicts(step(successor, 0)) == [Verdict.MISSING]
 
 
+def test_a_slot_that_holds_no_batch_gets_no_position():
+    leader, location = new_leader([]), Location(0, 1, 1, 100)
+    leader.note_stored(location, 0, [1, 0])
+    claims = [Claim(slot, Identity("w", slot)) for slot in (2, 1, 2**63 - 1)]
+    leader.receive("r", Commit(location, claims, 0), 0)
+    assert verdicts(step(leader, 0)) == [Verdict.MISSING, Verdict.DONE, Verdict.MISSING]
+
+
 def commit_as(leader, offset, writers):
     location = Location(0, offset, 1, 100)
     leader.note_stored(location, 0)

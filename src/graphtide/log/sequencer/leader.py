@@ -22,6 +22,7 @@ from graphtide.dataflow.ports import ROUTINE_STRIPES
 from graphtide.log.flow_control import FEW_WRITERS, Census, Crowd
 from graphtide.log.messages import (
     HEARTBEAT_S,
+    MAX_BATCHES_PER_RECORD,
     Answer,
     Claim,
     Commit,
@@ -57,6 +58,7 @@ MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a r
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
 _STREAM_PAUSE_S = 0.04
+_NO_ADDITIONS = (0,) * MAX_BATCHES_PER_RECORD
 
 
 class Proposal(NamedTuple):
@@ -189,7 +191,9 @@ class Leader:
         self._proposed_additions = 0
         admission.inherit(state.position, state.backlog_bytes, state.room, now_s)
 
-    def note_stored(self, location: Location, now_s: float, additions: Sequence[int] = ()) -> None:
+    def note_stored(
+        self, location: Location, now_s: float, additions: Sequence[int] = _NO_ADDITIONS
+    ) -> None:
         """A shard's leader has announced a record, whose batches have so many additions."""
         self._shards[location.shard].add(location, now_s, additions)
         self._stored_bytes += location.size_bytes
@@ -351,9 +355,9 @@ class Leader:
 
     def _commit(self, commit: Commit, draft: _Draft) -> list[Outcome]:
         outcomes, slots = [], list[int]()
-        additions_by_slot = dict(enumerate(self._additions_in(commit.location)))
+        unclaimed = dict(enumerate(self._additions_in(commit.location)))  # additions, by slot
         for claim in commit.claims:
-            identity, additions = claim.identity, additions_by_slot.get(claim.slot, 0)
+            identity, additions = claim.identity, unclaimed.get(claim.slot, 0)
             if outcome := self._recall(identity, draft):
                 outcomes.append(outcome)
             elif self._may_predate_a_refusal(claim):
@@ -364,9 +368,9 @@ class Leader:
                 outcomes.append(Outcome(Verdict.NO_ROOM))
             elif not draft.is_open or draft.additions + additions > draft.room:
                 outcomes.append(Outcome(Verdict.WAIT))
-            elif claim.slot not in slots and (slots or self._take(commit.location)):
+            elif claim.slot in unclaimed and (slots or self._take(commit.location)):
                 slots.append(claim.slot)
-                draft.additions += additions
+                draft.additions += unclaimed.pop(claim.slot)
                 self._note_name(identity.writer, draft)
                 outcomes.append(Outcome(Verdict.DONE, draft.place(identity)))
             else:
