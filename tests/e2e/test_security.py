@@ -2,21 +2,31 @@
 
 import contextlib
 import ipaddress
+import itertools
+import random
 import socket
+import struct
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import pytest
 
 import graphtide
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.options import Options
-from graphtide.protocol import tls
+from graphtide.gateway.messages import ARROW
+from graphtide.protocol import reads, tls
 from graphtide.protocol.certificates import new_admin_token
-from graphtide.protocol.tokens import password
+from graphtide.protocol.formats import PEER_FORMAT
+from graphtide.protocol.tokens import Role, password
+from graphtide.snapshots.stores import wire
+from graphtide.snapshots.stores.blobs import Blob
 from tests.cluster.test_commands import DST, SRC, Expected, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, listening, processes_naming
 from tests.gateway.curl import Curl
+from tests.node.proxy import intruders
 
 
 @pytest.fixture(scope="module")
@@ -72,6 +82,72 @@ def test_every_port_is_on_loopback_and_speaks_only_tls(folder: Path) -> None:
     for address in addresses:
         assert ipaddress.ip_address(address[0]).is_loopback
         assert eventually(lambda: shakes_hands(address))  # noqa: B023
+
+
+def openings(shown: str, role: Role) -> list[bytes]:
+    """How each of the protocols begins, for the holder of a token."""
+    put = msgspec.msgpack.encode(wire.Request(shown, "put", Blob(0, 0, 99, 1, 0)))
+    return [
+        intruders.login(shown, role),
+        struct.pack("<HH", len(put), PEER_FORMAT) + put,
+        *(reads.encode_greeting(shown, 0, each) for each in (0, 1, reads.ANY_PARTITION)),
+        f"POST /v1/write HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {shown}\r\n"
+        f"Content-Type: {ARROW}\r\nContent-Length: 8\r\n\r\n".encode(),
+    ]
+
+
+def say(family: int, address: object, words: bytes, shown: str = "") -> bytes:
+    """In TLS if a token is given. Returns the start of any prompt answer."""
+    with socket.socket(family) as plain, contextlib.suppress(OSError):
+        plain.settimeout(30)
+        plain.connect(address)
+        with tls.as_client(plain, shown) as connection:
+            connection.sendall(words)
+            connection.settimeout(0.1)
+            return connection.recv(1 << 16)
+    return b""
+
+
+def test_no_port_socket_or_datagram_lets_a_guest_or_a_stranger_do_harm(folder: Path) -> None:
+    def rows() -> tuple[list, list]:
+        with graphtide.connect(folder) as client:
+            found = client.read(SRC, at_least=client.add_edges([], [], timeout=60), timeout=60)
+        return found.embeddings.tolist(), [node.pids for node in local.status(folder).nodes]
+
+    before, tails = rows(), [bytes(99), b"\xff" * 99, random.Random(0).randbytes(60_000)]
+    guests = {role: token(folder, role.label) for role in (Role.READ, Role.WRITE)}
+    attacks = [(tail, "") for tail in tails] + [(tail, guests[Role.READ]) for tail in tails]
+    for (role, shown), tail in itertools.product(guests.items(), tails):
+        attacks += [(opening + tail, shown) for opening in openings(shown, role)]
+    sockets = [each for one in processes_naming(folder) for each in one.net_connections("all")]
+    local_names = {each.laddr for each in sockets if str(each.laddr).startswith("@graphtide")}
+    datagram_ports = [each.laddr for each in sockets if each.type == socket.SOCK_DGRAM]
+    assert len(local_names) == 2 and len(datagram_ports) >= 3 + 2
+    with ThreadPoolExecutor(16) as pool, socket.socket(type=socket.SOCK_DGRAM) as sender:
+        calls = [(address, *attack) for address in listening(folder) for attack in attacks]
+        answers = pool.map(lambda call: say(socket.AF_INET, *call), calls)
+        for words in [b"", *(words for words, _ in attacks)]:
+            for address in datagram_ports:
+                sender.sendto(words, address)
+            for name in local_names:
+                say(socket.AF_UNIX, f"\0{name[1:]}", words)
+    assert any(list(answers))
+    assert rows() == before
+
+
+def test_a_store_takes_no_weaker_token_than_the_admins(folder: Path) -> None:
+    stores = [
+        each.laddr
+        for process in processes_naming(folder)
+        if "graphtide.node.store" in process.cmdline()
+        for each in process.net_connections()
+        if each.status == "LISTEN"
+    ]
+    assert stores
+    for address, role in itertools.product(stores, ["read", "write"]):
+        request = wire.Request(token(folder, role), "has", Blob(0, 0, 99, 1, 0))
+        with pytest.raises(wire.Refusal, match="the token is wrong"):
+            wire.ask(address, request, 60)
 
 
 def test_the_gateway_speaks_no_older_tls_than_the_other_ports(folder: Path) -> None:

@@ -13,7 +13,14 @@ from collections.abc import Iterator
 
 import msgspec
 
-from graphtide.log.messages import WRITERS_SUBJECT, Enquiry, encode_request
+from graphtide.log.messages import (
+    NODES_SUBJECT,
+    WRITERS_SUBJECT,
+    Enquiry,
+    Forget,
+    MoveBookmark,
+    encode_request,
+)
 from graphtide.log.nats.connection import USERS, Log
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import REGISTRY, SHARDS
@@ -50,6 +57,7 @@ LOGIN_FIELDS = [
     *("echo", "verbose", "pedantic", "tls_required", "nkey", "jwt", "sig", "auth_token", "user"),
     *("pass", "name", "lang", "version", "protocol", "account", "new_account", "headers"),
     *("no_responders", "import", "export", "remote_account", "proxy_sig"),
+    *("cluster", "cluster_dynamic", "gateway", "lnoc", "lnocu"),
 ]
 LOGIN_VALUES = [f"%[1]s {MARK}", FORGED_LINE, "GRAPHTIDE", True, -1, {"allow": [">"]}]
 
@@ -70,6 +78,7 @@ BAD_BODIES = [
     json.dumps({"multi_last": [f"{REGISTRY.name}.{MARK}\n"]}).encode(),
     json.dumps({"seq": 1, "batch": -1, "next_by_subj": f"{REGISTRY.name}.{MARK}"}).encode(),
 ]
+NODES_REQUESTS = [Forget(MARK, erase=True), MoveBookmark(MARK, b"", b"x", is_import=True)]
 BAD_COMMANDS = [
     f"SUB > 1\r\nSUB _INBOX.> 2\r\nSUB $SYS.> 3\r\nSUB stored.registry.> {MARK} 4\r\n",
     "".join(f"SUB stored.registry.> {number}\r\n" for number in range(100)),
@@ -117,6 +126,8 @@ def attacks(token: str, role: Role | None) -> Iterator[bytes]:
         yield opening + message(subject, body)
     for subject, body in LAWFUL.items():
         yield opening + message(subject, body, reply=f"{REGISTRY.name}.description")
+    for subject, request in itertools.product([WRITERS_SUBJECT, NODES_SUBJECT], NODES_REQUESTS):
+        yield opening + message(subject, encode_request(request))
     for commands in BAD_COMMANDS:
         yield opening + commands.encode()
 
