@@ -39,7 +39,8 @@ critical write error on every replica, as in 2. It needs no disguise.
 
 **4. A client's name is used as a format string in the log.** Connect with `"name": "%[1]s"`, and publish with a
 `Nats-Trace-Dest` that is not a valid subject and holds bare `\n`. The complaint prints that value unquoted, so the client
-writes whole lines of its own. *Expected:* the name is an argument, and never part of the format.
+writes whole lines of its own. With `%999999[1]s` many times over, 4 KB makes the server print 300 MB for each complaint.
+*Expected:* the name is an argument, and never part of the format.
 
 ## What we did about them
 
@@ -57,7 +58,7 @@ from the heartbeats. Nodes and other admins would pay for it in vain, so they ar
 
 With [someone else's servers](../docs/deployment.md#an-existing-nats-cluster) a guest has only their address. It may log in there, to an account that
 imports and exports nothing, in which it can send nothing, and hears where the proxies are. So flaw 4 still
-reaches those servers' output, which Graphtide does not read.
+reaches those servers' output, which Graphtide does not read, and [can fill their memory](bug-readers_name_fills_a_foreign_server.md).
 
 **Floods.** We gave the three proxies five floods of 8 s each, with TLS and without, on five cores that the whole cluster shared: reads of a
 7 MB record, commands that do nothing, connections, half-sent messages, and enquiries. An honest writer's slowest

@@ -22,6 +22,7 @@ from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Overloaded
 from graphtide.protocol.tokens import Role, narrow
+from tests.cluster.waiting import eventually
 from tests.log.helpers import SCHEMA, all_copies_current, found_cluster, read_labels, record
 from tests.log.rig import TOKEN, free_ports
 from tests.node.proxy import intruders
@@ -159,3 +160,15 @@ def test_guests_reach_only_the_proxies_and_follow_them(foreign: Foreign) -> None
     for number in range(3):
         foreign.start_server(number)
     asyncio.run(attack())
+
+
+@pytest.mark.xfail(reason="journal/bug-readers_name_fills_a_foreign_server.md", strict=True)
+def test_a_reader_cannot_make_a_server_print_far_more_than_it_sent(
+    foreign: Foreign, tmp_path: Path
+) -> None:
+    foreign.start_server(0)
+    output = tmp_path / "theirs-0.log"
+    eventually(lambda: "Listening for client connections" in output.read_text())
+    attack = intruders.login(TOKEN, Role.READ, name="%999999[1]s" * 8) + intruders.message("x", b"")
+    intruders.send(address_of(foreign.urls[0]), attack)
+    assert output.stat().st_size < 4_000_000
