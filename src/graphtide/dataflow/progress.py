@@ -8,6 +8,7 @@ from collections.abc import Generator
 from typing import NamedTuple
 
 from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.exchange.intake import Shares
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.exchange.tables import announcement, by_worker, scatter
@@ -27,6 +28,8 @@ class Standing(NamedTuple):
     split_version: int  # of the newest split list that it knows
     split_edits: int  # of the one that it has routed by
     must_gather: bool  # the edges of vertices that are leaving that list
+    intake_bytes: int  # these two are its `Intake`, for the next window
+    intake_additions: int
 
 
 class Plan(NamedTuple):
@@ -41,36 +44,42 @@ class Plan(NamedTuple):
     split_versions: list[int]  # by worker
     routes_again: bool  # as some worker has yet to follow an edit of the split list
     gathers: bool  # only while all graphs are at one position
+    intakes: list[list[int]]  # each field, by worker
+    is_cut_short: bool  # by a worker's intake, so there is more to do at once
 
 
 def agree(
-    grid: Grid, feed: Feed, router: Router, standing: Standing, *, is_compared: bool
+    grid: Grid, feed: Feed, router: Router, shares: Shares, standing: Standing, *, is_compared: bool
 ) -> Generator[Round, None, Plan]:
     """Go as far as the worker that has the least of its share of the log."""
-    reach, is_behind, mark = _reach(feed, standing, is_compared=is_compared)
-    own = announcement(grid, reach, is_behind, *standing, *mark)
+    wanted, is_behind = _reach(feed, standing, is_compared=is_compared)
+    reach = router.limit(feed, wanted, shares)
+    mark = max((mark for mark in feed.marks() if mark.position <= reach), default=_NO_MARK)
+    own = announcement(grid, reach, is_behind, reach < wanted, *mark, *standing)
     announced, *routed = yield from scatter(grid, own, *router.route(feed, reach))
     router.hold(*routed)
-    reaches, behind, trusts, dense, dump_ids, versions, edits, must_gather, *marks = by_worker(
-        announced
-    )
+    reaches, behind, cut_short, *rest = by_worker(announced)
+    marks, standings = rest[: len(mark)], rest[len(mark) :]
+    trusts, dense, dump_ids, versions, edits, must_gather, *intakes = standings
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log
     return Plan(
         end,
         None if mark == _NO_MARK else mark,
-        is_behind=any(behind),
+        is_behind=any(behind) or any(cut_short),
         tops_up=(all(dense) or min(trusts) < Trust.EVERYTHING) and mark.position != end,
         dump_id=max(dump_ids),
         trusts=trusts,
         split_versions=versions,
         routes_again=min(edits) < max(versions) >> EDITS_SHIFT,
         gathers=any(must_gather) and min(trusts) == Trust.EVERYTHING,
+        intakes=intakes,
+        is_cut_short=any(cut_short),
     )
 
 
-def _reach(feed: Feed, standing: Standing, *, is_compared: bool) -> tuple[int, bool, Audit]:
-    """How far this worker would go, whether the log goes well beyond that, and the last mark.
+def _reach(feed: Feed, standing: Standing, *, is_compared: bool) -> tuple[int, bool]:
+    """How far this worker would go, and whether the log goes well beyond that.
 
     A window ends exactly at a mark, so that replicas can compare their digests. But what is cut off
     waits a whole window more, and a dense one takes long however little it takes in. So then, and
@@ -81,5 +90,4 @@ def _reach(feed: Feed, standing: Standing, *, is_compared: bool) -> tuple[int, b
     stops_at_all = is_compared and not is_costly
     stops = [mark.position for mark in marks if mark.stripes < ROUTINE_STRIPES or stops_at_all]
     reach = min([offer.position, *stops])
-    last = max((mark for mark in marks if mark.position <= reach), default=_NO_MARK)
-    return reach, offer.behind or reach < offer.position, last
+    return reach, offer.behind or reach < offer.position

@@ -57,7 +57,7 @@ class VertexCuts:
         return max(self._heard, self._applied, key=lambda it: it.version)
 
     def announce(self) -> tuple[int, int, bool]:
-        """The last fields of a `Standing`."""
+        """Its fields of a `Standing`."""
         graph = self._graph
         self._applied = graph.split_list._replace(is_gathered=False)
         self._announced = self.known

@@ -7,7 +7,7 @@ import numpy as np
 
 from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.ports import EmptyFeed, Feed
-from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore
 from graphtide.model.files import load_model, stand_in
@@ -38,7 +38,7 @@ def compile_kernels(model: Model | None = None) -> None:
     # A window that changes no row, for `mark_dirty`. The one before it may take two batches.
     batches += [_batch(Op.REMOVE_EDGE, ids[3:4], ids[4:5], model.schema)] * 2
     ids = batches[0].src
-    tuning = Tuning(hub_order=2, dense_fraction=100, most_direct=1)
+    tuning = Tuning(hub_order=2, dense_fraction=100, most_direct=1, budget=Budget(size_bytes=0))
     workers = [Worker(model, index, 2, None, tuning, pool=_EagerPool()) for index in range(2)]
     feeds: list[Feed] = [OneAtATime(batches), EmptyFeed()]
     run_together([worker.join(feed) for worker, feed in zip(workers, feeds, strict=True)])

@@ -18,12 +18,13 @@ from graphtide.dataflow.audit import StripeAudit
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.exchange.checksums import CheckedRouter
 from graphtide.dataflow.exchange.grid import MOST_DIRECT, Grid
+from graphtide.dataflow.exchange.intake import ANY_AMOUNT, Intake, Shares
 from graphtide.dataflow.exchange.rounds import Round, carrying
 from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.blanks import blank_outputs
 from graphtide.dataflow.operators.layer import build_layers
 from graphtide.dataflow.operators.scan import Inputs
-from graphtide.dataflow.ports import Audit, AuditReport, Feed
+from graphtide.dataflow.ports import Audit, AuditReport, EmptyFeed, Feed
 from graphtide.dataflow.progress import Plan, Standing, agree
 from graphtide.dataflow.recovery import Trust, introduce_to_newcomers, newcomers
 from graphtide.dataflow.repartition import Repartition
@@ -44,6 +45,23 @@ from graphtide.protocol.partition import UNKEYED, Partitioner
 _AUDITS_KEPT = 16
 
 
+class Budget(NamedTuple):
+    """What a worker has memory for in one window.
+
+    Vertices that come and go within a window all have numbers at once. So a replay, in which no
+    writer was held back, could take many more than the graph ever had.
+    """
+
+    size_bytes: int = ANY_AMOUNT  # as in `Intake`
+    numbers: int = ANY_AMOUNT  # of vertices, with those that it has
+    least_additions: int = 0
+
+    def intake(self, graph: Partition) -> Intake:
+        """Half of the numbers, since it is announced one window ahead."""
+        additions = max(self.least_additions, (self.numbers - len(graph.ids)) // 2)
+        return Intake(self.size_bytes, additions)
+
+
 class Tuning(NamedTuple):
     """Thresholds that change the cost of an answer, never its bits."""
 
@@ -54,6 +72,7 @@ class Tuning(NamedTuple):
     giant_length: int | None = None  # by default, according to the number of workers
     quiet_windows: int = QUIET_WINDOWS
     hash_key: int | None = None  # of hubs' lists; by default, a secret one
+    budget: Budget = Budget()  # to begin with
 
 
 def hub_order_for(model: Model) -> int:
@@ -115,6 +134,9 @@ class Worker:
         self.on_phase: Callable[[str], None] = lambda _: None  # told when a window's phase begins
         self.dump_id = 0  # set it on any worker, and after the next window all have it
         self.is_compared = True  # whether another replica has digests; any thread may set it
+        self.budget = tuning.budget  # likewise
+        self.is_cut_short = False  # whether the last window left some of the log for lack of memory
+        self._log_readers, self._shares = workers, Shares.of([[0] * workers] * 2, workers, index)
         self.reader = Reader(model, hub_order, Pool(), tuning.memo_bytes * pool.cores)
         # Audits and dumps take no lock that a client's read waits for.
         self._audit_reader = Reader(model, hub_order, pool, 0)
@@ -184,11 +206,12 @@ class Worker:
         if self.counters.failed_checks > self._failed_checks:
             self._trust, self._failed_checks = Trust.REFUTED, self.counters.failed_checks
         whole_at = self._repartition.whole_at if self._repartition else self.position
-        index = self.graph.index
-        told = yield from tell_all(
-            self.grid, self.position, whole_at, len(index), *index.multipliers
-        )
-        positions, wholes, *indexes = told
+        index, reads_log = self.graph.index, not isinstance(feed, EmptyFeed)
+        own = (self.position, whole_at, reads_log, *self.budget.intake(self.graph))
+        told = yield from tell_all(self.grid, *own, len(index), *index.multipliers)
+        positions, wholes, log_readers, sizes, additions, *indexes = told
+        self._log_readers = max(1, sum(log_readers))
+        self._shares = Shares.of([sizes, additions], self._log_readers, self.index)
         index.rekey(max(zip(*indexes, strict=True))[1:])  # a survivor's, whose index is not empty
         self._agreed_to, self._whole_at = min(positions), max(wholes)
         self._router = CheckedRouter(self.graph, positions, self.counters)
@@ -248,14 +271,19 @@ class Worker:
     def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
         self.on_phase("route")
         is_dense = self.layers[-1].hubs.is_dense
-        standing = Standing(self._trust, is_dense, self.dump_id, *self.vertex_cuts.announce())
+        cuts, intake = self.vertex_cuts.announce(), self.budget.intake(self.graph)
+        standing = Standing(self._trust, is_dense, self.dump_id, *cuts, *intake)
         audit, self._audit = self._audit, None
-        agreeing = agree(self.grid, feed, self._router, standing, is_compared=self.is_compared)
+        agreeing = agree(
+            self.grid, feed, self._router, self._shares, standing, is_compared=self.is_compared
+        )
         plan = yield from carrying(agreeing, *(audit.exchanges() if audit else ()))
         if audit:
             self.audits.append(audit.report)
             self._is_refuted = audit.report.has_findings and self._trust is not Trust.REFUTED
         self._trust, self.dump_id = self._trust.among(plan.trusts), plan.dump_id
+        self._shares = Shares.of(plan.intakes, self._log_readers, self.index)
+        self.is_cut_short = plan.is_cut_short
         return plan
 
     def _follow_split_list(self, feed: Feed, plan: Plan) -> Generator[Round, None, Plan]:

@@ -32,10 +32,10 @@ from graphtide.graph.records import (
     OP_SHIFT,
     TAG_MASK,
     VERTEX,
+    LastRemovals,
     attributes_of,
     featured_ids,
     ops_of,
-    outlast_removals,
 )
 from graphtide.graph.rows import Rows
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
@@ -52,6 +52,7 @@ HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one 
 MAX_VERTICES = 1 << (63 - NUMBER_SHIFT)  # mirrors included
 MAX_NEIGHBOURS = 100_000_000  # entries of one list
 MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
+RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
 
 _AHEAD = 16
 _RECORDS_AT_ONCE = 1 << 12
@@ -292,19 +293,31 @@ class Partition:
     def _apply(
         self, records: Int64s, features: Float32s, changes: Changes, is_symmetric: bool
     ) -> None:
+        """Work on a record takes many times its memory, so it is done a slice at a time."""
+        size = max(1, RECORDS_IN_A_SLICE * self.pool.cores // self.lists.arc_size)
+        removals = None
+        if any(self.pool.share(len(records), RECORDS_IN_A_SLICE, _remove_any_vertex, records)):
+            # Removing vertices first comes to the same, if what they would have undone is skipped.
+            places = np.flatnonzero(ops_of(records) == Op.REMOVE_VERTEX)
+            self._remove_vertices(records[places, VERTEX], changes, is_symmetric)
+            removals = LastRemovals(records, places)
+        for first in range(0, len(records), size):
+            some, rows = records[first : first + size], features
+            if len(features) and first + size < len(records):
+                rows, features = np.split(features, [self.widths.rows_for(featured_ids(some))])
+            if removals:
+                lasting = removals.are_outlasted_by(some, first)
+                are_set = lasting[ops_of(some) == Op.SET_FEATURES]
+                some, rows = some[lasting], self.widths.select(featured_ids(some), rows, are_set)
+            self._apply_slice(some, rows, changes)
+
+    def _apply_slice(self, records: Int64s, features: Float32s, changes: Changes) -> None:
+        """None of the records removes a vertex."""
         count = len(records)
         ends = np.empty(2 * count, np.int64)
         unknown, sets_features = np.empty(2 * count, np.bool_), np.empty(count, np.bool_)
         found = (self.index.table, records, ends, unknown, sets_features)
-        if any(self.pool.share(count, _RECORDS_AT_ONCE, _find_ends, *found)):
-            # Removing vertices first comes to the same, if what they would have undone is skipped.
-            ops = ops_of(records)
-            removals = np.flatnonzero(ops == Op.REMOVE_VERTEX)
-            self._remove_vertices(records[removals, VERTEX], changes, is_symmetric)
-            lasting = outlast_removals(records, ops <= Op.REMOVE_EDGE, removals)
-            features = self.widths.select(featured_ids(records), features, lasting[sets_features])
-            self._apply(records[lasting], features, changes, is_symmetric)
-            return
+        self.pool.share(count, _RECORDS_AT_ONCE, _find_ends, *found)
         if (missing := np.flatnonzero(unknown)).size:
             # A removal gives out no number. With number 0 it finds nothing to remove.
             ids = records[missing >> 1, missing & 1]
@@ -369,22 +382,28 @@ class Partition:
 
 
 @kernel
+def _remove_any_vertex(work: Work, records: Int64s) -> bool:
+    found = False
+    for some in claims(work):
+        for i in some:
+            found |= records[i, DETAIL] >> OP_SHIFT & OP_MASK == Op.REMOVE_VERTEX
+    return found
+
+
+@kernel
 def _find_ends(
     work: Work, table: Int64s, records: Int64s, ends: Int64s, unknown: Bools, sets_features: Bools
-) -> bool:
-    """Look up each record's vertex and neighbour. Says whether any record removes a vertex."""
-    removes_vertex = False
+) -> None:
+    """Look up each record's vertex and neighbour."""
     for some in claims(work):
         for i in some:
             ends[2 * i], ends[2 * i + 1] = records[i, VERTEX], records[i, NEIGHBOUR]
         look_up(table, ends[2 * some.start : 2 * some.stop], ends[2 * some.start : 2 * some.stop])
         for i in some:
             op = records[i, DETAIL] >> OP_SHIFT & OP_MASK
-            removes_vertex |= op == Op.REMOVE_VERTEX
             sets_features[i] = op == Op.SET_FEATURES
             unknown[2 * i] = ends[2 * i] == 0
             unknown[2 * i + 1] = (ends[2 * i + 1] == 0) & (op <= Op.REMOVE_EDGE)
-    return removes_vertex
 
 
 @kernel

@@ -63,16 +63,21 @@ def attributes_of(rows: Int64s, width: int) -> Float32s:
     return rows[:, rows.shape[1] - columns_for(width) :].view(np.float32)[:, :width]
 
 
-def outlast_removals(records: Int64s, is_edge: Bools, removals: Int64s) -> Bools:
-    """Which records come after the last removal of each vertex that they name.
+class LastRemovals:
+    """Where among some records each vertex is removed for the last time."""
 
-    `removals` are the indexes of the records that remove a vertex.
-    """
-    removed = Index()
-    numbers = removed.add(records[removals, VERTEX])
-    last_removal = np.full(len(removed.ids), -1)
-    np.maximum.at(last_removal, numbers, removals)
-    of_vertex = last_removal[removed.find(records[:, VERTEX].copy())]
-    of_neighbour = last_removal[removed.find(records[:, NEIGHBOUR].copy()) * is_edge]
-    lasting: Bools = np.arange(len(records)) > np.maximum(of_vertex, of_neighbour)
-    return lasting
+    def __init__(self, records: Int64s, places: Int64s) -> None:
+        """`places` are those of the records that remove a vertex."""
+        self._removed = Index()
+        numbers = self._removed.add(records[places, VERTEX])
+        self._places = np.full(len(self._removed.ids), -1)
+        np.maximum.at(self._places, numbers, places)
+
+    def are_outlasted_by(self, some: Int64s, first: int) -> Bools:
+        """Which of the records from place `first` on come after the removals of all they name."""
+        vertices = self._removed.find(some[:, VERTEX].copy())
+        neighbours = self._removed.find(some[:, NEIGHBOUR].copy())
+        neighbours *= ops_of(some) <= Op.REMOVE_EDGE
+        last = np.maximum(self._places[vertices], self._places[neighbours])
+        lasting: Bools = first + np.arange(len(some)) > last
+        return lasting

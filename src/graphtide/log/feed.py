@@ -32,7 +32,7 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, decode, padding_bytes
 
 MAX_HELD_BYTES = 64 << 20
-MAX_OFFERED_BYTES = 12 << 20  # routing a window takes about ten times its batches' memory
+MAX_OFFERED_BYTES = 12 << 20  # a window may take less: see `graphtide.dataflow.exchange.intake`
 # Less than for the first core, since the memory goes with them: eight cores are offered 54 MiB,
 # which is 1.4 s of 1.5M updates a second.
 HELD_BYTES_PER_FURTHER_CORE = 16 << 20
@@ -58,9 +58,9 @@ def log_readers(workers: int) -> int:
     return min(workers, max(LEAST_LOG_READERS, workers // WORKERS_PER_LOG_READER))
 
 
-def most_offered_bytes(cores: int) -> int:
-    """Of the batches that one log reader brings to a window, besides the last of them."""
-    return MAX_OFFERED_BYTES + (cores - 1) * OFFERED_BYTES_PER_FURTHER_CORE
+def most_held_bytes(cores: int) -> int:
+    """Of the batches that a log reader holds, if it has the memory."""
+    return MAX_HELD_BYTES + (cores - 1) * HELD_BYTES_PER_FURTHER_CORE
 
 
 class _Held(NamedTuple):
@@ -118,8 +118,8 @@ class LogFeed:
         self._index = index
         self._log_readers = log_readers
         self._replay_bytes = REPLAY_BYTES // log_readers
-        self._max_held_bytes = MAX_HELD_BYTES + (cores - 1) * HELD_BYTES_PER_FURTHER_CORE
-        self._max_offered_bytes = most_offered_bytes(cores)
+        self._max_held_bytes = most_held_bytes(cores)
+        self._max_offered_bytes = MAX_OFFERED_BYTES + (cores - 1) * OFFERED_BYTES_PER_FURTHER_CORE
         self._loop = asyncio.get_running_loop()
         self._sought = asyncio.Event()
         self._changed = threading.Condition()
@@ -131,9 +131,19 @@ class LogFeed:
         return self._stretch.holding.used_bytes
 
     @property
+    def arrived_bytes(self) -> int:
+        """About how much of that is in memory."""
+        return max(0, self.held_bytes - self._stretch.fetching.used_bytes)
+
+    @property
     def fetched(self) -> int:
         """The position up to which this worker's batches have arrived."""
         return self._stretch.offered
+
+    def hold_at_most(self, size_bytes: int) -> None:
+        """From now on. Call it on the event loop."""
+        self._max_held_bytes = size_bytes
+        self._stretch.holding.resize(size_bytes)
 
     def seek(self, position: int) -> None:
         """Drop what is held, and go on with the batches after `position`."""

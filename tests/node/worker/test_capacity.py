@@ -19,7 +19,7 @@ from graphtide.protocol.updates import Updates, check
 from graphtide_lab.runners.simulator.replica import Replica
 
 MIB = 1 << 20
-ROUTING_MIB = 195  # which one core keeps for any graph
+ROUTING_MIB = 200  # which one core keeps for any graph
 
 
 def noted(capacity, resident_mib, position=7, scratch_mib=0, reserve=None, **hard):

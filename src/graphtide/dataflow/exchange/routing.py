@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from graphtide.dataflow.exchange.intake import Shares
 from graphtide.dataflow.exchange.removals import NO_RECORDS, has_removals, take_removals
 from graphtide.dataflow.exchange.tables import Broadcast, Table
 from graphtide.dataflow.ports import Feed, Garbled
@@ -90,7 +91,7 @@ class Router:
     """One epoch's records, from the feed until a window takes them in.
 
     Each batch is routed once. What arrives from beyond a window's end is held for a later one. It
-    is bounded, since its batches count towards their feed's offer until they are taken.
+    is bounded, since its batches count towards their log reader's `Shares` until they are taken.
     """
 
     def __init__(self, graph: Partition, positions: Sequence[int]) -> None:
@@ -100,8 +101,21 @@ class Router:
 
     def rewind(self, position: int) -> None:
         """Drop what is held, and route the batches after `position` again. All workers must."""
-        self._routed_to = position
+        self._routed_to = self._released_to = position
         self._held = Routed.empty(self._graph.widths)
+
+    def limit(self, feed: Feed, reach: int, shares: Shares) -> int:
+        """How far towards `reach` the batches can be routed without exceeding a share."""
+        held, widths = feed.peek(reach), self._graph.widths
+        batches = [batch for _, batch in held]
+        if shares.cover(batches, widths):
+            return reach
+        joined, ends = join_batches(batches, widths)
+        fitting = shares.count_fitting(joined, self._receivers(joined), widths)
+        if fitting == len(joined.op):
+            return reach
+        too_much, _ = held[ends.searchsorted(fitting, side="right")]
+        return min(reach, max(too_much - 1, self._released_to + 1, self._routed_to))
 
     def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
         """What `hold` takes, for each worker, of the batches up to `reach` not yet routed."""
@@ -115,14 +129,7 @@ class Router:
             positions = positions.repeat(np.diff(ends, prepend=0))
             removals, joined, positions = take_removals(joined, positions, graph.widths)
             ends = np.arange(len(positions)) + 1
-        owners = _owners(joined, graph.workers, graph.partitioner, graph.pool)
-        if graph.split_ranks:  # the owner of an edge's higher-ranked end keeps nothing of it
-            lead = graph.split_ranks.ranks(joined.dst) - graph.split_ranks.ranks(joined.src)
-            if len(graph.leaving):  # unless it is gathering that end's edges
-                lead[are_among(np.where(lead > 0, joined.src, joined.dst), graph.leaving)] = 0
-            owners[0, (lead > 0) & (joined.op <= Op.REMOVE_EDGE)] = _NOBODY
-            owners[1, lead < 0] = _NOBODY
-        addressed = _Addressed.of(joined, positions, ends, owners, graph.widths)
+        addressed = _Addressed.of(joined, positions, ends, self._receivers(joined), graph.widths)
         tables = _deal(addressed, graph.workers, graph.pool)
         return [*(table.only_for(is_due) for table in tables), Broadcast(removals)]
 
@@ -145,7 +152,22 @@ class Router:
         graph, widths = self._graph, self._graph.widths
         held = self._held if graph.workers == 1 else _sort(self._held, widths, graph.pool)
         due, self._held = _split(_split(held, widths, after)[1], widths, end)
+        if len(self._held.records) == 0:  # even an empty view would keep all in memory
+            self._held = Routed.empty(widths)
+        self._released_to = end
         return due
+
+    def _receivers(self, updates: Batch) -> Int64s:
+        """[2, updates]: who gets a record for the src, and who for the dst."""
+        graph = self._graph
+        owners = _owners(updates, graph.workers, graph.partitioner, graph.pool)
+        if graph.split_ranks:  # the owner of an edge's higher-ranked end keeps nothing of it
+            lead = graph.split_ranks.ranks(updates.dst) - graph.split_ranks.ranks(updates.src)
+            if len(graph.leaving):  # unless it is gathering that end's edges
+                lead[are_among(np.where(lead > 0, updates.src, updates.dst), graph.leaving)] = 0
+            owners[0, (lead > 0) & (updates.op <= Op.REMOVE_EDGE)] = _NOBODY
+            owners[1, lead < 0] = _NOBODY
+        return owners
 
 
 def route(

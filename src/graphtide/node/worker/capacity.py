@@ -12,12 +12,15 @@ Once they are applied, what they really took is measured.
 import asyncio
 import time
 from collections.abc import Mapping
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 
+from graphtide.dataflow.exchange.intake import largest_batch_bytes
 from graphtide.dataflow.reserve import Doublings, Reserve, reserve_for
-from graphtide.log.feed import most_offered_bytes
+from graphtide.dataflow.worker import Budget
+from graphtide.graph.widths import Widths
+from graphtide.log.feed import LogFeed, most_held_bytes
 from graphtide.log.messages import Room
 from graphtide.model.weights import Model
 from graphtide.node import tuning
@@ -25,7 +28,6 @@ from graphtide.node.memory import Memory, MemoryGauge, resident_heap_bytes
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.status import MEMORY, describe_fullness, is_near, refusing_at
 from graphtide.node.worker.view import ServedView
-from graphtide.protocol.updates import MAX_BATCH_BYTES, MAX_PADDING_BYTES, MAX_UPDATES
 
 SHORTEST_INTERVAL_S, LONGEST_INTERVAL_S = 0.25, 1.0  # between measurements
 MEASURING_SHARE = 0.01  # of a core
@@ -34,8 +36,11 @@ _ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fe
 _BOOKKEEPING_BYTES = 500  # for one end: indexes, lists, the window's records, and their reserve
 _COPIES_OF_A_ROW = 4  # the owner's, a mirror, and one of each to undo or in transit
 _COPIES_OF_ATTRIBUTES = 12  # in two lists, as published and in links; a snapshot; the window's
-_ROUTING_FACTOR = 10  # the memory for routing and applying batches, over their size
-_MOST_FOR_ROUTING = 0.2  # of the limit. It binds only below the least that the docs advise
+_INTAKE_BYTES = 16 << 20  # for each core, and as much again: the records of all that a feed offers
+_HELD_FACTOR = 2  # what a feed holds, over the intake
+_ROUTING_FACTOR = 5  # the memory for routing and applying records, over their size
+_MOST_FOR_WINDOWS = 0.2  # of the limit, unless one batch takes more
+_FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there is no room left
 _WORTH_TRIMMING = 0.01  # of the limit
 
 
@@ -53,6 +58,25 @@ def ends_per_addition(workers: int) -> float:
     """What the unluckiest worker gets. That is more than its share if all edges meet at its vertex,
     until the vertex is split. With many workers that happens early."""
     return max(2 / workers, min(0.5, 8 / workers))
+
+
+class WindowSize(NamedTuple):
+    """How much of the log a worker has in hand at once."""
+
+    held_bytes: int  # of batches, in its feed
+    intake_bytes: int
+    routing_bytes: int  # that it takes to route and apply the intake, or else the largest batch
+
+    @staticmethod
+    def within(limit_bytes: int, cores: int, widths: Widths) -> "WindowSize":
+        """As large as the cores can use, unless memory is short."""
+        affordable_bytes = int(_MOST_FOR_WINDOWS * limit_bytes / (_HELD_FACTOR + _ROUTING_FACTOR))
+        intake_bytes = min(_INTAKE_BYTES * (1 + cores), affordable_bytes)
+        return WindowSize(
+            min(most_held_bytes(cores), _HELD_FACTOR * intake_bytes),
+            intake_bytes,
+            _ROUTING_FACTOR * max(intake_bytes, largest_batch_bytes(widths)),
+        )
 
 
 class Prices:
@@ -82,15 +106,15 @@ class Capacity:
         self.room: Room | None = None  # unknown while the derived state is missing or behind
         self.fullness: dict[str, float] = {}
         self.limit_bytes = 0
+        self.window = WindowSize(0, 0, 0)
+        self._spare_ends = 0  # as in `room`, but known at all times
         # Pages that are given back are slow to get again. So that is done only near the limit,
         # and only when the heap keeps more than any work should need.
         self.should_trim = False
         self._node = node
         self._bytes_per_end = bytes_per_end(model)
         self._ends_per_addition = ends_per_addition(workers)
-        padding_bytes = min(MAX_PADDING_BYTES, 4 * model.schema.attribute_width * MAX_UPDATES)
-        largest_bytes = MAX_BATCH_BYTES + padding_bytes
-        self._routing_bytes = _ROUTING_FACTOR * (most_offered_bytes(cores) + largest_bytes)
+        self._cores, self._widths = cores, Widths.of(model.schema)
 
     def note(
         self,
@@ -103,11 +127,12 @@ class Capacity:
         """All was measured after `position` had been published.
 
         `scratch_bytes` is the part of the heap that is there already for the reserve's copies and
-        temporary arrays: what earlier ones have left, and the copies that are held now.
+        temporary arrays: what earlier ones have left, and the copies and batches held now.
         """
         limit_bytes = self.limit_bytes = memory.limit_bytes
-        routing_bytes = min(self._routing_bytes, int(_MOST_FOR_ROUTING * limit_bytes))
-        heap_bytes = reserve.copies_bytes + max(routing_bytes, reserve.working_bytes)
+        window = self.window = WindowSize.within(limit_bytes, self._cores, self._widths)
+        heap_bytes = reserve.copies_bytes + window.held_bytes
+        heap_bytes += max(window.routing_bytes, reserve.working_bytes)
         peak_bytes = (
             memory.resident_bytes + reserve.state_bytes + max(0, heap_bytes - scratch_bytes)
         )
@@ -118,13 +143,20 @@ class Capacity:
         has_surplus = scratch_bytes > heap_bytes + _WORTH_TRIMMING * limit_bytes
         self.should_trim = has_surplus and is_near(MEMORY, at)
         ends = {name: (refusing_at(name) - at) * _ENDS_IN_A_LIMIT for name, at in hard.items()}
-        ends[MEMORY] = prices.ends_for(refusing_at(MEMORY) * limit_bytes - peak_bytes)
+        spare_bytes = refusing_at(MEMORY) * limit_bytes - peak_bytes
+        ends[MEMORY] = prices.ends_for(spare_bytes)
+        self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
         reason = describe_fullness(self._node, limit, self.fullness[limit])
         if limit == MEMORY:
             reason += f" ({limit_bytes >> 20:,} MiB, set by {memory.source})"
         additions = max(0, int(ends[limit] / self._ends_per_addition))
         self.room = None if position is None else Room(position, additions, reason)
+
+    def budget(self, numbers: int) -> Budget:
+        """For the next windows, given how many numbers the graph had before it was measured."""
+        least = int(_FOR_PASSING_VERTICES * self.limit_bytes / self._bytes_per_end)
+        return Budget(self.window.intake_bytes, numbers + self._spare_ends, least)
 
     def interval_s(self, cost_s: float) -> float:
         """Until the next measurement. Room stays valid however old it is, and only a large worker
@@ -140,8 +172,12 @@ async def keep_measuring(
     """Go on until cancelled."""
     while True:
         position = None if driver.worker.recovering else view.published
+        numbers = len(driver.worker.graph.ids)
         memory, reserve, scratch_bytes, cost_s = await asyncio.to_thread(_measure, gauge, driver)
         capacity.note(position, memory, reserve, scratch_bytes, driver.fullness)
+        driver.worker.budget = capacity.budget(numbers)
+        if isinstance(driver.feed, LogFeed):
+            driver.feed.hold_at_most(capacity.window.held_bytes)
         if capacity.should_trim:
             await asyncio.to_thread(tuning.return_freed_memory)
         await asyncio.sleep(capacity.interval_s(cost_s))

@@ -76,9 +76,11 @@ class Driver:
 
     @property
     def copied_bytes(self) -> int:
-        """Of the copies for a snapshot and for a dump that are in memory now."""
+        """Of the copies for a snapshot and for a dump, and of the log, that are in memory now."""
         arrays = [array() for array in self._image_arrays]
-        return self._dumps.held_bytes + sum(each.nbytes for each in arrays if each is not None)
+        of_image = sum(each.nbytes for each in arrays if each is not None)
+        of_log = self.feed.arrived_bytes if isinstance(self.feed, LogFeed) else 0
+        return self._dumps.held_bytes + of_image + of_log
 
     async def run(self, mesh: Mesh) -> None:
         """Work until the epoch ends in `LinkBroken` or `Trimmed`, which is raised."""
@@ -123,7 +125,8 @@ class Driver:
         self._gather_statistics()
         self.timer.end_window(self.worker.position)
         # Log readers set the pace. The others wait for them in the next window's first round.
-        if isinstance(self.feed, LogFeed) and not self.feed.offer().behind:
+        is_pressed = self.worker.is_cut_short
+        if isinstance(self.feed, LogFeed) and not (self.feed.offer().behind or is_pressed):
             time.sleep(max(0.0, ended_s + pacing.rest_s(cost_s) - time.monotonic()))
 
     def _recover(self, mesh: Mesh) -> None:
@@ -131,7 +134,8 @@ class Driver:
         began_s = time.monotonic()
         while (cost_s := self._run_window(mesh)) is None:
             self.timer.begin(REST)
-            time.sleep(pacing.MIN_REST_S)  # the feed fills meanwhile, so this loses nothing
+            if not self.worker.is_cut_short:
+                time.sleep(pacing.MIN_REST_S)  # the feed fills meanwhile, so this loses nothing
         logger.info(
             "published position %d after %.2f s of replay and %.2f s of rebuilding",
             self.worker.position,

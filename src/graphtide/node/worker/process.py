@@ -20,7 +20,7 @@ from typing import NamedTuple, TypeVar
 import uvloop
 
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.worker import Worker
+from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.log.feed import LogFeed, log_readers
 from graphtide.log.nats.connection import Log, connect
 from graphtide.log.registry import Registry
@@ -242,7 +242,8 @@ class WorkerProcess:
             self._registry, self._storage, replica.layout, partition, partitioner, self._loading
         )
         await asyncio.wrap_future(compiling)
-        build = partial(Worker, partitioner=partitioner, pool=self._thread.pool)
+        unmeasured = Tuning(budget=Budget(size_bytes=0))  # a batch at a time, until it is measured
+        build = partial(Worker, tuning=unmeasured, partitioner=partitioner, pool=self._thread.pool)
         worker = await self._on_thread(partial(build, model, partition, replica.workers, start))
         tuning.exempt_from_collection()
         return worker

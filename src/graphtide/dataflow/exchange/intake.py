@@ -1,0 +1,98 @@
+"""How much of the log a window may take in, judged by what each worker would receive.
+
+All batches of a window may be for one owner. So every worker announces its `Intake`, and each log
+reader keeps what it has routed to that worker, and no window has taken yet, within an equal share.
+
+A batch is atomic and may be larger than any share. So the batch that comes next in the log is
+always routed. A worker thus holds at most its intake and one batch.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.graph.records import ATTRIBUTES, columns_for
+from graphtide.graph.widths import Widths
+from graphtide.model.compiling import kernel
+from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.schema import TYPE_SHIFT
+from graphtide.protocol.updates import MAX_BATCH_BYTES, MAX_PADDING_BYTES, MAX_UPDATES, Batch, Op
+
+ANY_AMOUNT = 1 << 60
+
+_BYTES, _ADDITIONS = range(2)
+
+
+class Intake(NamedTuple):
+    """What one window may bring to a worker."""
+
+    size_bytes: int = ANY_AMOUNT  # of records, with their features
+    additions: int = ANY_AMOUNT  # records that add an edge or set features
+
+
+def record_bytes(widths: Widths) -> int:
+    """Without features."""
+    return 8 * (ATTRIBUTES + columns_for(widths.attributes))
+
+
+def largest_batch_bytes(widths: Widths) -> int:
+    """The most that the records of one batch can come to."""
+    padded_bytes = MAX_BATCH_BYTES // MAX_UPDATES + 4 * widths.attributes
+    updates = min(MAX_UPDATES, (MAX_BATCH_BYTES + MAX_PADDING_BYTES) // padded_bytes)
+    return 2 * updates * record_bytes(widths)
+
+
+class Shares(NamedTuple):
+    """What one log reader may have under way."""
+
+    by_worker: Int64s  # [2, workers], in the order of `Intake`
+    in_all_bytes: int  # since it makes all those records itself
+
+    @staticmethod
+    def of(intakes: Sequence[Sequence[int]], log_readers: int, index: int) -> "Shares":
+        """`intakes` has each field of every worker's."""
+        return Shares(np.array(intakes) // log_readers, intakes[_BYTES][index])
+
+    def cover(self, batches: Sequence[Batch], widths: Widths) -> bool:
+        """Whether the batches would fit even if they were all for one worker."""
+        records = 2 * sum(len(batch.op) for batch in batches)
+        size_bytes = records * record_bytes(widths) + sum(each.features.nbytes for each in batches)
+        least_bytes, least_additions = self.by_worker.min(axis=1).tolist()
+        return bool(size_bytes <= least_bytes and records <= least_additions)
+
+    def count_fitting(self, updates: Batch, owners: Int64s, widths: Widths) -> int:
+        """How many of the first updates fit. `owners` is [2, updates], and negative for nobody."""
+        of_features = 4 * widths.unit * widths.spans
+        left = self.by_worker.copy(), int(self.by_worker[_BYTES].min()), self.in_all_bytes
+        return _count_fitting(updates, owners, record_bytes(widths), of_features, *left)
+
+
+@kernel
+def _count_fitting(
+    updates: Batch,
+    owners: Int64s,
+    of_record: int,
+    of_features: Int64s,
+    left: Int64s,
+    least_left: int,
+    left_in_all: int,
+) -> int:
+    to_everyone = 0
+    for i in range(len(updates.op)):
+        op, size, ends = np.int64(updates.op[i]), of_record, 2
+        if op == Op.REMOVE_VERTEX:
+            to_everyone, ends = to_everyone + size, 0
+        elif op == Op.SET_FEATURES:
+            size, ends = size + of_features[updates.src[i] >> TYPE_SHIFT], 1
+        for end in range(ends):
+            owner = owners[end, i]
+            if owner >= 0:
+                left[_BYTES, owner] -= size
+                left[_ADDITIONS, owner] -= op != Op.REMOVE_EDGE
+                least_left, left_in_all = min(least_left, left[_BYTES, owner]), left_in_all - size
+                if left[_ADDITIONS, owner] < 0:
+                    return i
+        if to_everyone > min(least_left, left_in_all):
+            return i
+    return len(updates.op)
