@@ -43,6 +43,7 @@ from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 
 _AUDITS_KEPT = 16
+_RELEASED_AT_ONCE = 1 << 16  # vertices, since reads wait meanwhile
 
 
 class Budget(NamedTuple):
@@ -240,6 +241,8 @@ class Worker:
         if plan.gathers:
             yield from self.vertex_cuts.gather()
         if is_idle:
+            if self.graph.is_sweep_due:  # a snapshot or a dump has held it up
+                self._sweep()
             return
         self._advance_graph(feed, plan.end)
         passed = plan.mark
@@ -251,7 +254,7 @@ class Worker:
             self._advance_graph(feed, plan.end)
             passed = plan.mark or passed
         if self.recovering and (plan.is_behind or plan.end < self._whole_at):
-            self._changes.forget_arcs()
+            self._end_replay_window()
             return
         yield from self._run_layers(newcomers(plan.trusts))
         self.on_phase("publish")
@@ -309,6 +312,14 @@ class Worker:
         if self._repartition and self.position >= self._repartition.whole_at:
             self._repartition = None
 
+    def _end_replay_window(self) -> None:
+        """Nothing is published, but a replay must not keep every vertex that has ever lived."""
+        self._changes.forget_arcs()
+        for layer in self.layers:
+            layer.extend()  # now, so that what is measured of the memory includes their rows
+        idle = self.graph.idle_vertices()
+        self._release(self.graph.unseen_among(idle, is_symmetric=not self._repartition))
+
     def _run_layers(self, new_workers: list[int]) -> Iterator[Round]:
         if self._trust is Trust.MIRRORS:
             introduce_to_newcomers(self.graph, self._changes, new_workers)
@@ -342,17 +353,30 @@ class Worker:
         hubs.settle()
         for layer in self.layers:
             layer.rows.settle()
-        self._sweep(view)
+        self._sweep()
+
+    def _sweep(self) -> None:
+        self._release(self.graph.idle_vertices())
         self._count_holdings()
 
-    def _sweep(self, view: View) -> None:
-        if len(idle := self.graph.idle_vertices()):
-            with self.reader.exclusive():
-                self.graph.release(idle)
-                # A new edition: the memo goes by numbers, and these may go to another type.
-                self.reader.publish(self.position, view)
+    def _release(self, idle: Int64s) -> None:
+        for first in range(0, len(idle), _RELEASED_AT_ONCE):
+            some = idle[first : first + _RELEASED_AT_ONCE]
+            if self._view is None:
+                self.graph.release(some)
+            else:
+                self._release_beside_reads(some, self._view)
             for layer in self.layers:
-                layer.rows.reset(idle)
+                layer.rows.reset(some)
+
+    def _release_beside_reads(self, idle: Int64s, view: View) -> None:
+        assert self.published is not None
+        with self.reader.exclusive():
+            self.graph.release(idle)
+            # The index may have moved since, and only its present table has lost these ids.
+            self._view = view._replace(table=self.graph.index.table)
+            # A new edition: the memo goes by numbers, and these may go to another type.
+            self.reader.publish(self.published, self._view)
 
     def _read_own(self, ids: Int64s) -> Float32s:
         return self._audit_reader.read(ids)[1]

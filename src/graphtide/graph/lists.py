@@ -189,6 +189,11 @@ class Lists:
         return self._heads.array
 
     @property
+    def published_heads(self) -> Int64s:
+        """Those that readers have."""
+        return self._published.array
+
+    @property
     def blocks(self) -> Blocks:
         """The lists as kernels see them, until the next change."""
         pool, attributes = self._pool.array, self._attributes.array

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from graphtide.graph.blocks import NUMBER_SHIFT, TAG_BITS
 from graphtide.graph.changes import WORKER_BITS, Changes
-from graphtide.graph.columns import Column, distinct
+from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import HUB, OWNED, SPLIT, Hubs
 from graphtide.graph.index import FREE, Index, look_up
@@ -60,7 +60,7 @@ _FLAGS_AT_ONCE = 1 << 20
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
 _SWEEP_SLACK = 64
 _LEAST_SWEPT = 1 << 15  # numbers, after each window
-_MOST_RELEASED = 1 << 16  # at once, since reads wait meanwhile
+_SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more than an eighth
 
 
 class Vertices(NamedTuple):
@@ -105,7 +105,7 @@ class Partition:
         self.split_owned: Int64s = np.zeros(0, np.int64)  # numbers, in the order of the list
         self.leaving, self.edits = self.split_owned, 0  # of the split list
         self.gathered: Partition | None = None  # with all edges of the owned vertices in `leaving`
-        self.owned_count = self._swept_to = 0
+        self.owned_count = self._swept_to = self._unswept = 0
         self.feature_rows = 0  # that the owned vertices' features take in an image
         # Each is told of vertices before their lists or features change. While there is any, no
         # number is released.
@@ -136,6 +136,11 @@ class Partition:
     def has_encoder(self) -> bool:
         """Whether features are stored apart from the first layer's rows."""
         return isinstance(self.raw_features, EncodedFeatures)
+
+    @property
+    def is_sweep_due(self) -> bool:
+        """Whether changes may have left vertices idle that `idle_vertices` has yet to look for."""
+        return self._unswept > 0
 
     @property
     def most_arcs_kept(self) -> int:
@@ -243,6 +248,7 @@ class Partition:
         """Change lists, and note it. The caller keeps them symmetric."""
         self._tell_watchers(arcs.vertices)
         self.lists.change(arcs)
+        self._sweep_for(int(np.count_nonzero(arcs.copies < 0)))
         changes.note_arcs(self.hubs.arcs_into(arcs), self.most_arcs_kept)
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
@@ -257,26 +263,45 @@ class Partition:
     def idle_vertices(self) -> Int64s:
         """After a window: some vertices that have nothing left here, or none if they are few.
 
-        Each call looks at the next slice of the numbers.
+        Each call looks at the next slice of the numbers, and at more if many came or may have gone.
         """
         if self.watchers:
             return np.zeros(0, np.int64)
-        first, count = self._swept_to, len(self.ids)
-        some = slice(first, min(count, first + max(_LEAST_SWEPT, count // 64)))
-        self._swept_to = some.stop % count
-        idle = first + np.flatnonzero(self.lists.heads[some] == 0)
-        idle = idle[(self.ids[idle] != FREE) & (self.flags[idle] & SPLIT == 0)]
-        least = (some.stop - first) // 16 + _SWEEP_SLACK
-        if len(idle) > least:
-            owned = np.flatnonzero(self.flags[idle])
-            idle = np.delete(idle, owned[self.are_live(idle[owned])])
-        return idle[: _MOST_RELEASED if len(idle) > least else 0]
+        found = [self._idle_in_next_slice()]
+        while self.is_sweep_due:
+            found.append(self._idle_in_next_slice())
+        return distinct(np.concatenate(found))
+
+    def unseen_among(self, idle: Int64s, *, is_symmetric: bool) -> Int64s:
+        """Between publications: those that no reader, undo log or list refers to."""
+        is_seen = (self.lists.published_heads[idle] != 0) | (self.hubs.slots.array[idle] != 0)
+        for rows in self._all_rows:
+            is_seen |= rows.have_changed(idle)
+        if len(idle) and not is_symmetric:
+            listing = self._search_for_arcs_from(idle, np.flatnonzero(self.lists.heads))
+            is_seen |= places_in(distinct(listing.neighbours), idle)[1]
+        return idle.compress(~is_seen)
 
     def release(self, numbers: Int64s) -> None:
         """Forget these idle vertices. No read may be running."""
         self._count_owned(numbers[self.flags[numbers] != 0], -1)
         self.flags[numbers], self.hubs.sources.array[numbers] = 0, False
         self.index.release(numbers)
+
+    def _sweep_for(self, changes: int) -> None:
+        self._unswept = min(len(self.ids), self._unswept + _SWEPT_FOR_A_CHANGE * changes)
+
+    def _idle_in_next_slice(self) -> Int64s:
+        first, count = self._swept_to, len(self.ids)
+        some = slice(first, min(count, first + max(_LEAST_SWEPT, count // 64)))
+        self._swept_to, self._unswept = some.stop % count, max(0, self._unswept + first - some.stop)
+        idle = first + np.flatnonzero(self.lists.heads[some] == 0)
+        idle = idle[(self.ids[idle] != FREE) & (self.flags[idle] & SPLIT == 0)]
+        least = (some.stop - first) // 16 + _SWEEP_SLACK
+        if len(idle) > least:
+            owned = np.flatnonzero(self.flags[idle])
+            idle = np.delete(idle, owned[self.are_live(idle[owned])])
+        return idle if len(idle) > least else idle[:0]
 
     def _count_owned(self, numbers: Int64s, sign: int) -> None:
         self.owned_count += sign * len(numbers)
@@ -321,7 +346,8 @@ class Partition:
         if (missing := np.flatnonzero(unknown)).size:
             # A removal gives out no number. With number 0 it finds nothing to remove.
             ids = records[missing >> 1, missing & 1]
-            self.add_vertices(ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE])
+            new_ids = ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE]
+            self._sweep_for(len(self.add_vertices(new_ids)))
             ends[missing] = self.index.find(ids)
         featured = ends.take(2 * np.flatnonzero(sets_features))
         self._tell_watchers(featured)
@@ -356,6 +382,7 @@ class Partition:
         owned = numbers[self.flags[numbers] & OWNED != 0]
         self._tell_watchers(owned)
         self.raw_features.clear(owned)
+        self._sweep_for(len(owned))
 
     def _cut(self, split: Int64s, changes: Changes, is_symmetric: bool) -> None:
         """Leave these owned vertices' edges to the owners of the ends that they now outrank."""
