@@ -11,10 +11,14 @@ from graphtide.dataflow.reserve import reserve_for
 from graphtide.graph import features, lists
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
-from graphtide.model.files import load_model, stand_in
+from graphtide.model.files import load_model, save_program, stand_in
+from graphtide.model.program import Relation
+from graphtide.node.memory import Memory
+from graphtide.node.worker.capacity import Capacity
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
 from graphtide_lab.runners.simulator.replica import Replica
+from tests.programs import Sketch
 
 RANDOM = np.random.default_rng(0)
 MODEL = load_model(stand_in())
@@ -81,8 +85,8 @@ def test_removed_vertices_features_are_cleared_in_slices(monkeypatch):
 class Lone:
     """One worker that has applied and published whatever it was given."""
 
-    def __init__(self):
-        self._replica = Replica(MODEL, 1, 0)
+    def __init__(self, model=MODEL):
+        self._replica = Replica(model, 1, 0)
 
     @property
     def worker(self):
@@ -136,3 +140,19 @@ def test_lists_that_are_full_are_known_to_double_with_their_next_edge(hops):
     before, (ends, sizes) = lone.pool_bytes, reserve_for(lone.worker).doublings
     lone.write(Op.ADD_EDGE, np.arange(250), np.arange(250, 500))
     assert before / 2 < lone.pool_bytes - before <= sizes[ends <= 500].sum()
+
+
+def test_the_price_of_an_end_covers_the_hubs_that_it_makes():
+    sketch = Sketch()
+    x = sketch.linear(sketch.features(16), 128)
+    by_kind = [sketch.aggregate(Relation((kind,), "both"), x, "sum") for kind in range(200)]
+    model = load_model(save_program(sketch.plain(sketch.linear(sketch.concatenate(*by_kind), 4))))
+    lone, capacity = Lone(model), Capacity("w", model, workers=1, cores=1)
+    lone.write(Op.ADD_EDGE, [0], [1])
+    capacity.note(1, Memory(0, 1 << 30, ""), reserve_for(lone.worker), 0, {})
+    edges = ring(100, np.arange(1, 2 + 2 ** (lone.worker.graph.lists.blocks.short_order - 1)))
+    lone.write(Op.ADD_EDGE, *edges)
+    totals = [column for layer in lone.worker.layers for column in layer.hubs.totals]
+    of_an_edge = sum(column.nbytes for column in totals) / len(edges[0])
+    assert len(lone.worker.graph.hubs.owned) == 100
+    assert 0 < 2 * of_an_edge * capacity.room.additions < 1 << 30  # an audit copies them

@@ -39,6 +39,8 @@ _SLOT_BYTES = 4  # for each vertex, to find a row that a dump has kept
 _TOUCHED_BYTES = 8  # for each vertex whose list changes
 _CHANGED_BYTES = 24  # for each row that changes: waiting to be pushed, joined, and sifted
 _EXCHANGE_STAGES = 3  # sending, carrying and taking in, each with its own chunks
+_COPIES_OF_A_HUB = 2  # its totals, and as much again to audit them
+_CELLS_FOR_AN_ENTRY = 8  # in a hub's new table, and in the smaller ones that it has outgrown
 _SENDING_BYTES = 48  # for each owned vertex: listed as reached, sorted, and ordered to be sent
 
 
@@ -56,6 +58,7 @@ class Reserve(NamedTuple):
     copies_bytes: int  # of the heap, for a snapshot and a dump
     working_bytes: int  # of the heap, for the layers' temporary arrays and the exchange
     doublings: Doublings
+    of_hubs_per_end: float = 0  # the bytes that each further end of an edge may take in hubs
 
 
 def reserve_for(worker: Worker) -> Reserve:
@@ -68,6 +71,7 @@ def reserve_for(worker: Worker) -> Reserve:
         image_bytes(graph) + dump_bytes,
         _working_bytes(worker, uncompiled(length_of)(hub_heads)),
         _doublings(worker, hub_heads),
+        _hub_bytes_per_end(worker),
     )
 
 
@@ -120,7 +124,7 @@ def _doublings(worker: Worker, hub_heads: Int64s) -> Doublings:
     cell_bytes = 2 * graph.lists.cell_bytes + bounds_bytes  # in the list, and in hubs' links
     counts = graph.lists.count_blocks()[0].sum(axis=0)[: blocks.short_order + 1]
     of_short = counts * 2 * _CELLS[: len(counts)] * cell_bytes
-    of_short[-1] += counts[-1] * hub_bytes
+    of_short[-1] += counts[-1] * _COPIES_OF_A_HUB * hub_bytes
     orders = uncompiled(order_of)(hub_heads)
     free_in_hubs = uncompiled(capacity_of)(blocks, orders) - uncompiled(length_of)(hub_heads)
     of_hubs = (2 << orders) * cell_bytes
@@ -128,6 +132,14 @@ def _doublings(worker: Worker, hub_heads: Int64s) -> Doublings:
     # With mirrors, an end adds an entry to two lists and may bring two vertices.
     ends = np.concatenate([counts, free_in_hubs + 1, [free_in_index + 1]]) / min(2, graph.workers)
     return Doublings(ends, np.concatenate([of_short, of_hubs, [of_index]]))
+
+
+def _hub_bytes_per_end(worker: Worker) -> float:
+    """Any list may become a hub's. Unless it is among `_doublings`, it is at most half way."""
+    graph, (hub_bytes, bounds_bytes) = worker.graph, _hub_bytes(worker)
+    entries = 1 << graph.lists.blocks.short_order - 1
+    of_entry = _COPIES_OF_A_HUB * hub_bytes / entries + _CELLS_FOR_AN_ENTRY * bounds_bytes
+    return of_entry * min(2, graph.workers)
 
 
 def _hub_bytes(worker: Worker) -> tuple[int, float]:

@@ -46,7 +46,7 @@ _WORTH_TRIMMING = 0.01  # of the limit
 
 def bytes_per_end(model: Model) -> int:
     """The most memory that one end of an edge takes, with its reserve, if no table doubles: a new
-    vertex, with a new neighbour."""
+    vertex, with a new neighbour. What hubs keep is apart, in the `Reserve`."""
     rows = (layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers)
     copied_bytes = 4 * (model.schema.width + model.layers[-1].output_width)  # to save, and to dump
     raw_bytes = 4 * model.schema.width if model.encoder else 0  # which only the owner keeps
@@ -82,7 +82,7 @@ class WindowSize(NamedTuple):
 class Prices:
     """The most that further ends of edges can take: first they make the dearest tables double."""
 
-    def __init__(self, doublings: Doublings, bytes_per_end: int) -> None:
+    def __init__(self, doublings: Doublings, bytes_per_end: float) -> None:
         ends, sizes = doublings
         dear = np.flatnonzero(sizes > bytes_per_end * ends)
         dear = dear[np.argsort(ends[dear] / sizes[dear])]
@@ -136,7 +136,7 @@ class Capacity:
         peak_bytes = (
             memory.resident_bytes + reserve.state_bytes + max(0, heap_bytes - scratch_bytes)
         )
-        prices = Prices(reserve.doublings, self._bytes_per_end)
+        prices = Prices(reserve.doublings, self._bytes_per_end + reserve.of_hubs_per_end)
         # With the next addition, so that a table that has no room to double makes the worker full.
         at = (peak_bytes + prices.bytes_for(self._ends_per_addition)) / limit_bytes
         self.fullness = {MEMORY: at, **hard}
