@@ -71,6 +71,8 @@ Only the last was built.
 
 ## Large clusters, and a gap
 
+This gap [has since been closed](bug-two_cases_were_beyond_the_reserve.md).
+
 A worker among hundreds has 20 to 30 mirrors for each vertex that it owns. `benchmarks/one_of_many.py --workers 930` gave 9.3M
 mirrors, and a full undo log for them is 640 MiB. With it, that worker would need 3.6 GiB, which is all that a machine of 4 GiB has to give.
 So with more than 16 workers the reserve is for ten changed rows for each owned vertex. In that benchmark, a window in which all five celebrities change has 9.5.

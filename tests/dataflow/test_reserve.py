@@ -15,6 +15,7 @@ from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.model.program import Relation
 from graphtide.node.memory import Memory
 from graphtide.node.worker.capacity import Capacity
+from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
 from graphtide_lab.runners.simulator.replica import Replica
@@ -156,3 +157,28 @@ def test_the_price_of_an_end_covers_the_hubs_that_it_makes():
     of_an_edge = sum(column.nbytes for column in totals) / len(edges[0])
     assert len(lone.worker.graph.hubs.owned) == 100
     assert 0 < 2 * of_an_edge * capacity.room.additions < 1 << 30  # an audit copies them
+
+
+def test_among_many_workers_every_changed_row_was_reserved_for():
+    replica, ids = Replica(MODEL, 17, 0), np.arange(20_000)
+    owned = ids[UNKEYED.owners(ids, 17) == 0][0]
+    replica.log.batches.append(batch(Op.ADD_EDGE, ids, ids * 0 + owned))
+    replica.run_until_quiet()
+    replica.replace(0, replica.workers[0].image())  # which leaves the undo log unused
+    replica.run_until_quiet()
+    worker, before = replica.workers[0], reserve_for(replica.workers[0]).state_bytes
+    assert len(worker.graph.index) > 15 * worker.graph.owned_count
+    replica.log.batches.append(batch(Op.SET_FEATURES, [owned], rows=np.ones((1, 16), np.float32)))
+    replica.run_until_quiet()
+    assert before - reserve_for(worker).state_bytes >= 0.98 * worker.layers[1].rows.array.nbytes
+
+
+def test_removing_vertices_changes_the_features_of_no_mirror():
+    replica, ids = Replica(MODEL, 2, 0), np.arange(2000)
+    features = batch(Op.SET_FEATURES, ids, rows=np.ones((len(ids), 16), np.float32))
+    replica.log.batches += [features, batch(Op.ADD_EDGE, *ring(len(ids), [1, 2]))]
+    replica.run_until_quiet()
+    received = [worker.counters.rows_received for worker in replica.workers]
+    replica.log.batches.append(batch(Op.REMOVE_VERTEX, ids))
+    replica.run_until_quiet()
+    assert [worker.counters.rows_received for worker in replica.workers] == received

@@ -21,18 +21,12 @@ from graphtide.dataflow.operators.aggregators.bounds import segment_order
 from graphtide.dataflow.serving.dump import most_rows_kept
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.blocks import ORDERS, capacity_of, length_of, order_of
-from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import image_bytes
 from graphtide.model.compiling import uncompiled
 from graphtide.model.update import GROUP
 from graphtide.protocol.arrays import Float64s, Int64s
 
 _CELLS = 1 << np.arange(ORDERS)  # of a block, by order
-_MOST_REMOVED = 1 << 20  # vertices, in one window
-# Among many workers nearly all rows are mirrors, and a copy of each would not fit on the machines
-# that such clusters have. So there the reserve is for ten changed rows for each that is owned. A
-# worker of 930 with the benchmark's graph changes 8.3 when all five celebrities change at once.
-_FEW_WORKERS, _CHANGED_FOR_AN_OWNED = 16, 10
 _ARC_BYTES = 24  # without its attributes
 _FREED_BYTES = 8  # for each vertex that gives up the place of its features
 _SLOT_BYTES = 4  # for each vertex, to find a row that a dump has kept
@@ -77,20 +71,14 @@ def reserve_for(worker: Worker) -> Reserve:
 
 def _undo_bytes(worker: Worker) -> int:
     """Features change only where an update names them, and those that are set are priced as
-    additions. Removals are not, and they make features zeros."""
+    additions. Removals are not, and they make features zeros. But a removed vertex has no edges
+    left, so its zeros are sent to no mirror unless it is split."""
     graph, (first, *later) = worker.graph, worker.layers
-    of_features = first.rows.undo_bytes(graph.owned_count + _MOST_REMOVED)
-    of_hidden = sum(layer.rows.undo_bytes(_changing_rows(graph)) for layer in later)
+    of_features = first.rows.undo_bytes(graph.owned_count + len(graph.split_ranks))
+    of_hidden = sum(layer.rows.undo_bytes(len(graph.index)) for layer in later)
     row_bytes = worker.layers[-1].rows.array.strides[0]
     of_dump = most_rows_kept(graph) * row_bytes + _SLOT_BYTES * len(graph.ids)
     return of_features + of_hidden + of_dump + _FREED_BYTES * graph.owned_count * graph.has_encoder
-
-
-def _changing_rows(graph: Partition) -> int:
-    """The most of one layer's rows that a window is taken to change."""
-    if graph.workers <= _FEW_WORKERS:
-        return len(graph.ids)
-    return min(len(graph.ids), _CHANGED_FOR_AN_OWNED * graph.owned_count)
 
 
 def _copy_on_write_bytes(worker: Worker, *, has_hubs: bool) -> int:
@@ -114,7 +102,7 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s) -> int:
     of_longest = graph.lists.cell_bytes * longest  # it is read whole, to be removed
     of_vertices = _TOUCHED_BYTES * len(graph.ids) + _SENDING_BYTES * graph.owned_count
     of_exchange = _EXCHANGE_STAGES * HELD_BYTES * graph.pool.cores if graph.workers > 1 else 0
-    return of_hubs + of_longest + of_vertices + _CHANGED_BYTES * _changing_rows(graph) + of_exchange
+    return of_hubs + of_longest + of_vertices + _CHANGED_BYTES * len(graph.index) + of_exchange
 
 
 def _doublings(worker: Worker, hub_heads: Int64s) -> Doublings:

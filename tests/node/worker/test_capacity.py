@@ -1,19 +1,25 @@
 """What a worker makes of its memory and of its partition's hard limits."""
 
+import asyncio
 import gc
 import tracemalloc
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from graphtide.dataflow.exchange.routing import route
+from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.reserve import Doublings, Reserve
 from graphtide.graph import lists, partition
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import image_bytes, take_image
 from graphtide.model.files import load_model, stand_in
+from graphtide.node import tuning
 from graphtide.node.memory import Memory
-from graphtide.node.worker.capacity import Capacity
+from graphtide.node.worker import capacity as capacity_module
+from graphtide.node.worker.assignments.ownership import StartOver
+from graphtide.node.worker.capacity import Capacity, keep_measuring
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates, check
 from graphtide_lab.runners.simulator.replica import Replica
@@ -58,6 +64,36 @@ def test_memory_is_given_back_only_near_the_limit_and_only_if_no_work_should_nee
         noted(capacity, resident_mib, scratch_mib=scratch_mib)
         trims.append(capacity.should_trim)
     assert trims == [False, False, True]
+
+
+def test_new_features_are_priced_as_reaching_every_worker():
+    room = noted(Capacity("w", load_model(stand_in()), workers=1000, cores=1), 500)
+    assert 0 < room.additions * 64 < (950 - 500 - ROUTING_MIB) * MIB
+
+
+def measure(capacity, monkeypatch, *readings, is_compared=True):
+    """Run `keep_measuring` on readings of (resident MiB, scratch MiB, whether it is recovering)."""
+    worker = SimpleNamespace(graph=Partition(16), is_compared=is_compared, recovering=False)
+    driver, left = SimpleNamespace(worker=worker, feed=EmptyFeed(), fullness={}), list(readings)
+
+    def read(*_):
+        resident_mib, scratch_mib, _ = left.pop(0)  # the `IndexError` ends it
+        worker.recovering = bool(left) and left[0][2]
+        return Memory(resident_mib * MIB, 1000 * MIB, ""), reserve_of(), scratch_mib * MIB, 0.0
+
+    monkeypatch.setattr(capacity_module, "_measure", read)
+    monkeypatch.setattr(capacity, "interval_s", lambda _: 0)
+    with pytest.raises(IndexError):
+        asyncio.run(keep_measuring(capacity, None, driver, SimpleNamespace(published=7)))
+    return worker
+
+
+def test_a_survivor_that_fills_up_in_a_replay_starts_over(capacity, monkeypatch):
+    measure(capacity, monkeypatch, (500, 0, False), (760, 0, True))
+    measure(capacity, monkeypatch, (800, 0, False), (800, 0, True))  # it has not grown
+    measure(capacity, monkeypatch, (500, 0, False), (780, 0, True), is_compared=False)
+    with pytest.raises(StartOver):
+        measure(capacity, monkeypatch, (500, 0, False), (780, 0, True))
 
 
 def test_a_dear_measurement_is_made_less_often_unless_the_worker_is_nearly_full(capacity):

@@ -10,6 +10,7 @@ Once they are applied, what they really took is measured.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Mapping
 from typing import NamedTuple, NoReturn
@@ -25,6 +26,7 @@ from graphtide.log.messages import Room
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.memory import Memory, MemoryGauge, resident_heap_bytes
+from graphtide.node.worker.assignments.ownership import StartOver
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.status import MEMORY, describe_fullness, is_near, refusing_at
 from graphtide.node.worker.view import ServedView
@@ -35,6 +37,7 @@ MEASURING_SHARE = 0.01  # of a core
 _ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fewer ends of edges
 _BOOKKEEPING_BYTES = 500  # for one end: indexes, lists, the window's records, and their reserve
 _COPIES_OF_A_ROW = 4  # the owner's, a mirror, and one of each to undo or in transit
+_UNDO_BYTES = 8  # for a row that changes, besides its old value
 _COPIES_OF_ATTRIBUTES = 12  # in two lists, as published and in links; a snapshot; the window's
 _INTAKE_BYTES = 16 << 20  # for each core, and as much again: the records of all that a feed offers
 _HELD_FACTOR = 2  # what a feed holds, over the intake
@@ -44,14 +47,16 @@ _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there i
 _WORTH_TRIMMING = 0.01  # of the limit
 
 
-def bytes_per_end(model: Model) -> int:
+def bytes_per_end(model: Model, workers: int) -> int:
     """The most memory that one end of an edge takes, with its reserve, if no table doubles: a new
     vertex, with a new neighbour. What hubs keep is apart, in the `Reserve`."""
-    rows = (layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers)
+    rows = [layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers]
     copied_bytes = 4 * (model.schema.width + model.layers[-1].output_width)  # to save, and to dump
     raw_bytes = 4 * model.schema.width if model.encoder else 0  # which only the owner keeps
     of_edge = _BOOKKEEPING_BYTES + _COPIES_OF_ATTRIBUTES * 4 * model.schema.attribute_width
-    return of_edge + copied_bytes + raw_bytes + _COPIES_OF_A_ROW * sum(rows)
+    of_end = of_edge + copied_bytes + raw_bytes + _COPIES_OF_A_ROW * sum(rows)
+    # However many workers share the ends, new features can reach a mirror on every one.
+    return max(of_end, int((rows[0] + _UNDO_BYTES) / ends_per_addition(workers)))
 
 
 def ends_per_addition(workers: int) -> float:
@@ -111,8 +116,11 @@ class Capacity:
         # Pages that are given back are slow to get again. So that is done only near the limit,
         # and only when the heap keeps more than any work should need.
         self.should_trim = False
+        # With another replica serving, nothing bounds what a worker replays for a lost peer.
+        self.has_outgrown_its_view = False
+        self._caught_up_at: float | None = None  # its fullness when it was last not recovering
         self._node = node
-        self._bytes_per_end = bytes_per_end(model)
+        self._bytes_per_end = bytes_per_end(model, workers)
         self._ends_per_addition = ends_per_addition(workers)
         self._cores, self._widths = cores, Widths.of(model.schema)
 
@@ -140,6 +148,7 @@ class Capacity:
         # With the next addition, so that a table that has no room to double makes the worker full.
         at = (peak_bytes + prices.bytes_for(self._ends_per_addition)) / limit_bytes
         self.fullness = {MEMORY: at, **hard}
+        self._note_replay(position, at)
         has_surplus = scratch_bytes > heap_bytes + _WORTH_TRIMMING * limit_bytes
         self.should_trim = has_surplus and is_near(MEMORY, at)
         ends = {name: (refusing_at(name) - at) * _ENDS_IN_A_LIMIT for name, at in hard.items()}
@@ -152,6 +161,12 @@ class Capacity:
             reason += f" ({limit_bytes >> 20:,} MiB, set by {memory.source})"
         additions = max(0, int(ends[limit] / self._ends_per_addition))
         self.room = None if position is None else Room(position, additions, reason)
+
+    def _note_replay(self, position: int | None, at: float) -> None:
+        if position is not None:
+            self._caught_up_at = at
+        most = max(self._caught_up_at or math.inf, refusing_at(MEMORY)) + _FOR_PASSING_VERTICES
+        self.has_outgrown_its_view = at > most
 
     def budget(self, numbers: int) -> Budget:
         """For the next windows, given how many numbers the graph had before it was measured."""
@@ -169,12 +184,14 @@ class Capacity:
 async def keep_measuring(
     capacity: Capacity, gauge: MemoryGauge, driver: Driver, view: ServedView
 ) -> NoReturn:
-    """Go on until cancelled."""
+    """Go on until cancelled, or raise `StartOver`."""
     while True:
         position = None if driver.worker.recovering else view.published
         numbers = len(driver.worker.graph.ids)
         memory, reserve, scratch_bytes, cost_s = await asyncio.to_thread(_measure, gauge, driver)
         capacity.note(position, memory, reserve, scratch_bytes, driver.fullness)
+        if capacity.has_outgrown_its_view and driver.worker.is_compared:
+            raise StartOver("there is no memory to keep old rows for readers during this replay")
         driver.worker.budget = capacity.budget(numbers)
         if isinstance(driver.feed, LogFeed):
             driver.feed.hold_at_most(capacity.window.held_bytes)
