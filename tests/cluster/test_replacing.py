@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import graphtide
@@ -15,10 +16,11 @@ from graphtide.log.nats.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import read_membership
 from graphtide.metadata.topology import model_name
-from graphtide.model.files import stand_in
+from graphtide.model.files import save_program, stand_in
 from graphtide.protocol.errors import ClusterError
 from tests.cluster.test_commands import IDS, Expected, nodes, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, processes_naming
+from tests.programs import sage
 from tests.snapshots.stores.servers import export_keys, objects_of, s3_server
 
 
@@ -100,6 +102,17 @@ def test_a_rollout_that_is_refused_or_killed_harms_nothing(folder: Path, tmp_pat
     local.down(folder)
     succeed(start("up", "--dir", folder, "--model", model, "--replicas=1"))
     expected.check_and_write(folder)
+
+
+def test_a_rollout_to_workers_that_are_too_small_is_withdrawn(folder: Path):
+    local.up(folder, local.Options(workers=1, cores=1, memory_limit_bytes=700 << 20))
+    ids = np.arange(100_000)
+    with graphtide.connect(folder) as client:
+        client.add_edges(ids[::2], ids[1::2], timeout=60)
+        with pytest.raises(ClusterError, match=r"too small.* worker-1-0 is at .* memory"):
+            local.replace(folder, Wish(model=save_program(sage(width=16, hidden=768))))
+        assert workers(folder) == {"worker-0"}
+        assert client.add_edges([1], [2], timeout=60)
 
 
 def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path):

@@ -29,7 +29,13 @@ from graphtide.metadata.topology import (
     read_model,
     store_model,
 )
-from graphtide.node.worker.status import gather_status
+from graphtide.node.worker.status import (
+    MEMORY,
+    WorkerStatus,
+    describe_memory,
+    gather_status,
+    without_room,
+)
 from graphtide.protocol.access import Access
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
 from graphtide.protocol.errors import ClusterError
@@ -42,6 +48,7 @@ FAREWELL_S = 5.0  # for which retiring replicas still answer clients that have n
 
 _ANSWER_TIMEOUT_S = 2.0
 _POLL_S = 0.25
+_LOOKS_AT_MEMORY = 3  # a worker that has just caught up may still give back what its replay took
 _WITHDRAWAL_PATIENCE_S = 90.0  # snapshots may have to be moved
 
 Tell = Callable[[str], None]  # what is being waited for
@@ -196,11 +203,11 @@ class _Replacement:
     async def _hand_over(self, topology: Topology) -> None:
         successors = self._progress.successors = topology.in_state("joining")
         await asyncio.to_thread(self._nodes.fit, topology)
-        await self._await_fresh(successors)
+        await self._await_room(successors)
         holders = await self._holders(successors)
         await StoreDirectory(self._registry).set_retired(holders, retired=False)
         await _await_copies(self._log, successors[0].layout, set(), self._tell, successors)
-        await self._await_fresh(successors)
+        await self._await_room(successors)
         await self._change(lambda old: old.handed_over(successors))
         self._progress.successors = []
 
@@ -240,7 +247,22 @@ class _Replacement:
         members = (await read_membership(self._registry)).members
         return {member.node for assignment, member in members.items() if assignment[0] in numbers}
 
-    async def _await_fresh(self, replicas: list[Replica]) -> None:
+    async def _await_room(self, replicas: list[Replica]) -> None:
+        """Raise if the new workers would refuse to grow, unless they are better off than the old."""
+        for _ in range(_LOOKS_AT_MEMORY):
+            new, others = await self._await_fresh(replicas)
+            full, old = without_room(new), without_room(others)
+            if full is None or (old and full.fullness[MEMORY] <= old.fullness[MEMORY]):
+                return
+        assert full is not None
+        raise ClusterError(
+            f"the new workers are too small, so the old ones go on serving: {describe_memory(full)}"
+        )
+
+    async def _await_fresh(
+        self, replicas: list[Replica]
+    ) -> tuple[list[WorkerStatus], list[WorkerStatus]]:
+        """Returns their workers, once those have measured their memory, and all others."""
         assignments = {
             (each.number, partition) for each in replicas for partition in range(each.workers)
         }
@@ -252,9 +274,10 @@ class _Replacement:
                 for each in statuses
                 if each.assignment and each.assignment.key in assignments
             }
-            fresh = sum(each.serving and not each.stale for each in assigned.values())
+            new = list(assigned.values())
+            fresh = sum(each.serving and not each.stale and each.room is not None for each in new)
             if fresh == len(assignments):
-                return
+                return new, [each for each in statuses if each not in new]
             self._tell(
                 f"waiting for {len(assignments)} new workers: "
                 f"{len(assigned)} assigned, {fresh} fresh"

@@ -300,6 +300,7 @@ class _Running(NamedTuple):
         status.memory_limit_bytes = self.capacity.limit_bytes
         status.kernel_versions = count_cached_versions()
         status.fullness = self.capacity.fullness
+        status.room = room.additions if (room := self.capacity.room) else None
         status.largest_hubs, status.edge_ends = self.driver.largest_hubs, self.driver.edge_ends
         status.snapshots_saved = self.snapshotter.saved
         status.audits = list(worker.audits)

@@ -68,6 +68,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     memory_limit_bytes: int = 0
     kernel_versions: int = 0  # in the cache on its disk, when it started
     fullness: dict[str, float] = {}  # the fraction used of each limit
+    room: int | None = None  # for additions; None until it has been measured since it caught up
     largest_hubs: dict[int, int] = {}  # degrees, by id
     edge_ends: int = 0  # a replica's add up to twice its edges
     snapshots_saved: int = 0
@@ -97,6 +98,17 @@ def highest_fullness(workers: Sequence[WorkerStatus]) -> dict[str, tuple[float, 
     """For each limit, the largest fraction that a worker has used, and that worker's node."""
     used = sorted((at, each.node, limit) for each in workers for limit, at in each.fullness.items())
     return {limit: (at, node) for at, node, limit in used}
+
+
+def without_room(workers: Iterable[WorkerStatus]) -> WorkerStatus | None:
+    """The fullest of those whose memory has no room for another edge, if there is any."""
+    full = [w for w in workers if w.room == 0 and w.fullness[MEMORY] >= refusing_at(MEMORY)]
+    return max(full, key=lambda worker: worker.fullness[MEMORY], default=None)
+
+
+def describe_memory(worker: WorkerStatus) -> str:
+    fullness = describe_fullness(worker.node, MEMORY, worker.fullness[MEMORY])
+    return f"{fullness} ({worker.memory_limit_bytes >> 20:,} MiB, with --cores {worker.cores})"
 
 
 def shared_machines(
