@@ -106,3 +106,9 @@ def test_the_lowest_quota_of_a_cgroup_and_its_ancestors_counts(tmp_path, cgroups
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(content + "\n")
     assert allowed_cores(16, tmp_path) == allowed
+
+
+@pytest.mark.parametrize(("limit_mib", "each"), [(100, 1), (800, 4), (4096, 15)])
+def test_workers_take_no_more_cores_than_their_memory_limit_has_buffers_for(limit_mib, each):
+    config = laid_out(workers=2, memory_limit_bytes=limit_mib << 20)
+    assert cores_of(config, "worker-0", set(range(32))) == each

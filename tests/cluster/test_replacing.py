@@ -159,3 +159,12 @@ def test_after_a_rollout_is_killed_at_the_handover_every_command_knows_the_new_m
     assert model_name(new.read_bytes()) in succeed(start("resize", "--dir", folder))
     assert len(workers(folder)) == 1
     expected.check_and_write(folder)
+
+
+def test_up_starts_no_cluster_that_would_refuse_its_first_edge(folder: Path):
+    small = "--workers=2", "--cores=15", "--memory-limit=800MiB"
+    assert "would refuse its first edge" in refusal("up", "--dir", folder, *small)
+    assert not processes_naming(folder)
+    succeed(start("up", "--dir", folder, "--cores=15", "--memory-limit=2GiB"))
+    with graphtide.connect(folder) as client:
+        assert client.add_edges([1], [2], timeout=60)

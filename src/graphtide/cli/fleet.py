@@ -97,7 +97,7 @@ def node(
         host=host,
         machine=machine,
         port=port,
-        cores=cores or fleet.default_cores(access, host),
+        cores=cores or fleet.default_cores(access, host, parsing.size_bytes(memory_limit)),
         assignment=parsing.assignment(assignment),
         replica=replica,
         relays=relays,

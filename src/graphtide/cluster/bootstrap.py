@@ -31,6 +31,13 @@ from graphtide.metadata.description import (
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name, store_model
+from graphtide.node.worker.status import (
+    SETTLING_S,
+    WorkerStatus,
+    describe_memory,
+    gather_status,
+    without_room,
+)
 from graphtide.protocol.access import Access
 from graphtide.protocol.conventions import merged, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
@@ -38,6 +45,8 @@ from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, Schema
 
 CHECK_INTERVAL_S = 0.1
+
+_ANSWER_S = 0.5
 
 T = TypeVar("T")
 Report = Callable[[str, float | None], None]  # what is being done, and the fraction that is done
@@ -198,6 +207,32 @@ def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     patience.wait(watch(), lambda: f"waiting for {amiss}")
+
+
+def require_room(access: Access, patience: Patience, nodes: int | None, *, is_new: bool) -> None:
+    """Raise if a healthy cluster would refuse its first edge for lack of memory.
+
+    One that has filled up in use must still start, to be read, emptied or resized.
+    """
+
+    async def find_full() -> WorkerStatus | None:
+        async with connected(access) as log:
+            full, deadline_s = None, time.monotonic() + SETTLING_S
+            while time.monotonic() < deadline_s:
+                workers = [w for w in await gather_status(log, nodes, _ANSWER_S) if w.serving]
+                if not is_new and any(each.counters.vertices for each in workers):
+                    return None
+                full = without_room(workers)
+                if full is None and all(each.room is not None for each in workers):
+                    return None
+                await asyncio.sleep(CHECK_INTERVAL_S)
+            return full
+
+    if full := patience.wait(find_full(), lambda: "measuring the workers' memory"):
+        raise ClusterError(
+            f"the cluster would refuse its first edge, since {describe_memory(full)}: "
+            "raise --memory-limit, or make a new cluster with fewer cores or more workers"
+        )
 
 
 def await_upgrade(access: Access, patience: Patience) -> None:

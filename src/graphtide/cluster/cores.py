@@ -1,6 +1,7 @@
 """How many cores each worker of a machine uses, and which CPUs each node runs on.
 
-Unless the operator gives a number, the workers divide the cores that the log leaves them.
+Unless the operator gives a number, the workers divide the cores that the log leaves them, as far
+as their memory limit has room for the buffers of each.
 
 Where workers and the log must share few cores, each worker gets its own and the log gets the rest.
 Left to the scheduler, reads queue behind the log and behind other workers' windows. But the log
@@ -17,6 +18,7 @@ from graphtide.node.linux import PROC, own_cgroups
 
 LOG_CORES = 2  # for the log, the sequencer and the stores, where they share a worker's machine
 _CORES_PER_LENT_CORE = 4
+_BYTES_FOR_A_CORE = 192 << 20  # so that the cores' buffers take at most a third of a worker's limit
 
 
 def divide_cores(allowed: int, workers: int, has_log: bool) -> int:
@@ -24,11 +26,19 @@ def divide_cores(allowed: int, workers: int, has_log: bool) -> int:
     return max(1, (allowed - LOG_CORES * has_log) // workers)
 
 
+def affordable_cores(cores: int, memory_limit_bytes: int | None) -> int:
+    """As many of these as a worker with this limit has the memory for."""
+    return max(
+        1, min(cores, (memory_limit_bytes or cores * _BYTES_FOR_A_CORE) // _BYTES_FOR_A_CORE)
+    )
+
+
 def cores_of(config: ClusterConfig, name: str, inherited: set[int]) -> int:
     """The cores that a worker uses if it is started with the `inherited` CPUs."""
     assigned = [node for node in _workers_beside(config, name) if node.assignment]
     allowed = allowed_cores(len(config.cpus or inherited))
-    return assigned[0].cores or divide_cores(allowed, len(assigned), has_log=True)
+    share = divide_cores(allowed, len(assigned), has_log=True)
+    return assigned[0].cores or affordable_cores(share, config.memory_limit_bytes)
 
 
 def cpus_of(config: ClusterConfig, name: str, inherited: set[int]) -> set[int]:

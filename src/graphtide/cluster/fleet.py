@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from graphtide.cluster import bootstrap, programs
 from graphtide.cluster.bootstrap import Report, report_nothing
-from graphtide.cluster.cores import allowed_cores, divide_cores
+from graphtide.cluster.cores import affordable_cores, allowed_cores, divide_cores
 from graphtide.cluster.layout import NodeFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.local.processes import server_environment
@@ -18,10 +18,10 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import require_strong
 
 
-def default_cores(access: Access, host: str) -> int:
+def default_cores(access: Access, host: str, memory_limit_bytes: int | None) -> int:
     """For the only worker of a machine."""
     has_log = any(each == host for each, _ in log_addresses(access))
-    return divide_cores(allowed_cores(), 1, has_log)
+    return affordable_cores(divide_cores(allowed_cores(), 1, has_log), memory_limit_bytes)
 
 
 def become_node(node: NodeSettings, path: Path) -> NoReturn:
@@ -42,3 +42,4 @@ def initialise(
     patience = bootstrap.Patience(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)
     bootstrap.await_healthy(access, patience)
+    bootstrap.require_room(access, patience, None, is_new=False)

@@ -31,6 +31,7 @@ from graphtide.metadata.topology import (
 )
 from graphtide.node.worker.status import (
     MEMORY,
+    SETTLING_S,
     WorkerStatus,
     describe_memory,
     gather_status,
@@ -48,7 +49,6 @@ FAREWELL_S = 5.0  # for which retiring replicas still answer clients that have n
 
 _ANSWER_TIMEOUT_S = 2.0
 _POLL_S = 0.25
-_LOOKS_AT_MEMORY = 3  # a worker that has just caught up may still give back what its replay took
 _WITHDRAWAL_PATIENCE_S = 90.0  # snapshots may have to be moved
 
 Tell = Callable[[str], None]  # what is being waited for
@@ -248,12 +248,13 @@ class _Replacement:
         return {member.node for assignment, member in members.items() if assignment[0] in numbers}
 
     async def _await_room(self, replicas: list[Replica]) -> None:
-        """Raise if the new workers would refuse to grow, unless they are better off than the old."""
-        for _ in range(_LOOKS_AT_MEMORY):
+        """Raise if the new workers would refuse to grow, unless the old ones are fuller still."""
+        for pause_s in (SETTLING_S, 0):
             new, others = await self._await_fresh(replicas)
             full, old = without_room(new), without_room(others)
             if full is None or (old and full.fullness[MEMORY] <= old.fullness[MEMORY]):
                 return
+            await asyncio.sleep(pause_s)
         assert full is not None
         raise ClusterError(
             f"the new workers are too small, so the old ones go on serving: {describe_memory(full)}"

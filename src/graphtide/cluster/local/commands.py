@@ -213,6 +213,9 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         _start(
             folder, config, _settle_in(folder, config, origin, patience), expected_model, patience
         )
+        if is_cold:
+            nodes = len(config.worker_nodes) or None
+            bootstrap.require_room(config.access, patience, nodes, is_new=not origin.loaded)
     except BaseException:
         if is_cold:
             _stop_all(folder)

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from graphtide.cluster.config import Placement
+from graphtide.cluster.cores import affordable_cores
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.ray.placement import fit_cores, place_log
@@ -28,6 +29,7 @@ def with_log_placed(options: Options, folder: ClusterFolder) -> Options:
     chosen = {name: placement.host for name, placement in given.items() if name in LOG_NAMES}
     hosts = place_log(machines, chosen)
     cores = fit_cores(shape, machines, list(hosts.values()))
+    cores = shape.cores or affordable_cores(cores, options.memory_limit_bytes)
     placed = {name: Placement(host) for name, host in hosts.items()}
     return replace(options, cores=cores, placements=given | placed)
 

@@ -26,6 +26,7 @@ from graphtide.protocol.access import is_loopback
 STATUS_SUBJECT = "workers.status"
 MOST_NAMED = 8
 WARNING_AHEAD = 0.1  # of a limit: how far before `refusing_at` it begins
+SETTLING_S = 3.0  # in which a worker that has caught up gives back the memory that this took
 MEMORY = "memory"  # the other limits are those of `Partition.fullness`
 
 
