@@ -188,6 +188,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     writers: int = 0  # that have lately tried to commit, and so share the log
     is_full: bool = False  # the log has no room, even for record batches that are never committed
     lacking: str = ""  # what someone else's servers need before a write is safe
+    relapsing: tuple[str, ...] = ()  # nodes whose workers keep dying, though they catch up
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):

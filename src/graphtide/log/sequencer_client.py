@@ -78,6 +78,7 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     reason: str = ""  # what holds writes back, or else what limits the room
     crash_looping: tuple[str, ...] = ()  # nodes
     lacking: str = ""  # as in `Answer`
+    relapsing: tuple[str, ...] = ()  # likewise
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -95,4 +96,5 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         answer.reason,
         answer.crash_looping,
         answer.lacking,
+        answer.relapsing,
     )

@@ -7,10 +7,14 @@ from graphtide.log.sequencer.admission import (
     CRASH_LOOP_RESTARTS,
     MAX_LAG_S,
     OUTAGE_BYTES_PER_CORE,
+    RELAPSE_SPAN_S,
+    RELAPSES,
     REMOVAL_BYTES_PER_CORE,
     Admission,
 )
+from graphtide.log.sequencer_client import SequencerStatus
 from graphtide.metadata.membership import Member
+from graphtide.node.worker.status import warnings_of
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates, check, count_additions, encode
 from tests.log.sequencer.test_leader import commit_one, new_leader, step, verdicts
@@ -127,6 +131,19 @@ def test_a_crash_loop_is_named_and_stops_growth_until_some_replica_has_caught_up
     assert (cluster.write(1), cluster.answer().crash_looping) == ([DONE], ("w1",))
     cluster.report(3, 100, 100)
     assert cluster.answer().crash_looping == ()
+
+
+def test_a_worker_that_catches_up_between_its_deaths_is_named_and_stops_no_write():
+    cluster, named = Cluster(), []
+    for _ in range(RELAPSES):
+        named.append(cluster.answer().relapsing)
+        cluster.restart(1)
+        cluster.report(0, 100, 100)
+    assert (any(named), cluster.answer().relapsing) == (False, ("w1",))
+    status = SequencerStatus("log-0", 0, 0, True, relapsing=("w1",))
+    assert warnings_of(status, [])[0].startswith("w1 is in a crash loop")
+    assert cluster.write(1) == [DONE]
+    assert cluster.admission.relapsing(RELAPSE_SPAN_S) == ()
 
 
 def test_a_dead_workers_last_report_does_not_count_as_its_successor_catching_up():

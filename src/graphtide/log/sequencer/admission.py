@@ -24,6 +24,7 @@ BURST_BYTES = 160 << 20  # of backlog, that is allowed before the workers have s
 OUTAGE_BYTES_PER_CORE = 128 << 20  # of backlog, while no replica is whole
 REMOVAL_BYTES_PER_CORE = 32 << 20  # beyond that, for writes that only remove
 CRASH_LOOP_RESTARTS = 3  # of one worker, without its replica catching up in between
+RELAPSES, RELAPSE_SPAN_S = 5, 600.0  # deaths of one worker, each after it had caught up
 
 _PACE_SPAN_S = 3.0
 _HISTORY_CUTS = 20_000
@@ -66,6 +67,7 @@ class Admission:
         self._members: Mapping[tuple[int, int], Member] = {}
         self._cores = 1  # of the smallest worker, which sets the pace of a replay
         self._restarts = Counter[tuple[int, int]]()  # since the replica last caught up
+        self._recoveries: dict[tuple[int, int], deque[float]] = {}  # the times of the last few
         self._applied_bytes = 0  # by the best replica, when one was last whole
         self._reports: defaultdict[int, dict[int, tuple[Progress, float]]] = defaultdict(dict)
         self._applied: deque[tuple[float, int]] = deque()  # the best replica's bytes, over time
@@ -82,6 +84,15 @@ class Admission:
             self._members[assignment].node
             for assignment, restarts in self._restarts.items()
             if restarts >= CRASH_LOOP_RESTARTS
+        ]
+        return tuple(nodes[:_MOST_NAMED])
+
+    def relapsing(self, now_s: float) -> tuple[str, ...]:
+        """The nodes whose workers keep dying, though they catch up in between."""
+        nodes = [
+            self._members[assignment].node
+            for assignment, times_s in self._recoveries.items()
+            if len(times_s) == RELAPSES and now_s - times_s[0] < RELAPSE_SPAN_S
         ]
         return tuple(nodes[:_MOST_NAMED])
 
@@ -181,9 +192,10 @@ class Admission:
         rooms = {
             replica: room for replica, live in self._whole(now_s) if (room := least_room(live))
         }
-        self._forget_restarts(
-            [assignment for assignment in self._restarts if assignment[0] in rooms]
-        )
+        recovered = [assignment for assignment in self._restarts if assignment[0] in rooms]
+        self._forget_restarts(recovered)
+        for assignment in recovered:
+            self._recoveries.setdefault(assignment, deque(maxlen=RELAPSES)).append(now_s)
         if rooms:
             prompt = [room for room in rooms.values() if not self._lags(room.position, now_s)]
             self._most_additions, self._limit = min(
@@ -206,6 +218,7 @@ class Admission:
         self._forget_restarts(
             [assignment for assignment in self._restarts if assignment not in serving]
         )
+        self._recoveries = {key: each for key, each in self._recoveries.items() if key in serving}
         for replica in self._reports.keys() - self.workers.keys():
             del self._reports[replica]
 

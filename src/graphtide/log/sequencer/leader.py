@@ -273,6 +273,7 @@ class Leader:
             writers=self._census.count(now_s),
             is_full=self._admission.why_full(self._stored_bytes) is not None,
             lacking=self._admission.lacking,
+            relapsing=self._admission.relapsing(now_s),
         )
         answers = [
             (reply, answer(outcomes, usage=usage if enquires else None))

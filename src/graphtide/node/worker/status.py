@@ -139,6 +139,11 @@ def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatu
     found = []
     if sequencer:
         found += [f"{node} is in a crash loop" for node in sequencer.crash_looping]
+        found += [
+            f"{node} is in a crash loop, though it catches up between its deaths"
+            for node in sequencer.relapsing
+            if node not in sequencer.crash_looping
+        ]
         if not sequencer.accepts_writes:
             found.append(f"writes are being held back: {sequencer.reason}")
         elif sequencer.room == 0:
