@@ -68,6 +68,11 @@ def test_a_slower_network_needs_more_machines():
     assert slow.received_mb_s < fast.received_mb_s
 
 
+def test_a_plan_leaves_a_slow_network_time_to_spare():
+    fast, slow = (plan(shares(100), Machine(16, 256, network_mb_s=each)) for each in (1000, 15))
+    assert slow.received_mb_s <= 15 * 0.7 < fast.received_mb_s
+
+
 def test_a_plan_promises_no_more_than_kestrelmart_s_machines_kept_fresh():
     """125 of them marked no read at a tenth of the updates, and some at 0.27."""
     machine = Machine(8, 32)

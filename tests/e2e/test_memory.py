@@ -61,19 +61,8 @@ def test_a_crash_loop_is_named_and_stops_growth_but_not_removals(rig: Rig) -> No
 
 
 def test_growth_is_refused_in_time_and_removals_recovery_and_resizing_go_on(rig: Rig) -> None:
-    added = []
-
-    def is_full() -> bool:
-        try:
-            for _ in range(100):  # as fast as they are acknowledged: 3 GB, were all applied
-                added.append(add(rig, 5000))
-        except graphtide.Overloaded as error:
-            return (
-                "worker-0 is at" in str(error) and rig.worker("worker-0").fullness["memory"] > 0.85
-            )
-        raise AssertionError("no write was refused")
-
-    eventually(is_full)
+    added: list[np.ndarray] = []
+    eventually(lambda: _is_full_after_adding(rig, added))
     assert "limit on memory" in local.status(rig.folder).warnings[-1]
     rig.position = rig.client.remove_edges(*added[0], timeout=PATIENCE_S)
     rig.check_all_is_there()
@@ -87,6 +76,29 @@ def test_growth_is_refused_in_time_and_removals_recovery_and_resizing_go_on(rig:
     local.up(rig.folder, local.Options(memory_limit_bytes=2 * LIMIT_BYTES))
     eventually(lambda: rig.worker("worker-1-0").memory_limit_bytes == 2 * LIMIT_BYTES)
     rig.check_all_is_there()
+
+
+def test_removals_make_room_and_an_emptied_worker_is_not_near_its_limit(tmp_path: Path) -> None:
+    with open_rig(tmp_path, workers=1, memory_limit_bytes=LIMIT_BYTES) as rig:
+        added: list[np.ndarray] = []
+        eventually(lambda: _is_full_after_adding(rig, added))
+        rig.position = rig.client.remove_vertices(np.concatenate(added, axis=None))
+        eventually(lambda: rig.worker("worker-0").fullness["memory"] < 0.85)
+        for _ in added[::2]:
+            rig.read(at_least=rig.position)
+            eventually(lambda: local.status(rig.folder).sequencer.room >= 5000)
+            add(rig, 5000)
+        rig.check_all_is_there()
+        assert peak_bytes(rig.worker("worker-0").pid) < LIMIT_BYTES
+
+
+def _is_full_after_adding(rig: Rig, added: list[np.ndarray]) -> bool:
+    try:
+        for _ in range(100):  # as fast as they are acknowledged: 3 GB, were all applied
+            added.append(add(rig, 5000))
+    except graphtide.Overloaded as error:
+        return "worker-0 is at" in str(error) and rig.worker("worker-0").fullness["memory"] > 0.85
+    raise AssertionError("no write was refused")
 
 
 def _kill_and_await_successor(rig: Rig) -> None:

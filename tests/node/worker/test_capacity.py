@@ -96,6 +96,16 @@ def test_a_survivor_that_fills_up_in_a_replay_starts_over(capacity, monkeypatch)
         measure(capacity, monkeypatch, (500, 0, False), (780, 0, True))
 
 
+def test_a_worker_gives_memory_back_and_sizes_its_windows_as_it_measures(capacity, monkeypatch):
+    trims = []
+    monkeypatch.setattr(tuning, "return_freed_memory", lambda: trims.append(True))
+    roomy = measure(capacity, monkeypatch, (500, 300, False)).budget
+    full = measure(capacity, monkeypatch, (960, 300, False)).budget
+    assert trims == [True]
+    assert roomy.size_bytes == full.size_bytes < ROUTING_MIB * MIB / 5
+    assert roomy.numbers > 200_000 > full.least_additions > 0 > full.numbers
+
+
 def test_a_dear_measurement_is_made_less_often_unless_the_worker_is_nearly_full(capacity):
     noted(capacity, 300)
     assert (capacity.interval_s(0.001), capacity.interval_s(0.02)) == (0.25, 1.0)
