@@ -5,7 +5,9 @@ import tracemalloc
 import numpy as np
 import pytest
 
+from graphtide.dataflow.audit import StripeAudit
 from graphtide.dataflow.exchange.routing import route
+from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.recovery import introduce_to_newcomers
 from graphtide.dataflow.reserve import reserve_for
 from graphtide.graph import features, lists
@@ -143,11 +145,26 @@ def test_lists_that_are_full_are_known_to_double_with_their_next_edge(hops):
     assert before / 2 < lone.pool_bytes - before <= sizes[ends <= 500].sum()
 
 
-def test_the_price_of_an_end_covers_the_hubs_that_it_makes():
+def with_many_relations():
     sketch = Sketch()
     x = sketch.linear(sketch.features(16), 128)
     by_kind = [sketch.aggregate(Relation((kind,), "both"), x, "sum") for kind in range(200)]
-    model = load_model(save_program(sketch.plain(sketch.linear(sketch.concatenate(*by_kind), 4))))
+    return load_model(save_program(sketch.plain(sketch.linear(sketch.concatenate(*by_kind), 4))))
+
+
+def test_an_audit_of_hubs_takes_little_more_than_is_reserved_for_their_totals():
+    lone = Lone(with_many_relations())
+    lone.write(Op.ADD_EDGE, *ring(200, np.arange(1, 66)))
+    worker = lone.worker
+    tracemalloc.start()
+    StripeAudit(Audit(1, 0, 1), worker.graph, worker.layers, lambda ids: worker.read(ids)[1])
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert 0.5 < peak_bytes / reserve_for(worker).working_bytes < 1.4
+
+
+def test_the_price_of_an_end_covers_the_hubs_that_it_makes():
+    model = with_many_relations()
     lone, capacity = Lone(model), Capacity("w", model, workers=1, cores=1)
     lone.write(Op.ADD_EDGE, [0], [1])
     capacity.note(1, Memory(0, 1 << 30, ""), reserve_for(lone.worker), 0, {})

@@ -26,6 +26,7 @@ from graphtide.protocol.arrays import Bytes, Float32s, Floats, Int64s
 
 _VERTICES_AT_ONCE = 1 << 18
 _FLAGS_SKIPPED = 512  # at once
+_HUBS_COMPARED = 32  # at once, since the reserve has only one copy of their totals
 
 
 class StripeAudit:
@@ -104,19 +105,24 @@ def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s)
     """Compute everything again. `owned` and `parts` are slots of hubs."""
     slots = np.append(owned, parts)
 
-    def state() -> list[Floats]:
+    def state(some: slice) -> list[Floats]:
         outputs = [] if layer.outputs else [layer.hub_outputs.array]
-        return [column.take(slots, axis=0) for column in (*layer.hubs.totals, *outputs)]
+        return [column.take(slots[some], axis=0) for column in (*layer.hubs.totals, *outputs)]
 
-    before = state()
+    def count_changed(some: slice) -> int:
+        pairs = zip(before, state(some), strict=True)
+        differs = [(old[some] != new).any(axis=1) for old, new in pairs]
+        return int(np.count_nonzero(np.any(differs, axis=0)))
+
+    before = state(slice(None))
     layer.hubs.rescan(layer.inputs, slots)
     layer.compute_hubs(owned)
-    differs = [(old != new).any(axis=1) for old, new in zip(before, state(), strict=True)]
-    wrong = np.count_nonzero(np.any(differs, axis=0))
+    firsts = range(0, len(slots), _HUBS_COMPARED)
+    wrong = sum(count_changed(slice(first, first + _HUBS_COMPARED)) for first in firsts)
     if layer.outputs:
         layer.compute(vertices)
-        wrong += np.count_nonzero(layer.outputs.changed)
-    return int(wrong)
+        wrong += int(np.count_nonzero(layer.outputs.changed))
+    return wrong
 
 
 def _digest(graph: Partition, vertices: Int64s, read: Callable[[Int64s], Float32s]) -> int:
