@@ -118,3 +118,19 @@ def test_the_first_reads_in_an_outage_keep_to_their_timeout(tmp_path: Path) -> N
         url = f"http://127.0.0.1:{closed.getsockname()[1]}"
         output = subprocess.check_output([PYTHON, "-c", FIRST_READS, url], cwd=tmp_path)
     assert max(map(float, output.split())) < 15  # connecting gives up after 30 s
+
+
+# Exit handlers run last to first, so this waits for the threads once the client has been stopped.
+WAITING_AT_EXIT = """
+import atexit, threading
+atexit.register(lambda: [each.join(10) for each in threading.enumerate() if each.daemon])
+"""
+
+
+def test_a_process_that_is_still_connecting_exits_quietly(tmp_path: Path) -> None:
+    (tmp_path / "token").write_text(new_admin_token(False))
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{closed.getsockname()[1]}"
+        command = [PYTHON, "-c", WAITING_AT_EXIT + FIRST_READS, url]
+        assert b"Traceback" not in subprocess.run(command, cwd=tmp_path, capture_output=True).stderr

@@ -1,6 +1,7 @@
 """What a writer is told stays true. Real writers and a real leader, on a clock that jumps."""
 
 import asyncio
+import contextlib
 import itertools
 
 import msgspec
@@ -12,6 +13,7 @@ from graphtide.log.messages import (
     Commit,
     Enquiry,
     Identity,
+    Outcome,
     ReplyTo,
     Verdict,
     decode_request,
@@ -170,5 +172,22 @@ def test_a_refusal_ends_the_attempts_that_had_begun_and_no_later_one(away_s):
         assert log.state.position == 0
         await asyncio.sleep(0.1)
         assert await LogWriter(log).write(BATCH, "orders", 1, 30) == 1
+
+    simulate(scenario)
+
+
+def test_a_writer_in_a_hurry_hears_that_it_need_no_longer_wait():
+    async def scenario(log, writer):
+        decide = log._decide
+        log._decide = lambda request: msgspec.structs.replace(
+            decide(request), outcomes=[Outcome(Verdict.WAIT, 0)], reason="it is behind"
+        )
+        with pytest.raises(Overloaded, match="it is behind"):
+            await writer.write(BATCH, None, None, 1)
+        log._decide = decide
+        for _ in range(10):
+            with contextlib.suppress(OutcomeUnknown, Overloaded):
+                await writer.write(BATCH, None, None, 0.02)
+        assert await writer.write(BATCH, None, None, 0.02)
 
     simulate(scenario)

@@ -4,6 +4,7 @@ A feature view on it has one integer entity, the vertex, and any of the features
 In a graph with types, the vertex's type is the view's tag `TYPE_TAG`, or else the entity's name.
 """
 
+import asyncio
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -111,6 +112,8 @@ def _connect(settings: GraphtideOnlineStoreConfig, connection: Future[Client]) -
         connection.set_result(connect(settings.target, token=token))
     except Exception as error:  # noqa: BLE001 (it is raised in the reads that wait)
         connection.set_exception(error)
+    except asyncio.CancelledError:
+        connection.set_exception(Unavailable("the process is exiting"))
 
 
 def _close(connection: Future[Client]) -> None:

@@ -69,7 +69,7 @@ class _Gate:
         self.hold_s = 0.0
         self._window = window
         self._room = ANY_ROOM
-        self._reason = ""
+        self._reason = self._reason_to_wait = ""
         self._log = log
         self._commits: dict[Location, Group[Claim, Answer | None]] = {}  # not yet sent
         self._open = asyncio.Event()
@@ -105,7 +105,7 @@ class _Gate:
         self.clock.note(answer.clock_ms, asked_s, loop.time())
         self._room, self._reason = answer.room, answer.reason or self._reason
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
-            self._told_to_wait = True
+            self._told_to_wait, self._reason_to_wait = True, self._reason
             self._open.clear()
         elif isinstance(request, Enquiry):
             self._told_to_wait = False
@@ -148,7 +148,7 @@ class _Gate:
 
     def _why_held(self, write: "_Write") -> str:
         if not 0 < self._room < write.additions:
-            return self._reason
+            return self._reason_to_wait if self._told_to_wait else self._reason
         return (
             f"{self._reason}, so there is room to add {self._room:,} edges or rows of features, "
             f"and this write adds {write.additions:,}"
@@ -156,9 +156,16 @@ class _Gate:
 
     async def _enquire(self) -> None:
         self._is_enquiring = True
+        if self._told_to_wait or self._open.is_set():
+            # Writes are refused on the last answer, so the next must come even if ours gives up.
+            await asyncio.shield(self._enquire_after(_ENQUIRY_INTERVAL_S))
+        else:
+            await self._enquire_after(0)
+
+    async def _enquire_after(self, pause_s: float) -> None:
         try:
-            if self._told_to_wait or self._open.is_set():
-                await asyncio.sleep(_ENQUIRY_INTERVAL_S)
+            if pause_s:
+                await asyncio.sleep(pause_s)
             await self.ask(Enquiry())
         finally:
             self._is_enquiring = False
