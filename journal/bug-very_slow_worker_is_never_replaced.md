@@ -6,6 +6,7 @@ spare took over.
 **Found by.** A tester of clocks and hung disks.
 
 **Cause.** A worker blames itself only once a witness has answered, and it waited 1 s for that, over the very link that was slow.
+In some runs it was replaced all the same: its timeouts kept moving it between the log's servers, so it missed heartbeats and passed for dead.
 
 **Fix.** The wait begins after its own round trip to the log.
 

@@ -12,6 +12,6 @@ log, while its witnesses do neither. So one bad server, a stalled log and an ove
 the log than the replica is declines.
 
 **Test.** `test_a_worker_that_alone_waits_for_the_log_over_bad_links_is_blamed`, and the two after it, in
-`tests/node/worker/stragglers/test_diagnosis.py`.
+`tests/node/worker/stragglers/test_diagnosis.py`, and one in `test_watch.py` beside it.
 
 **Cost.** Two more system calls a second in each worker.

@@ -60,6 +60,8 @@ from graphtide.node.worker.read_share import keep_sharing_cores
 from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, encode_status
+from graphtide.node.worker.stragglers.diagnosis import Verdict
+from graphtide.node.worker.stragglers.loading import watch_loading
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare
 from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.node.worker.stragglers.watch import StragglerWatch
@@ -94,6 +96,7 @@ class WorkerProcess:
         self._requests = ReplacementRequests()
         self._assignment: Assignment | None = None
         self._loading = Loading()
+        self._loading_verdict: Verdict | None = None
         self._running: _Running | None = None
         self._is_compared = True
 
@@ -151,7 +154,12 @@ class WorkerProcess:
         )
         model_file = await read_model(self._registry, replica.model)
         model = load_model(model_file, self._description.schema.feature_limit)
+        verdict = self._loading_verdict = Verdict(workers, time.monotonic())
+        watching = tasks.create_task(
+            watch_loading(self._log, ownership, self._loading, verdict, config.token)
+        )
         worker = await self._load(model, replica, assignment.partition)
+        watching.cancel()
         self._view.show(worker)
         worker.is_compared = self._is_compared
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
@@ -265,6 +273,8 @@ class WorkerProcess:
         if self._running is not None:
             self._running.describe(status, self._view)
             status.thread_cpu_s = self._thread.cpu_s
+        elif self._loading_verdict:
+            status.fault = self._loading_verdict.fault
         return encode_status(status)
 
 

@@ -60,6 +60,16 @@ def narrow(rig: Rig, victim: str) -> AbstractContextManager[None]:
     return rig.network.harmed(victim, others, 0.0, nemesis.is_large, Way.RECEIVED)
 
 
+def deaf(rig: Rig, victim: str) -> AbstractContextManager[None]:
+    """It loses much of its peers' data, and none of their acknowledgements."""
+    others, rng = rig.config.shape.assignments().keys() - {victim}, random.Random(0)
+
+    def is_lost(packet: bytes) -> bool:
+        return len(packet) > 1000 and rng.random() < 0.4
+
+    return rig.network.harmed(victim, others, 0.0, is_lost, Way.RECEIVED)
+
+
 def far_from_log(rig: Rig, victim: str) -> AbstractContextManager[None]:
     return rig.network.harmed(victim, rig.config.shape.log_names(), 0.4, lambda _: False)
 
@@ -71,6 +81,7 @@ STRAGGLERS = {  # with what `status` may call each
     "loss": (lossy, {"lossy", "delayed", "cut off"}),
     "starve": (starved, {"starved"}),
     "narrow": (narrow, {"cut off", "lossy"}),
+    "deaf": (deaf, {"lossy", "cut off", "delayed"}),
     "far": (far_from_log, {"delayed"}),
 }
 

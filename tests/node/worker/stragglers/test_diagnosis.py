@@ -228,6 +228,12 @@ def test_what_the_kernels_counts_mean():
     assert trouble_between(before, Counts(0, 3, 500, 10, 1000)) == "cut off"
 
 
+def test_segments_that_were_resent_only_because_the_peer_was_busy_were_not_lost():
+    before, after = Counts(0, 0, 500, 10, 1000, 5), Counts(0, 0, 500, 15, 1050, 10)
+    assert trouble_between(before, after) is None
+    assert trouble_between(before, after, is_to_log=True) == "lossy"
+
+
 def test_waiting_behind_a_workers_own_reads_is_not_starvation():
     behind_reads = Totals(3, 3, 0, 3, 0.5, 2.5, 0, 0)
     assert denied_s(behind_reads) == 0

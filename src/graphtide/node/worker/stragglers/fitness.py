@@ -13,7 +13,7 @@ from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import links
 from graphtide.node.worker.stragglers.diagnosis import Fault, are_most
 from graphtide.node.worker.stragglers.messages import gather_vitals
-from graphtide.node.worker.stragglers.watch import OUTSIDER_PROBES, even_sample, one_for_each_host
+from graphtide.node.worker.stragglers.watch import OUTSIDER_PROBES, some_of
 
 SPIN_S = 0.5  # several periods of a cgroup's quota
 CPU_ADVANTAGE = 2.0
@@ -37,10 +37,7 @@ async def would_do_well(
         needed = min(max(needed, CPU_ADVANTAGE * fault.cpu_share), ENOUGH_CPU_SHARE)
     if await asyncio.to_thread(_cpu_share) < needed:
         return False
-    replica = (
-        each for key, each in sorted(membership.members.items()) if key[0] == assignment.replica
-    )
-    peers = even_sample(one_for_each_host(replica, but=holder.host))
+    peers = some_of(assignment.replica, membership.members, but=holder.host)
     is_network = fault and fault.cause in ("delayed", "lossy")
     if await _is_farther_from_log(log, peers or ([] if is_network else [holder])):
         return False

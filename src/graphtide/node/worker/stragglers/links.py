@@ -24,7 +24,7 @@ LOSS_SPAN_S = 6.0
 PROBE_TIMEOUT_S = 1.5  # a lost SYN is sent again after 1 s
 ECHO_TIMEOUT_S = 0.7  # on a link that connected promptly, and for each of two messages
 
-_TCP_INFO = struct.Struct("=2xBB64xI28xI52xI")  # the fields of `Counts`, in `struct tcp_info`
+_TCP_INFO = struct.Struct("=2xBB64xI28xI52xI56xI")  # the fields of `Counts`, in `struct tcp_info`
 _GRAVEST_FIRST: tuple[LinkTrouble, ...] = ("cut off", "delayed", "lossy")
 
 logger = logging.getLogger(__name__)
@@ -42,6 +42,7 @@ class Counts(NamedTuple):
     round_trip_us: int
     resent_segments: int
     sent_segments: int
+    needless_segments: int = 0  # resent, though the first had arrived
 
     @classmethod
     def of(cls, connection: Socket) -> "Counts":
@@ -54,15 +55,21 @@ class Counts(NamedTuple):
 
 
 def trouble_between(
-    before: Counts, after: Counts, least_resent: int = LOSSY_SEGMENTS
+    before: Counts, after: Counts, *, is_to_log: bool = False
 ) -> LinkTrouble | None:
+    """A busy machine acknowledges late, so a needless repeat between workers is no loss.
+
+    A link to the log may carry only a few pings, and the server does not report what it repeats.
+    """
     if max(after.timeouts, after.unanswered_probes) >= CUT_TIMEOUTS:
         return "cut off"
     sent = after.sent_segments - before.sent_segments
     if sent and after.is_slow:
         return "delayed"
     resent = after.resent_segments - before.resent_segments
-    return "lossy" if resent >= max(least_resent, LOSSY_FRACTION * sent) else None
+    needless = after.needless_segments - before.needless_segments
+    lost, least = (resent, 1) if is_to_log else (resent - needless, LOSSY_SEGMENTS)
+    return "lossy" if lost >= max(least, LOSSY_FRACTION * sent) else None
 
 
 def gravest(troubles: Iterable[LinkTrouble | None]) -> LinkTrouble | None:
@@ -73,8 +80,8 @@ def gravest(troubles: Iterable[LinkTrouble | None]) -> LinkTrouble | None:
 class LinkWatch:
     """Compares the counts of connections with what they were a few seconds ago."""
 
-    def __init__(self, least_resent: int = LOSSY_SEGMENTS) -> None:
-        self._least_resent = least_resent
+    def __init__(self, *, is_to_log: bool = False) -> None:
+        self._is_to_log = is_to_log
         self._history: dict[Socket, deque[tuple[float, Counts]]] = {}
 
     def troubles(self, hosts: Mapping[Socket, str], now_s: float) -> dict[str, LinkTrouble | None]:
@@ -85,7 +92,7 @@ class LinkWatch:
             history.append((now_s, Counts.of(connection)))
             while now_s - history[0][0] > LOSS_SPAN_S:
                 history.popleft()
-            trouble = trouble_between(history[0][1], history[-1][1], self._least_resent)
+            trouble = trouble_between(history[0][1], history[-1][1], is_to_log=self._is_to_log)
             host = hosts[connection]
             found[host] = gravest([trouble, found.get(host)])
         return found
@@ -95,7 +102,7 @@ class LogLinkWatch:
     """The links to the log's servers count as one. If just one is bad, that server may be."""
 
     def __init__(self) -> None:
-        self._links = LinkWatch(least_resent=1)  # those not in use carry only a few pings
+        self._links = LinkWatch(is_to_log=True)
 
     def trouble(self, connections: Sequence[Socket], now_s: float) -> LinkTrouble | None:
         """That of the first, which is in use, if most have any."""

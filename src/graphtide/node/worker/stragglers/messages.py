@@ -43,6 +43,33 @@ def _vitals_subject(node: str) -> str:
     return f"workers.vitals.{node.encode().hex()}"
 
 
+def report_loss(log: Log, node: str, own_host: str) -> None:
+    """Tell a peer that what is sent to it gets lost, which only the sender's kernel counts."""
+    log.publish(_losses_subject(node), own_host.encode())
+
+
+class ReportedLosses:
+    """The hosts that have lately reported them to one worker."""
+
+    def __init__(self) -> None:
+        self._heard_s: dict[str, float] = {}
+
+    def listening(self, log: Log, node: str) -> AbstractContextManager[None]:
+        return log.subscription(_losses_subject(node), self._note)
+
+    def hosts(self) -> set[str]:
+        oldest_s = time.monotonic() - REQUEST_LIFE_S
+        self._heard_s = {host: at_s for host, at_s in self._heard_s.items() if at_s >= oldest_s}
+        return set(self._heard_s)
+
+    def _note(self, message: Message) -> None:
+        self._heard_s[message.body.decode(errors="replace")] = time.monotonic()
+
+
+def _losses_subject(node: str) -> str:
+    return f"workers.losses.{node.encode().hex()}"
+
+
 def answering_as_spare(log: Log, address: Address) -> AbstractContextManager[None]:
     """Offer a TCP address against which workers can test their network."""
     return answering(log, _SPARES_SUBJECT, lambda: msgspec.msgpack.encode(address))

@@ -58,6 +58,12 @@ def one_for_each_host(members: Iterable[Member], but: str) -> list[Member]:
     return list({each.host: each for each in members if each.host != but}.values())
 
 
+def some_of(replica: int, members: Mapping[tuple[int, int], Member], but: str) -> list[Member]:
+    """A few of that replica's workers, each on another machine, and none on the host `but`."""
+    workers = (each for key, each in sorted(members.items()) if key[0] == replica)
+    return even_sample(one_for_each_host(workers, but))
+
+
 class _Others(NamedTuple):
     """The other workers, as one of them sees them."""
 
@@ -100,6 +106,8 @@ class StragglerWatch:
         self._others = _Others({}, [], [])
         self._links = links.LinkWatch()
         self._log_links = links.LogLinkWatch()
+        self._losses = messages.ReportedLosses()
+        self._lossy_hosts: set[str] = set()  # by its own counts, so that no report comes back
         self._vitals = Vitals(node=self._own.node, is_recovering=True)
         self._spares: list[Address] = []
         self._spares_asked_s = 0.0
@@ -110,7 +118,10 @@ class StragglerWatch:
         looked_s = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._meter.run())
-            with messages.answering_with_vitals(self._log, self._own.node, lambda: self._vitals):
+            with (
+                messages.answering_with_vitals(self._log, self._own.node, lambda: self._vitals),
+                self._losses.listening(self._log, self._own.node),
+            ):
                 while True:
                     await asyncio.sleep(max(0.0, looked_s + LOOK_EVERY_S - time.monotonic()))
                     looked_s = time.monotonic()
@@ -155,6 +166,9 @@ class StragglerWatch:
             if connection.family != socket.AF_UNIX and peer in peers
         }
         found = self._links.troubles(hosts, time.monotonic())
+        self._lossy_hosts = {host for host, trouble in found.items() if trouble == "lossy"}
+        for host in self._losses.hosts() & found.keys():
+            found[host] = found[host] or "lossy"
         found[_LOG] = self._log_links.trouble(self._log.sockets, time.monotonic())
         if may_probe:
             missing = self._elsewhere(filter(None, map(peers.get, self._rendezvous.missing)))
@@ -194,6 +208,9 @@ class StragglerWatch:
         witnesses = self._elsewhere(peers.values())
         linked = filter(None, map(peers.get, self._epochs.peers)) if witnesses else outsiders
         far_ends = self._elsewhere(each for each in linked if each.host in bad)
+        for each in far_ends:
+            if each.host in self._lossy_hosts:
+                messages.report_loss(self._log, each.node, self._own.host)
         witnesses = witnesses or even_sample([*peers.values()] or outsiders)
         asked = far_ends, witnesses, twins
         heard = await messages.gather_vitals(self._log, (m.node for some in asked for m in some))

@@ -1,0 +1,113 @@
+"""Workers' watches on a real log. Each host is another address of the loopback network."""
+
+import asyncio
+import socket
+from types import SimpleNamespace
+
+import pytest
+
+from graphtide.metadata.membership import Member
+from graphtide.node.worker.config import Assignment
+from graphtide.node.worker.restore import Loading
+from graphtide.node.worker.stragglers import diagnosis, links, loading, watch
+from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals
+from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_with_vitals
+from graphtide.node.worker.stragglers.watch import StragglerWatch
+from tests.client.fakes import until
+from tests.log.rig import LogCluster
+
+CLOSED_PORT = 1
+MEMBERS = {
+    (0, index): Member(f"w{index}", f"i{index}", (host, CLOSED_PORT), (host, CLOSED_PORT))
+    for index, host in enumerate(["127.0.0.2", "127.0.0.3", "127.0.0.4"])
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LogCluster(tmp_path_factory.mktemp("log"), sequencers=False) as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def hurried(monkeypatch):
+    monkeypatch.setattr(diagnosis, "NAMED_AFTER_S", 0.2)
+    monkeypatch.setattr(diagnosis, "REPLACED_AFTER_S", 0.5)
+    for module in watch, loading:
+        monkeypatch.setattr(module, "LOOK_EVERY_S", 0.1)
+
+
+def ownership_of(index):
+    assignment = Assignment(0, index)
+    return SimpleNamespace(assignment=assignment, member=MEMBERS[assignment.key], members=MEMBERS)
+
+
+def request_of(cluster, index, start):
+    """Why that worker asks to be replaced, once the watches that `start` makes are running."""
+
+    async def run():
+        requests = ReplacementRequests()
+        async with cluster.connected() as log, asyncio.TaskGroup() as tasks:
+            with requests.listening(log):
+                running = list(map(tasks.create_task, start(log)))
+                await until(lambda: requests.last_cause(MEMBERS[0, index]))
+                for task in running:
+                    task.cancel()
+        return requests.fault_of(MEMBERS[0, index])
+
+    return asyncio.run(run())
+
+
+class Connection:
+    """One whose sender has to repeat so many of every ten segments."""
+
+    family = socket.AF_INET
+
+    def __init__(self, resent):
+        self._resent, self._looks = resent, 0
+
+    def getsockopt(self, *_):
+        self._looks += 1
+        counts = links.Counts(0, 0, 500, self._resent * self._looks, 10 * self._looks)
+        return links._TCP_INFO.pack(*counts)
+
+
+def watch_of(log, index, *, resent_to_first=0, idle_lag_s=0.0):
+    connections = {peer: Connection(resent_to_first * (peer == 0)) for peer in {0, 1, 2} - {index}}
+    epochs = SimpleNamespace(joined=1, peers=list(connections), connections=connections)
+    vitals = Vitals(node=f"w{index}", lag_s=5.0, idle_lag_s=idle_lag_s)
+    meter = SimpleNamespace(run=asyncio.Event().wait, vitals=lambda _: vitals)
+    met = SimpleNamespace(missing=[])
+    return StragglerWatch(log, ownership_of(index), epochs, met, meter, 3, "token").run()
+
+
+def test_a_worker_is_told_of_losses_that_only_its_peers_can_count(cluster):
+    def start(log):
+        return [watch_of(log, index, resent_to_first=2) for index in range(3)]
+
+    assert request_of(cluster, 0, start) == Fault("lossy", True)
+
+
+def test_a_worker_whose_only_bad_links_are_to_the_log_asks_to_be_replaced(cluster):
+    class Lossy:
+        def __init__(self, log):
+            self._log, self.sockets = log, [Connection(2) for _ in cluster.urls]
+
+        def __getattr__(self, name):
+            return getattr(self._log, name)
+
+    def start(log):
+        return [watch_of(Lossy(log), 0, idle_lag_s=5.0), watch_of(log, 1), watch_of(log, 2)]
+
+    assert request_of(cluster, 0, start) == Fault("lossy", True)
+
+
+def test_a_worker_that_cannot_load_and_reaches_no_living_peer_asks_to_be_replaced(cluster):
+    async def watch_beside_a_living_peer(log):
+        own, failing, verdict = ownership_of(0), Loading(failures=1), Verdict(3, 0.0)
+        assert not await loading._is_cut_off(log, own, "token")  # they are down
+        with answering_with_vitals(log, "w1", lambda: Vitals(node="w1")):
+            await loading.watch_loading(log, own, failing, verdict, "token")
+
+    fault = request_of(cluster, 0, lambda log: [watch_beside_a_living_peer(log)])
+    assert fault == Fault("cut off", True)
