@@ -152,6 +152,12 @@ FROZEN = [
     (lambda m, x, e: m.conv(x, e) / max(8 * HUB, torch.ones(len(x)).nbytes), "as a number"),
     (lambda m, x, e: m.conv(x, e) / [1, 2, 1][sum(len(x) > n for n in (HUB, 9 * HUB))], BRANCH),
     (lambda m, x, e: m.conv(x, e) / (1 + (is_many(e[0]) and not is_many(x))), BRANCH),
+    (lambda m, x, e: m.conv(x, e) / len(torch.split(x, HUB)), SIZE),
+    (lambda m, x, e: m.conv(x, e) / (2 if len(x.chunk(HUB)) == HUB else 1), BRANCH),
+    (lambda m, x, e: m.conv(x, e) / len(x[::HUB]), SIZE),
+    (lambda m, x, e: m.conv(x, e) / (2 if len(x[:HUB]) < len(x) else 1), BRANCH),
+    (lambda m, x, e: m.conv(x, e)[:, : len(x) // HUB + 1].sum(1, keepdim=True), SIZE),
+    (lambda m, x, e: (m.conv(x, e)[:, None] * torch.ones(len(x) // HUB + 1, 1)).sum(1), SIZE),
     (asks_for_a_late_row, "as a number"),
     (masks_the_later_columns, "in place|" + SIZE),
 ]

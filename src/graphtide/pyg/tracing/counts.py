@@ -27,6 +27,7 @@ _PASSED_THROUGH: tuple[str, ...] = (
     "graphtide.pyg.tracing",
     "torch.overrides",
     "torch._tensor",
+    "torch.functional",
     "functools",
 )
 _PASSED_THROUGH += ("torch_geometric.utils", "torch_geometric.data")  # which answer their caller
@@ -68,6 +69,7 @@ class Uses:
     )  # each one's, in order
     reads: set[Site] = field(default_factory=set)
     flips: int = 0
+    has_cut_rows: bool = False  # as x[:1000] does, though in a trial it keeps them all
 
     def decide(self, branch: Branch, outcome: bool, *operands: Any) -> bool:
         """The side that the model is to take."""
@@ -166,7 +168,8 @@ class Count:
             return NotImplemented
         outcome, is_for_none = function(self.value, plain(other)), False
         if others := counts_in(other):
-            is_settled = self.is_whole and others[0].is_whole and self.value == others[0].value
+            are_whole = self.is_whole and others[0].is_whole and not self.uses.has_cut_rows
+            is_settled = are_whole and self.value == others[0].value
         else:
             is_of_vertices = self.value in self.uses.vertices
             fewest = _FEWEST_VERTICES if is_of_vertices else 1

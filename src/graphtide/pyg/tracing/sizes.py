@@ -109,6 +109,7 @@ class Sizes:
     def after(self, step: Step, result: object, is_pygs: bool) -> Iterator[tuple[Tensor, str]]:
         """Notes the lengths of a function's results. Gives those to be refused, with the reason."""
         changed = step.args[0] if step.name == "setitem" else result
+        self.uses.has_cut_rows |= _cuts_rows(step)
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
             if step.counts or counts_in(step.shapes):
                 self._lengths[tensor] = _growing_lengths(step, tensor)
@@ -116,18 +117,24 @@ class Sizes:
                     yield tensor, reason
                 elif self._takes_first_rows_of_a_constant(step):
                     yield tensor, KEPT_INSIDE
-                elif not self._is_same_at_any_size(step, tensor, is_pygs):
+                elif self._has_a_width_that_grows(
+                    step, tensor, is_pygs
+                ) or not self._is_same_at_any_size(step, tensor, is_pygs):
                     yield tensor, _OF_SIZE
 
     def split(self, step: Step, result: Any) -> Any:
         """Its result. Where a larger graph has more pieces, empty ones must change nothing."""
-        if step.name not in ("split", "unbind") or _is_within_rows(step) or not asking_site():
+        if (
+            step.name not in ("split", "chunk", "unbind")
+            or _is_within_rows(step)
+            or not asking_site()
+        ):
             return result
         if step.name == "unbind":
             self.uses.note_a_read()
-        if step.name == "unbind" or not isinstance(step.args[1], int):
+        if step.name == "unbind" or any(isinstance(x, list | tuple) for x in step.args[1:]):
             return result
-        if self.uses.decide(shared_branch(Sizes.split), False):
+        if step.name == "split" and self.uses.decide(shared_branch(Sizes.split), False):
             shape, like = list(plain(step.shapes[0])), step.args[0]
             shape[_axis_in(step)] = 0
             empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(_MANY_PIECES))
@@ -147,6 +154,14 @@ class Sizes:
             case None | Refused():
                 return None
         return 0
+
+    def _has_a_width_that_grows(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
+        """Whether rows are shaped by a count that is not a number of vertices or arcs at hand."""
+        if is_pygs or not isinstance(self._symbol_of(result), Rows):
+            return False
+        lengths = counts_in([step.shapes, self.shape_of(result)])
+        whole = {*self.uses.vertices, *(each.value for each in lengths if each.is_whole)}
+        return any(each.value not in whole for each in (*step.counts, *lengths))
 
     def _is_same_at_any_size(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
         if step.counts and not _only_shapes(step, is_pygs):
@@ -213,6 +228,14 @@ def _takes_all_that_grows(key: object, shape: Shape) -> bool:
     return all(part == slice(None) for part, length in given if type(length) is Count)
 
 
+def _cuts_rows(step: Step) -> bool:
+    """Whether it takes a slice of what grows."""
+    if step.name != "getitem" or not any(type(each) is slice for each in leaves(step.args[1])):
+        return False
+    is_by_tensor = any(isinstance(each, Tensor | list) for each in leaves(step.args[1]))
+    return not (is_by_tensor or step.counts or _takes_all_that_grows(step.args[1], step.shapes[0]))
+
+
 def _axis_in(step: Step) -> int:
     """Along which a function works that takes one."""
     place = _PLACE_OF_AXIS[step.name]
@@ -248,4 +271,6 @@ def _growing_lengths(step: Step, result: Tensor) -> set[int]:
     is_masked = any(isinstance(each, Tensor) and each.dtype == torch.bool for each in keys)
     if is_masked or step.name.startswith(_SELECTING):  # so that its length may be anything
         return {*result.shape[:1], *others}
+    if _cuts_rows(step):
+        return others
     return growing & {*result.shape} or (others - {1} if growing else set())
