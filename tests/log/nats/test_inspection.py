@@ -208,6 +208,11 @@ def test_a_suspect_stays_while_a_peer_is_away_or_catching_up():
     assert not may_step_out(own, [node("b"), replace(node("c"), hears=frozenset("ac"))])
 
 
+def test_a_suspect_stays_while_a_peer_may_vote_only_for_its_log():
+    waiting = replace(node("c"), question=Question(1))
+    assert not may_step_out(node("a", suspect=True), [node("b"), waiting])
+
+
 @pytest.mark.parametrize(("whole", "first"), [("c", "a"), ("a", "b"), ("abc", "a")])
 def test_suspects_step_out_one_at_a_time_and_the_last_whole_one_stays(whole, first):
     nodes = [node(name, whole=name in whole, suspect=True) for name in "abc"]

@@ -11,14 +11,17 @@ import pytest
 
 from graphtide import OutcomeUnknown
 from graphtide.cluster.status import survey
-from graphtide.log.nats.connection import SYSTEM_USER, connect
+from graphtide.log.nats.connection import SYSTEM_USER, NoAnswer, connect
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
-from graphtide.log.nats.raft import raft_groups
+from graphtide.log.nats.raft import hand_over_streams, raft_groups
+from graphtide.log.nats.streams import SHARDS
+from graphtide.log.record_batches import RECORD_BATCH_KEY
+from graphtide.log.rpc import if_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import Access
 from tests.log.failures import run
-from tests.log.helpers import record
-from tests.log.nats.test_holes import until_all_verified
+from tests.log.helpers import all_copies_current, record
+from tests.log.nats.test_holes import stop_cleanly, until_all_verified
 from tests.log.rig import NODES
 
 INTACT, WRONG, LAGGING = NODES
@@ -91,6 +94,38 @@ def test_after_a_power_loss_a_cut_raft_log_loses_to_a_sound_one_whatever_the_not
             os.truncate(block, size_bytes)
         LogDisk(tmp_path / INTACT).save_progress(0)
         cluster.start(*NODES)
+
+    run(tmp_path, scenario)
+
+
+def test_after_a_power_loss_nobody_waits_for_the_longest_log_if_its_stream_is_lost(tmp_path):
+    shard = SHARDS[0]
+
+    async def store(log):
+        with contextlib.suppress(NoAnswer):
+            return await shard.append(log, RECORD_BATCH_KEY, b"never committed", None, 1)
+
+    async def scenario(cluster, history):
+        while not await store(history.log):
+            pass
+        await all_copies_current(history.log)
+        await stop_cleanly(cluster, WRONG)
+        cluster.start(WRONG)
+        await until_all_verified(cluster)
+        through_wrong = await connect([cluster.urls[NODES.index(WRONG)]], cluster.token)
+        while not (health := await if_answered(shard.health(through_wrong))) or (
+            health.leader != WRONG
+        ):
+            hand_over_streams(through_wrong, [WRONG])
+            await asyncio.sleep(1)
+        cluster.signal(signal.SIGSTOP, INTACT, LAGGING)
+        await store(through_wrong)
+        await through_wrong.close()
+        cluster.kill(*NODES)
+        for block in (tmp_path / WRONG).rglob(f"streams/{shard.name}/msgs/*.blk"):
+            block.write_bytes(b"")
+        cluster.start(*NODES)
+        await all_copies_current(history.log)
 
     run(tmp_path, scenario)
 

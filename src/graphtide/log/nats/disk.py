@@ -61,6 +61,9 @@ class LogDisk:
     def stored_groups(self) -> dict[str, StoredGroup]:
         return files.stored_groups(self._groups)
 
+    def made_last_entry(self, group: str, server: str) -> bool:
+        return files.made_last_entry(self._groups / group, server)
+
     def raise_terms(self, terms: Mapping[str, int]) -> None:
         files.raise_terms(self._groups, terms)
 

@@ -29,6 +29,11 @@ class _Record(NamedTuple):
     body: memoryview  # headers included
 
 
+class _Entry(NamedTuple):
+    id: EntryId
+    leader: bytes  # the id of the server that made it
+
+
 def stored_groups(groups: Path) -> dict[str, StoredGroup]:
     """The Raft groups in that folder. A sound log never goes further than this says."""
     return {group.name: _stored_group(group) for group in groups.glob("*/")}
@@ -46,6 +51,12 @@ def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
         (groups / name / _TERM_FILE).write_bytes(_TERM.pack(term) + NOBODY)
 
 
+def made_last_entry(group: Path, server: str) -> bool:
+    """Whether the log in that folder ends with an entry that the server with this id has led."""
+    last = _last_in_log(group)
+    return last is not None and last.leader == server.encode()
+
+
 def _read_term(group: Path) -> int:
     """The file has no checksum. One that is missing, short or absurd counts as 0."""
     data = _read(group / _TERM_FILE)
@@ -55,20 +66,24 @@ def _read_term(group: Path) -> int:
 
 def _stored_group(group: Path) -> StoredGroup:
     """The snapshot is looked at after the log, since it is saved before the log is shortened."""
-    in_log = next(filter(None, map(_last_entry, reversed(_blocks(group)))), NO_ENTRY)
+    in_log = _last_in_log(group)
     names = (_SNAPSHOT_NAME.fullmatch(path.name) for path in group.glob("snapshots/*"))
     in_snapshots = [(int(name[1]), int(name[2])) for name in names if name]
-    last_entry = max([in_log, *in_snapshots])
+    last_entry = max([in_log.id if in_log else NO_ENTRY, *in_snapshots])
     return StoredGroup(max(_read_term(group), last_entry[0]), last_entry)
 
 
-def _last_entry(block: Path) -> EntryId | None:
+def _last_in_log(group: Path) -> _Entry | None:
+    return next(filter(None, map(_last_entry, reversed(_blocks(group)))), None)
+
+
+def _last_entry(block: Path) -> _Entry | None:
     last = None
     for record in _records(block):
         if len(record.body) >= _ENTRY.size:
-            _, term, _, _, index_before = _ENTRY.unpack_from(record.body)
+            leader, term, _, _, index_before = _ENTRY.unpack_from(record.body)
             if record.sequence == index_before + 1 and term < _ABSURD_TERM:
-                last = term, record.sequence
+                last = _Entry((term, record.sequence), leader)
     return last
 
 

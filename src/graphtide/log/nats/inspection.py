@@ -173,7 +173,8 @@ def would_fit_afresh(own: Presence, log_bytes: int, peers: Sequence[Presence]) -
 def may_step_out(own: Presence, peers: Sequence[Presence]) -> bool:
     """Whether a suspect server should stop now, to have its copy replaced.
 
-    It stays while the log needs its vote or its records. Suspects go one at a time, worst first.
+    It stays while the log needs its vote or its records, or while a peer's gate may be waiting for
+    its log to win an election. Suspects go one at a time, worst first.
     They take turns, since one may be refilled from the other, holes and all, while that one leads.
     """
 
@@ -183,5 +184,6 @@ def may_step_out(own: Presence, peers: Sequence[Presence]) -> bool:
     def can_stay(peer: Presence) -> bool:
         return turn(own) < turn(peer) if peer.is_suspect else peer.is_whole
 
-    staying = [peer for peer in peers if len(peer.hears) == COPIES and can_stay(peer)]
+    voters = [peer for peer in peers if len(peer.hears) == COPIES and peer.question is None]
+    staying = [peer for peer in voters if can_stay(peer)]
     return len(staying) == COPIES - 1 and may_discard(peers)

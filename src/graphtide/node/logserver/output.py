@@ -23,6 +23,7 @@ import time
 from collections.abc import AsyncIterator
 from enum import Enum, auto
 from pathlib import Path
+from typing import NamedTuple
 
 MAX_CALLER_LINES = 100  # in a second
 
@@ -34,6 +35,7 @@ _LISTENING = re.compile(rb"\[\d+\] \[INF\] Listening for ")
 _FROM_RAFT = re.compile(rb"RAFT \[|Filestore \[(S-|_meta_)|Error creating (raft|filestore)")
 _FROM_STORAGE = re.compile(rb"Filestore \[")
 _DAMAGE = re.compile(rb"corrupt|checksum|Error unmarshal|will reset", re.IGNORECASE)
+_LACKING = re.compile(rb"\[\d+\] \[WRN\] RAFT \[(\w+) - ([\w-]+)\] Draining and replaying snapshot")
 _NO_ROOM = re.compile(rb"no space left on device|disk quota exceeded")
 
 logger = logging.getLogger(__name__)
@@ -68,6 +70,21 @@ class Complaints:
         if is_own and _DAMAGE.search(words):
             return Trouble.DAMAGED_RAFT_LOG if is_raft else Trouble.DAMAGED_STREAM
         return None
+
+
+class Lack(NamedTuple):
+    """A stream lacks records that its Raft snapshot names, and the server has got them from nobody.
+
+    It stands in no election of that group until it has.
+    """
+
+    server: str  # its own id
+    group: str
+
+
+def lack_in(line: bytes) -> Lack | None:
+    found = _LACKING.match(line)
+    return Lack(found[1].decode(), found[2].decode()) if found else None
 
 
 def one_line_pipe() -> tuple[int, int]:

@@ -47,6 +47,7 @@ from graphtide.node.logserver.gate import Gatekeeper
 from graphtide.node.logserver.output import (
     Complaints,
     Trouble,
+    lack_in,
     lines,
     one_line_pipe,
     without_floods,
@@ -301,7 +302,7 @@ class LogServer:
         complaints = Complaints(self._disk.folder)
         async for line in without_floods(lines(output)):
             logger.info("%s", line.decode(errors="replace").rstrip())
-            match complaints.trouble_in(line):
+            match complaints.trouble_in(line) or await self._loss_in(line):
                 case Trouble.FULL_DISK:
                     raise _DiskFull("its disk is full")
                 case Trouble.RUMOUR_OF_FULL_DISK if await asyncio.to_thread(self._disk.is_full):
@@ -312,6 +313,14 @@ class LogServer:
                 case Trouble.DAMAGED_STREAM:
                     self._suspect("the server has found a bad file")
         raise _ServerFailed(f"it ended with status {await server.wait()}")
+
+    async def _loss_in(self, line: bytes) -> Trouble | None:
+        """A sound follower may lack records too. But a leader had them all, so it has lost them."""
+        if (lack := lack_in(line)) is None:
+            return None
+        if await asyncio.to_thread(self._disk.made_last_entry, lack.group, lack.server):
+            return Trouble.DAMAGED_RAFT_LOG  # which nobody must wait for, since it cannot lead
+        return None
 
     async def _sample(self, system: Log) -> None:
         """Keep `_groups` up to date."""
