@@ -141,6 +141,20 @@ def test_a_term_that_reads_as_erased_flash_goes_no_further(tmp_path):
     run(tmp_path, scenario)
 
 
+def test_no_server_starts_with_a_file_that_makes_it_a_majority_by_itself(tmp_path):
+    async def scenario(cluster, _history):
+        cluster.kill(WRONG)
+        files = sorted((tmp_path / WRONG).rglob("peers.idx"))
+        for size, path in enumerate(files[:2]):
+            path.write_bytes(bytes([size]) + path.read_bytes()[1:])
+        LogDisk(tmp_path / WRONG).force_check()
+        assert sorted((tmp_path / WRONG).rglob("peers.idx")) == files[2:]
+        cluster.start(WRONG)
+        await until_all_verified(cluster)
+
+    run(tmp_path, scenario)
+
+
 def test_a_node_that_crashes_while_another_is_still_empty_does_not_wait_for_it(tmp_path):
     async def scenario(cluster, history):
         cluster.kill(WRONG)

@@ -131,9 +131,10 @@ class LogDisk:
         return found
 
     def force_check(self) -> None:
-        """Drop JetStream's summaries, so that it reads and verifies every record as it starts."""
+        """Drop what JetStream would believe unchecked, so that it verifies every record."""
         for summary in self._streams.rglob("index.db"):
             summary.unlink()
+        files.drop_lone_peer_lists(self._groups)
 
     def discard(self) -> None:
         """Empty the folder. A crash part of the way leaves it empty, not partly so."""

@@ -20,6 +20,9 @@ _HAS_HEADERS = 1 << 31  # in the length
 _ENTRY = struct.Struct("<8sQQQQ")  # leader, term, commit, and the term and index before it
 _TERM = struct.Struct("<Q")  # which the vote follows
 _TERM_FILE = "tav.idx"
+_PEERS_FILE = "peers.idx"
+_GROUP_SIZE_BYTES = 4  # with which that begins
+_LEAST_GROUP_SIZE = 2  # as in the metadata's group, before an empty server has met the others
 _SNAPSHOT_NAME = re.compile(r"snap\.(\d+)\.(\d+)")
 _ABSURD_TERM = 1 << 48  # no elections lead there, and after 2^64 - 1 there could be none
 
@@ -49,6 +52,16 @@ def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
         (groups / name).mkdir(mode=0o700, parents=True, exist_ok=True)
         term = max(own.get(name, 0), terms.get(name, 0))
         (groups / name / _TERM_FILE).write_bytes(_TERM.pack(term) + NOBODY)
+
+
+def drop_lone_peer_lists(groups: Path) -> None:
+    """Have the server make anew each list of peers by which it could lead with no vote but its own.
+
+    That file has no checksum either. The server must be stopped.
+    """
+    for path in groups.glob(f"*/{_PEERS_FILE}"):
+        if int.from_bytes(_read(path)[:_GROUP_SIZE_BYTES], "little") < _LEAST_GROUP_SIZE:
+            path.unlink()
 
 
 def made_last_entry(group: Path, server: str) -> bool:
