@@ -11,6 +11,7 @@ writes.
 import contextlib
 import errno
 import os
+import secrets
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
@@ -31,7 +32,7 @@ IN_FLIGHT_BYTES = 32 << 20  # allowed for what is stored after writes are first 
 
 
 class LogDisk:
-    """`raise_terms`, `force_check` and `discard` may be used only while the server is stopped."""
+    """`raise_terms`, `force_check`, `discard` and `set_aside` need the server to be stopped."""
 
     def __init__(self, folder: Path, snapshots: Path | None = None) -> None:
         self.folder = folder
@@ -144,6 +145,11 @@ class LogDisk:
             shutil.rmtree(doomed)
         if self._streams.exists():
             shutil.rmtree(self._streams.rename(doomed))
+
+    def set_aside(self) -> Path:
+        """Empty the folder as far as the server knows, and return where its files now are."""
+        self._note.unlink(missing_ok=True)
+        return self._streams.rename(self.folder / f"another-log-{secrets.token_hex(4)}")
 
 
 def is_out_of_room(error: OSError) -> bool:

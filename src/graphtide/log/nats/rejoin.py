@@ -10,14 +10,39 @@ both others: what are the term and the last entry of each of your Raft groups? T
   *floor*. So whoever it helps to elect holds all that it ever confirmed.
 
 Only what a peer found out after it had heard the question is an answer: see `Question`.
+
+Terms and entries can be compared only within one log. A disk from before a restore holds another,
+whose leader would have the others delete their streams. See `Lineage`.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import combinations
 
-from graphtide.log.nats.quorum import NO_ENTRY, EntryId, Presence, Question
+from graphtide.log.nats.quorum import (
+    META_GROUP,
+    NO_ENTRY,
+    EntryId,
+    Presence,
+    Question,
+    RaftGroup,
+    StoredGroup,
+)
 from graphtide.log.nats.streams import STREAMS
 
 Floors = Mapping[str, EntryId]  # by group; one that is missing has nothing to protect
+
+
+class Lineage(frozenset[str]):
+    """Which log a node holds: the Raft groups of its streams, whose names are drawn at random."""
+
+    @classmethod
+    def of(cls, groups: Mapping[str, StoredGroup | RaftGroup]) -> "Lineage":
+        """A group without entries may have come from a peer's answer, and shows nothing."""
+        return cls({name for name, each in groups.items() if each.last_entry[1]} - {META_GROUP})
+
+    def is_other_than(self, other: "Lineage") -> bool:
+        """While a log is being created, each node may have only some of its groups."""
+        return bool(self and other) and self.isdisjoint(other) and len(self | other) > len(STREAMS)
 
 
 class RejoinGate:
@@ -29,6 +54,7 @@ class RejoinGate:
         self._peer_count = peer_count
         self._known: Floors | None = None
         self._answers: dict[str, dict[str, EntryId]] = {}  # by peer, then by group
+        self._lineages: dict[str, Lineage] = {}  # by peer
 
     def hear(self, own: Presence, peers: Sequence[Presence]) -> None:
         """Call it again and again, also once the server runs."""
@@ -37,6 +63,7 @@ class RejoinGate:
                 self._note_disk(peer)
             if peer.node in self._answers and self.question.is_answered(peer.groups_after, own):
                 self._lower(peer.node, {name: g.last_entry for name, g in peer.groups.items()})
+                self._lineages[peer.node] = Lineage.of(peer.groups) or self._lineages[peer.node]
 
     def trust(self, known: Floors | None) -> None:
         """Take floors that need no answers, since the disk is known to be current. None: forget."""
@@ -55,6 +82,20 @@ class RejoinGate:
     @property
     def may_start(self) -> bool:
         return self.has_all_answers or self._known is not None
+
+    def rivals(self, own: Lineage) -> list[str]:
+        """The peers that hold another log, unless one shares this. Then it must not start."""
+        if any(own & each for each in self._lineages.values()):
+            return []
+        return sorted(peer for peer, each in self._lineages.items() if own.is_other_than(each))
+
+    def is_outnumbered(self, own: Lineage) -> bool:
+        """Whether all peers hold one log, and it is not this."""
+        return len(self.rivals(own)) == self._peer_count and not self.are_peers_rivals
+
+    @property
+    def are_peers_rivals(self) -> bool:
+        return any(a.is_other_than(b) for a, b in combinations(self._lineages.values(), 2))
 
     def floor(self, group: str) -> EntryId:
         """Only once the server `may_start`. Of two floors that are both enough, it is the lower."""
@@ -93,6 +134,7 @@ class RejoinGate:
     def _note_disk(self, peer: Presence) -> None:
         ends = {name: stored.last_entry for name, stored in peer.stored.items()}
         answer = self._answers.setdefault(peer.node, ends)
+        self._lineages[peer.node] = Lineage.of(peer.stored)
         self._lower(peer.node, {name: ends.get(name, NO_ENTRY) for name in answer})
         for name, stored in peer.stored.items():
             self.terms[name] = max(stored.term, self.terms.get(name, 0))

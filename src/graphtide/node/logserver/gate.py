@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import NO_ENTRY, Presence, Question, RaftGroup, StoredGroup
-from graphtide.log.nats.rejoin import RejoinGate, is_asked
+from graphtide.log.nats.rejoin import Lineage, RejoinGate, is_asked
 from graphtide.log.nats.streams import STREAMS
 from graphtide.node.logserver.presence import Neighbours
 
@@ -32,6 +32,7 @@ class Gatekeeper:
         self._neighbours = neighbours
         self._peer_count = peer_count
         self._seen: dict[str, RaftGroup] = {}  # on this disk
+        self._rivals: list[str] = []  # while it waits because of them
 
     def question(self, groups: Mapping[str, RaftGroup]) -> Question | None:
         """None once the server, which runs these groups, has caught up with the answers."""
@@ -55,6 +56,15 @@ class Gatekeeper:
             ends = {name: group.last_entry for name, group in stored.items()}
             self.gate.trust(before.floors_after(ends))
             self._seen = seen  # in case the next run ends before it is seen at all
+
+    async def holds_another_log(self) -> bool:
+        """Than the cluster's. Call it once the gate is open. It waits while that is in dispute."""
+        own = Lineage.of(await self._read_disk())
+        while (rivals := self.gate.rivals(own)) and not self.gate.is_outnumbered(own):
+            self._rivals = rivals
+            await asyncio.sleep(_LOOK_INTERVAL_S)
+        self._rivals = []
+        return bool(rivals)
 
     def note_discarded(self) -> None:
         """Only the others' answers can make up for what is gone."""
@@ -103,13 +113,24 @@ class Gatekeeper:
                 f"{applied}). Start a missing node, with an empty disk if its own is lost. If it "
                 f"is gone for good, and the disk of {own.node} is not an old copy, {trust}"
             )
+        if self._rivals:
+            return _dispute([own.node, *self._rivals])
         if not own.groups or self.gate.is_reached([own, *peers]):
             return ""
+        if self.gate.are_peers_rivals:
+            return _dispute(self.gate.answered)
         holders = " or ".join(self.gate.holders([own, *peers])) or "another log node"
         return (
             f"the server of {holders}, which may alone hold acknowledged writes, before {own.node} "
             f"votes. Start or resume it. To go on without what only it holds, {trust}"
         )
+
+
+def _dispute(nodes: Sequence[str]) -> str:
+    return (
+        f"an operator, since {' and '.join(sorted(nodes))} hold the logs of different clusters. "
+        "Start whichever is wrong with an empty disk"
+    )
 
 
 def _holds_all(stored: Mapping[str, StoredGroup], seen: Mapping[str, RaftGroup]) -> bool:

@@ -213,6 +213,8 @@ class LogServer:
         """Wait until the server may start, and get its disk ready."""
         await self._wait_for_room()
         await self._wait_at_gate()
+        if await self._keeper.holds_another_log():
+            await self._set_aside()
         if self._is_suspect and await self._is_replaceable():
             await self._discard()
             await self._wait_at_gate()
@@ -223,6 +225,15 @@ class LogServer:
     async def _discard(self) -> None:
         logger.warning("discarding this copy of the log, and fetching it from the others")
         await asyncio.to_thread(self._disk.discard)
+        self._note_emptied()
+
+    async def _set_aside(self) -> None:
+        """It is not this cluster's to delete, and may be all that is left of the other."""
+        kept = await asyncio.to_thread(self._disk.set_aside)
+        logger.warning("this disk held another cluster's log, which is now in %s", kept)
+        self._note_emptied()
+
+    def _note_emptied(self) -> None:
         self._progress, self._is_suspect = 0, False
         self._refills += 1
         self._keeper.note_discarded()
