@@ -13,7 +13,7 @@ from graphtide.cluster.ray.placement import Machine, PlacedWorker
 from graphtide.cluster.ray.placer import Placer
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
 from graphtide.log.registry import Registry
-from graphtide.metadata.stores import Store, StoreDirectory, choose
+from graphtide.metadata.stores import Store, StoreDirectory, choose, well_placed
 from graphtide.metadata.topology import Design, Layout, change_topology, current_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
@@ -92,6 +92,15 @@ def test_containers_with_addresses_of_their_own_are_known_to_share_a_machine(sig
     for first in range(len(ring)):
         chosen = choose(ring, first, [], lambda _: True)
         assert len({getattr(store, sign) for store in chosen}) == 3
+
+
+def test_of_two_machines_each_has_a_copy():
+    ring = [Store(f"{n:02}", (f"pod-{n}", 0), False, machine=str(n // 15)) for n in range(18)]
+    for first in range(len(ring)):
+        chosen = choose(ring, first, [], lambda _: True)
+        assert {store.machine for store in chosen} == {"0", "1"}
+        assert len(well_placed(ring, [store.name for store in chosen])) == 3
+    assert well_placed(ring, ["00", "01", "02"]) == ["00"]
 
 
 def test_on_one_computer_addresses_stand_for_machines():

@@ -5,7 +5,8 @@ spaced evenly around it, since neighbours by name tend to fail together. That is
 catalogue names the stores that were chosen, so nothing has to move when the ring changes. A retired
 store is never chosen, and its snapshots are copied to others. Small graphs on few workers use only
 the stores beside the log, so that any number of their workers' machines may be lost. A copy counts
-only on a store of its snapshot's ring, and only once for each machine.
+only on a store of its snapshot's ring, and only once for each machine. Where there are just two
+machines, one has two copies, which both count only if the other has the third.
 """
 
 import math
@@ -121,7 +122,7 @@ def machines_of(ring: Sequence[Store]) -> dict[str, str]:
 
     Where there are too few machines, as on one computer, addresses or else names stand for them.
     """
-    by_kernel = {store.name: store.machine or store.kernel or store.address[0] for store in ring}
+    by_kernel = _real_machines(ring)
     by_address = {store.name: store.machine or store.address[0] for store in ring}
     by_name = {store.name: store.name for store in ring}
     enough = (each for each in (by_kernel, by_address) if len(set(each.values())) >= COPIES)
@@ -134,7 +135,8 @@ def well_placed(ring: Sequence[Store], names: Iterable[str]) -> list[str]:
     for name in names:
         if name in machines:
             first.setdefault(machines[name], name)
-    return list(first.values())
+    counted = list(first.values())
+    return counted[:1] if _leave_a_machine_out(ring, counted) else counted
 
 
 def choose(
@@ -145,11 +147,23 @@ def choose(
     for store in _by_strides(ring[first:] + ring[:first]):
         if len(chosen) >= COPIES or asked == _MOST_ASKED:
             break
-        if all(machines[store.name] != machines[each.name] for each in chosen):
+        names = [each.name for each in [*chosen, store]]
+        is_apart = all(machines[store.name] != machines[each.name] for each in chosen)
+        if is_apart and not (len(names) == COPIES and _leave_a_machine_out(ring, names)):
             asked += 1
             if is_willing(store):
                 chosen.append(store)
     return chosen
+
+
+def _real_machines(ring: Sequence[Store]) -> dict[str, str]:
+    return {store.name: store.machine or store.kernel or store.address[0] for store in ring}
+
+
+def _leave_a_machine_out(ring: Sequence[Store], names: Iterable[str]) -> bool:
+    """Whether they share one, though there is another. Two are left while a third is drained."""
+    machines = _real_machines(ring)
+    return len({machines.get(name) for name in names}) == 1 < len(set(machines.values()))
 
 
 def _by_strides(ring: list[Store]) -> list[Store]:
