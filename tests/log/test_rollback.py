@@ -10,11 +10,14 @@ import pytest
 from graphtide import OutcomeUnknown
 from graphtide.log.cuts import CutReader, confirm_cut
 from graphtide.log.nats.streams import ORDER
-from graphtide.log.rollback import RolledBack
+from graphtide.log.registry import Registry
+from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.writer import LogWriter
+from graphtide.metadata.description import change_identity, join_cluster, new_identity
 from graphtide.node.worker.view import ServedView
+from graphtide.protocol.errors import AnotherCluster
 from tests.log.failures import History
-from tests.log.helpers import all_copies_current, record
+from tests.log.helpers import SCHEMA, all_copies_current, found_cluster, record
 from tests.log.nats.test_wrong_disks import until_status_says
 from tests.log.rig import NODES, LogCluster
 
@@ -91,3 +94,19 @@ def test_a_worker_takes_no_read_index_from_behind_its_snapshot_or_an_earlier_one
         view.record_read_index(0.0, position)
     with pytest.raises(RolledBack):
         view.record_read_index(1.0, last)
+
+
+def test_an_alarm_ends_once_a_restored_cluster_has_taken_the_logs_place(tmp_path):
+    async def main(cluster):
+        async with asyncio.timeout(80), cluster.connected() as log:
+            await found_cluster(log, SCHEMA)
+            await join_cluster(Registry(log))
+            alarm = asyncio.create_task(raise_alarm(log, "a worker", RolledBack("a proof")))
+            await until_status_says(cluster, "Restore a backup")
+            async with cluster.connected() as restorer:
+                await change_identity(Registry(restorer), new_identity())
+            with pytest.raises(AnotherCluster):
+                await alarm
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
+        asyncio.run(main(cluster))

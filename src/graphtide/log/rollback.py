@@ -1,7 +1,7 @@
 """What happens if the log is found to have lost what it once held, as two lost disks can make it.
 
 Positions would be given out again. So a sequencer or worker that has proof of it stops, and raises
-an alarm for as long as its process lives. No sequencer makes a cut while it hears one.
+an alarm until its process or its cluster ends. No sequencer makes a cut while it hears one.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from contextlib import AbstractContextManager
 from typing import NoReturn
 
 from graphtide.log.nats.connection import Log
+from graphtide.protocol.errors import AnotherCluster
 
 ALARM_LIFE_S = 2.0
 
@@ -27,7 +28,10 @@ class RolledBack(Exception):
 
 
 async def raise_alarm(log: Log, node: str, proof: BaseException) -> NoReturn:
-    """The alarm is worded as something that `status` waits for."""
+    """The alarm is worded as something that `status` waits for.
+
+    Raises `AnotherCluster` once a backup has been restored.
+    """
     while isinstance(proof, BaseExceptionGroup):
         proof = proof.exceptions[0]
     awaited = (
@@ -35,11 +39,12 @@ async def raise_alarm(log: Log, node: str, proof: BaseException) -> NoReturn:
         "stopped. Restore a backup; or stop all nodes and start them again, to go on without it"
     )
     alarms = itertools.count()
-    while True:
+    while not log.is_replaced.is_set():
         if next(alarms) % _ALARMS_PER_COMPLAINT == 0:
             logger.error("waiting for %s", awaited)
         log.publish(_SUBJECT, awaited.encode())
         await asyncio.sleep(_INTERVAL_S)
+    raise AnotherCluster
 
 
 def hearing_alarms(log: Log, on_alarm: Callable[[str], None]) -> AbstractContextManager[None]:

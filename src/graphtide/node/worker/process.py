@@ -318,17 +318,21 @@ class _Running(NamedTuple):
         status.disagreements = self.audits.disagreements
 
 
+async def _work(config: WorkerConfig, log: Log) -> None:
+    try:
+        await join_cluster(Registry(log))
+        await WorkerProcess(config, log).run()
+    except* RolledBack as proofs:  # its rows are marked from now on, for lack of read indexes
+        await raise_alarm(log, config.node, proofs)
+
+
 async def _run(config: WorkerConfig) -> None:
     crash_on_failed_callbacks()
     try:
-        log = await connect(config.log_urls, config.token)
-        await join_cluster(Registry(log))
-        await WorkerProcess(config, log).run()
+        await _work(config, await connect(config.log_urls, config.token))
     except* (StartOver, AnotherCluster) as reasons:
         logger.warning("starting over: %s", reasons.exceptions[0])
         exit_at_once(os.EX_TEMPFAIL)
-    except* RolledBack as proofs:  # its rows are marked from now on, for lack of read indexes
-        await raise_alarm(log, config.node, proofs)
     except* Exception as errors:  # noqa: BLE001
         crash("the worker has failed", errors)
 
