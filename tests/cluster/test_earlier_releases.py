@@ -9,8 +9,15 @@ import pytest
 from msgspec.structs import replace
 
 import graphtide
+from graphtide.cluster.bootstrap import _require_agreement
 from graphtide.cluster.config import load_config, save_config
 from graphtide.cluster.local import commands as local
+from graphtide.cluster.local.options import Options
+from graphtide.metadata.description import Description
+from graphtide.metadata.storage import Stores
+from graphtide.metadata.topology import Design, Topology
+from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.schema import Schema
 from tests.cluster.recording import EDGES, RECORDED, WRITER, bucket_in_environment
 from tests.cluster.test_commands import Expected
 from tests.cluster.test_replacing import trimmed_position
@@ -60,3 +67,13 @@ def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name
             expected.check(client)
         eventually(lambda: trimmed_position(folder) >= expected.position)
         eventually(lambda: not recorded & snapshots())
+
+
+def test_init_may_be_repeated_after_a_resize_though_the_first_size_was_not_recorded() -> None:
+    description = Description(schema=Schema(3), storage=Stores())
+    first = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 4), 0)
+    with pytest.raises(ClusterError, match="a different --workers"):
+        _require_agreement(Options(workers=3), description, first)
+    joined = first.with_successors(Design(2, 3, "model", 4))
+    resized = joined.handed_over(joined.in_state("joining"))
+    _require_agreement(Options(workers=2, replicas=1), description, resized)

@@ -294,14 +294,18 @@ async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:
 
 
 def _require_agreement(options: Options, description: Description, topology: Topology) -> None:
-    """A size may be the first or the present one: the same command may be run after a resize."""
+    """A size may be the first or the present one: the same command may be run after a resize.
+
+    Earlier releases recorded no first size. Once their first replicas have gone, it may be any.
+    """
     serving, first = Design.of(topology.serving), description.founding
     accepted: dict[str, tuple[object, list[object]]] = {
         "feature-limit": (options.feature_limit, [description.schema.feature_limit]),
         "s3": (options.bucket, [description.storage]),
-        "workers": (options.workers, [serving.workers, (first or serving).workers]),
-        "replicas": (options.replicas, [serving.replicas, (first or serving).replicas]),
     }
+    if first or topology.serving[0].number == 0:
+        accepted["workers"] = options.workers, [serving.workers, (first or serving).workers]
+        accepted["replicas"] = options.replicas, [serving.replicas, (first or serving).replicas]
     if first:
         accepted["loaders"] = options.loaders, [first.loaders]
         accepted["graph"] = _founding(options, description.schema).graph, [first.graph]
