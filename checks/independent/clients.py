@@ -37,13 +37,16 @@ from checks.independent.workload import (
     read_checked,
 )
 
+ADMINS = ("follows", "search")  # these go to the log's servers, and all others to its proxies
+READERS = ("tokens", "tireless", "ranker", "watcher", "crowd")
+
 
 class Caller:
     """One client, whose every call is recorded."""
 
     def __init__(self, folder: Path, name: str, client=None) -> None:
         self.folder, self.name, self.recorder = folder, name, Recorder(folder, name)
-        self.client = client or connect(folder)
+        self.client = client or connect(folder, name)
         self.workload = Workload(self.client.feature_width)
 
     def turns(self, pause: float) -> Iterator[int]:
@@ -88,8 +91,18 @@ class Caller:
         return True
 
 
-def connect(folder: Path, seen: str | None = None):
-    return graphtide.connect(folder / "cluster", seen=seen, timeout=300)
+def token(folder: Path, name: str) -> str:
+    """The weakest that this client needs."""
+    role = "admin" if name in ADMINS else "read" if name.startswith(READERS) else "write"
+    return (folder / "cluster" / "tokens" / role).read_text().strip()
+
+
+def connect(folder: Path, name: str, seen: str | None = None):
+    return graphtide.connect(folder / "cluster", token=token(folder, name), seen=seen, timeout=300)
+
+
+def connect_async(folder: Path, name: str):
+    return graphtide.connect_async(folder / "cluster", token=token(folder, name), timeout=300)
 
 
 def named_writer(folder: Path, name: str) -> None:
@@ -147,8 +160,8 @@ def storm_writer(folder: Path, name: str) -> None:
             caller.write(turn, next(batches), named=True)
 
 
-def swarming_writer(folder: Path, name: str) -> None:
-    """While the file `swarm` exists, one client has hundreds of small writes in flight."""
+def swarming_writer(folder: Path, name: str, clients=1, tasks=300, pause_s=1.5) -> None:
+    """While a file of its name exists, each client has many small writes in flight."""
     recorder, workload, numbers = Recorder(folder, name), Workload(0), itertools.count()
 
     async def write(client) -> None:
@@ -168,16 +181,24 @@ def swarming_writer(folder: Path, name: str) -> None:
 
     async def keep_writing(client) -> None:
         while not (folder / "stop").exists():
-            if (folder / "swarm").exists():
+            if (folder / name).exists():
                 await write(client)
-            await asyncio.sleep(random.uniform(0, 1.5))
+            await asyncio.sleep(random.uniform(0, pause_s))
+
+    async def swarm() -> None:
+        async with connect_async(folder, name) as client:
+            workload.width = client.feature_width
+            await asyncio.gather(*(keep_writing(client) for _ in range(tasks)))
 
     async def main() -> None:
-        async with graphtide.connect_async(folder / "cluster", timeout=300) as client:
-            workload.width = client.feature_width
-            await asyncio.gather(*(keep_writing(client) for _ in range(300)))
+        await asyncio.gather(*(swarm() for _ in range(clients)))
 
     asyncio.run(main())
+
+
+def thronging_writer(folder: Path, name: str) -> None:
+    """Many clients, whose writes pile up while the log is away."""
+    swarming_writer(folder, name, clients=80, tasks=15, pause_s=6)
 
 
 def ballast_writer(folder: Path, name: str) -> None:
@@ -232,7 +253,7 @@ def token_reader(folder: Path, name: str) -> None:
     for turn in caller.turns(0.03):
         caller.read(np.arange(VERTICES) if turn % 100 == 99 else caller.workload.to_read(40))
         if turn % 25 == 0:
-            old, caller.client = caller.client, connect(folder, caller.client.seen())
+            old, caller.client = caller.client, connect(folder, name, caller.client.seen())
             old.close()
 
 
@@ -278,7 +299,7 @@ def concurrent_reader(folder: Path, name: str) -> None:
             await asyncio.sleep(random.uniform(0, 0.1))
 
     async def main() -> None:
-        async with graphtide.connect_async(folder / "cluster", timeout=300) as client:
+        async with connect_async(folder, name) as client:
             styles = [(1, 0.2), (1, 0.2), (2, 10), (16, 1), (64, 0.3), (200, 10)]
             await asyncio.gather(*(keep_reading(client, *style) for style in styles))
 
@@ -310,7 +331,7 @@ def crowding_reader(folder: Path, name: str) -> None:
             recorder.add(Read(name, began, ended, at_least, vertices, *columns, result.model))
 
     async def main() -> None:
-        async with graphtide.connect_async(folder / "cluster", timeout=300) as client:
+        async with connect_async(folder, name) as client:
             while not (folder / "stop").exists():
                 timeouts = enumerate(random.choices([0.1, 0.5, 2, 5], k=150))
                 await asyncio.gather(*(keep_reading(client, *style) for style in timeouts))

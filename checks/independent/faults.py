@@ -56,6 +56,7 @@ class Cluster:
                 self.recorder.note("problem", f"{worker['node']} has {counts[name]} {name}")
         split = max((worker["counters"]["split"] for worker in _workers(status)), default=0)
         self.recorder.note("split", str(split))
+        self.recorder.note("amiss", status["amiss"] or "")
         return status
 
     def wait_until_healthy(self) -> dict:
@@ -75,10 +76,11 @@ class Cluster:
         self.keep_logs()
         *loads, words = fault.split("+")
         action, *arguments = words.split()
-        nodes = [_choose(status, kind) for kind in arguments[:1]]
+        is_of_links = action.endswith("_links")  # such a fault takes only words
+        nodes = [] if is_of_links else [_choose(status, kind) for kind in arguments[:1]]
         with self._loaded(loads):
             self.recorder.note("fault", " ".join([fault, *(node["name"] for node in nodes)]))
-            getattr(self, action)(*nodes, *arguments[1:])
+            getattr(self, action)(*nodes, *arguments[len(nodes) :])
             self.recorder.note("fault over", fault)
 
     def keep_logs(self) -> None:

@@ -68,7 +68,7 @@ IN_CROWDS = [
 RELAYS = ["crowd+kill relay", "crowd+pause relay", "storm+crowd+hiccups"]
 DIRECTIONS = ("sent", "received", "both")
 HARMS = [f"{harm} {direction}" for harm in network.HARMS for direction in DIRECTIONS]
-ON_NETWORK = ("harm", "maroon", "depose")
+ON_NETWORK = ("harm", "maroon", "depose", "garble")
 
 SCENARIOS = {
     "quick": Scenario(
@@ -208,6 +208,7 @@ ROLES = {
 EXTRA_ROLES = {
     "storm": {"storm": clients.storm_writer},
     "swarm": {"swarm": clients.swarming_writer},
+    "throng": {"throng": clients.thronging_writer},
     "crowd": {f"crowd-{number}": clients.crowding_reader for number in range(3)},
 }
 
@@ -221,8 +222,8 @@ class Run(Cluster):
         self._processes: dict[str, multiprocessing.Process] = {}
 
     def record(self) -> None:
-        self._start_cluster()
         try:
+            self._start_cluster()
             for name, role in ROLES.items():
                 self._start(name, role)
             for load in filter(self._scenario.has, EXTRA_ROLES):
@@ -280,7 +281,10 @@ class Run(Cluster):
         if self._scenario.has(*ON_NETWORK):
             self.network = network.Network(self._scenario.nodes())
             options += self.network.options()
-        self.command("up", "--snapshot-interval", random.choice([3, 10, 30]), *options)
+        self._first_up("--snapshot-interval", random.choice([3, 10, 30]), *options)
+
+    def _first_up(self, *options: object) -> None:
+        self.command("up", *options)
 
     def _start(self, name: str, role: Callable[[Path, str], None]) -> None:
         spawn = multiprocessing.get_context("spawn")

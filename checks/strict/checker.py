@@ -19,6 +19,7 @@ import pyarrow.parquet as pq
 from checks.independent import checker
 from checks.independent.oracle import Graph
 from checks.independent.record import Record
+from checks.strict import sources
 from checks.strict.clients import INGESTED, ingested_edges
 
 MORE = (
@@ -36,6 +37,12 @@ MORE = (
     "evicts_only_victims",
     "honours_timeouts",
     "nothing_exits",
+    "fails_over_in_2_s",
+    "refuses_promptly",
+    "trims_behind_snapshots",
+    "guests_get_nothing",
+    "follows_once",
+    "keeps_replicas_apart",
 )
 # Faults of more than one machine, and those that are meant to refuse writes.
 MANY = (
@@ -43,8 +50,10 @@ MANY = (
     "volley", "starve", "harm_long", "fill_disk", "maroon", "flood", "kill_sequencers",
 )  # fmt: skip
 ONE_WORKER = re.compile(
-    r"^(kill|pause|wipe|rewind|outage|stutter|kill_program|harm\w*) (worker|relay)"
+    r"^(kill|pause|wipe|rewind|outage|stutter|kill_program|lose_machine|harm\w*) (worker|relay)"
+    r"|^restart_in_turn"
 )
+LOST_LEADER = re.compile(r"(^|\+)(kill|pause|power|outage|wipe) (sequencer|order|registry|log)")
 
 
 class Episode(NamedTuple):
@@ -209,6 +218,66 @@ class Checker(checker.Checker):
                 if re.search(r"status [12];|panic:", line)
             )
 
+    def fails_over_in_2_s(self) -> Iterator[str]:
+        """The documents say "at most about 2 s", which is taken to mean under 2.5."""
+        for each in self.episodes:
+            if LOST_LEADER.search(each.fault) and self._wait(each.began, each.until) >= 2.5:
+                yield self._cost(each)
+
+    def refuses_promptly(self) -> Iterator[str]:
+        """A lone write is held for 2 s, and is allowed 1 s more, unless the log was away."""
+        for note in self._noted("held"):
+            during = self._during(note.ended)
+            is_log_away = re.search(r"log|everything|down_|order|sequencer|registry", during)
+            if float(note.text.split()[0]) > 3 and not is_log_away:
+                yield f"{during}: {note.text}; {self._control(note.ended - 5, note.ended)}"
+        self.figures["lone writes refused"] = len(self._noted("held"))
+
+    def trims_behind_snapshots(self) -> Iterator[str]:
+        for note in self._noted("trimmed"):
+            trimmed, held_at = map(int, note.text.split())
+            if trimmed > held_at:
+                yield f"trimmed to {trimmed}, though no snapshot after {held_at} could count"
+            self.figures["trimmed, and held at"] = note.text
+
+    def guests_get_nothing(self) -> Iterator[str]:
+        """What a guest's attack changes, `saved`, `exact` and `recovers` would show."""
+        self.figures["attacks"] = len(self._noted("attack"))
+        return (note.text for note in self._noted("breach"))
+
+    def follows_once(self) -> Iterator[str]:
+        """The last backup has what each source holds, and no backup has half a transaction."""
+        for note in self._noted("source holds"):
+            name, expected = note.text.split()
+            last = self.folder / "backup"
+            found = sources.digest(sources.edges_in(last, name), sources.features_in(last, name))
+            if found != expected:
+                yield f"{name} holds {expected}, and the graph {found}"
+        if self._noted("postgres begins"):
+            backups = [
+                self.folder / "backups" / n.text.split()[0] for n in self._noted("backed up")
+            ]
+            counts = [sources.edges_in(backup, "postgres").total() for backup in backups]
+            copied = list(itertools.dropwhile(lambda count: count < self.follows(), counts))
+            if set(copied) != {self.follows()}:
+                yield f"each transaction leaves {self.follows()} edges, and backups have {counts}"
+        yield from (note.text for note in self._noted("connector stopped"))
+        self.figures["connectors harmed"] = len(self._noted("connector harmed"))
+
+    def follows(self) -> int:
+        return int(self._noted("postgres begins")[0].text)
+
+    def keeps_replicas_apart(self) -> Iterator[str]:
+        """Whenever a machine serves in two replicas, `status` names it."""
+        for note in self._noted("placed"):
+            held, named = json.loads(note.text)
+            for host, replicas in held.items():
+                if len(set(replicas)) > 1 and host not in named:
+                    yield f"{self._during(note.ended)}: {host} serves in {replicas}"
+        self.figures["times shared"] = sum(
+            bool(json.loads(note.text)[1]) for note in self._noted("placed")
+        )
+
     def costs(self) -> Iterator[str]:
         return map(self._cost, self.episodes)
 
@@ -260,7 +329,8 @@ class Checker(checker.Checker):
             max([0, *(float(n.text) for n in self._noted(f"late {w}", start, end))])
             for w in ("cpu", "disk")
         )
-        return "control late by {:.2f} s, its sync {:.2f} s".format(*late)
+        busy = np.mean([float(n.text) for n in self._noted("busy", start, end + 1)] or np.nan)
+        return "control late by {:.2f} s, its sync {:.2f} s, cores {:.0f}% busy".format(*late, busy)
 
     def _cost(self, each: Episode) -> str:
         failed, marked = self._trouble(each.began, each.until)

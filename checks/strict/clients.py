@@ -15,11 +15,12 @@ from types import SimpleNamespace
 from urllib.parse import urlencode, urlparse
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 import graphtide
-from checks.independent.clients import Caller, _read, _updates
+from checks.independent.clients import Caller, _read, _updates, connect_async, token
 from checks.independent.faults import Cluster, Failed
 from checks.independent.record import ADD, REMOVE, SET_FEATURES, Answer, Batch, Recorder, Sent
 from checks.independent.workload import BALLAST, IDS, Workload
@@ -47,6 +48,7 @@ def steady_writer(folder: Path, name: str) -> None:
                 continue
             except graphtide.Overloaded as error:
                 caller.recorder.add(Answer(key, "Overloaded", None, time.monotonic(), str(error)))
+                caller.recorder.note("held", f"{time.monotonic() - began:.2f} {error}")
             break
 
 
@@ -66,7 +68,7 @@ def steady_reader(folder: Path, name: str) -> None:
 
     async def main() -> None:
         async with (
-            graphtide.connect_async(folder / "cluster", timeout=300) as client,
+            connect_async(folder, name) as client,
             asyncio.TaskGroup() as tasks,
         ):
             while not (folder / "stop").exists():
@@ -80,7 +82,7 @@ def steady_reader(folder: Path, name: str) -> None:
 
 def metronome(folder: Path, name: str) -> None:
     """The control: how late this machine's cores and disk are, whatever Graphtide does."""
-    recorder = Recorder(folder, name)
+    recorder, cpus, due = Recorder(folder, name), sorted(os.sched_getaffinity(0)), 0.0
     with (folder / "metronome").open("wb", buffering=0) as file:
         while not (folder / "stop").exists():
             began = time.monotonic()
@@ -91,6 +93,9 @@ def metronome(folder: Path, name: str) -> None:
             for topic, late in (("cpu", woke - began - 0.05), ("disk", time.monotonic() - woke)):
                 if late > 0.05:
                     recorder.note(f"late {topic}", f"{late:.3f}")
+            if woke > due:  # a sleeper is woken on time even where busy programs starve
+                busy, due = np.array(psutil.cpu_percent(percpu=True))[cpus], woke + 1
+                recorder.note("busy", f"{busy.mean():.0f}")
 
 
 class Gateway:
@@ -227,6 +232,16 @@ def ingested_edges(number: int) -> Counter:
     return +edges
 
 
+def log_urls(folder: Path) -> list[str]:
+    return json.loads((folder / "cluster" / "client.json").read_text())["urls"]
+
+
+def environment(folder: Path, name: str) -> dict[str, str]:
+    """For a command that has no more than this client's token."""
+    log = ",".join(log_urls(folder))
+    return os.environ | {"GRAPHTIDE_LOG": log, "GRAPHTIDE_TOKEN": token(folder, name)}
+
+
 def ingester(folder: Path, name: str) -> None:
     """Kills `ingest` and runs it again at once: on Parquet, on JSON lines, and on a pipe."""
     recorder, number = Recorder(folder, name), 0
@@ -238,14 +253,14 @@ def ingester(folder: Path, name: str) -> None:
         else:
             pq.write_table(table, path)
         source = ["--writer", f"pipe-{number}", "-"] if number % 3 == 2 else [path]
-        words = [sys.executable, "-m", "graphtide", "ingest", "--dir", folder / "cluster", *source]
+        words = [sys.executable, "-m", "graphtide", "ingest", *source]
         for _ in range(300):
             is_last = (folder / "stop").exists()
             pace = [] if is_last else ["--rate", 1500, "--batch-rows", random.choice([17, 60, 150])]
             with path.open("rb") as rows:
                 process = subprocess.Popen(
                     list(map(str, words + pace)), stdin=rows, stdout=subprocess.PIPE,
-                    stderr=subprocess.STDOUT, text=True,
+                    stderr=subprocess.STDOUT, text=True, env=environment(folder, name),
                 )  # fmt: skip
             try:
                 said = process.communicate(timeout=45 if is_last else random.uniform(1.5, 4.5))[0]

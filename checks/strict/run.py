@@ -22,7 +22,7 @@ from pathlib import Path
 from checks.independent import network, run
 from checks.independent.faults import Failed, _choose, _command_line, _paused, _signal
 from checks.independent.run import Scenario
-from checks.strict import clients
+from checks.strict import clients, hostile, sources
 
 QUIET_S = 3
 _SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2  # ext4's: what was not synced is lost
@@ -39,6 +39,10 @@ run.ROLES |= {
     "gets": clients.http_reader,
     "ingest": clients.ingester,
     "backups": clients.backer_up,
+}
+EXTRA_CLIENTS = {  # by the word of a fault that needs them
+    "siege": {"hostile": hostile.hostile_guest},
+    "crash_source": {"kafka": sources.kafka, "postgres": sources.postgres},
 }
 GRAY = {
     "big": network.Harm(0, 1, over_bytes=1500),  # as when a path's MTU is too small
@@ -173,6 +177,45 @@ SCENARIOS = run.SCENARIOS | {
         "",
         [*run.WORKERS, "kill sequencer", "pause order", "wipe order", "rewind sequencer"],
     ),
+    "two-faults": Scenario(
+        "--workers 2 --cores 1",
+        [
+            "bad_disk_in_outage order old",
+            "bad_disk_in_outage log empty",
+            "bad_disk_in_outage sequencer damaged",
+            *(f"kill_everything_and_spoil order {how}" for how in ("old", "damaged", "damaged")),
+            "reboot_in_outage order",
+            "trust_in_outage log",
+            "throng+kill_two_logs",
+        ],
+    ),
+    "waiting": Scenario(
+        "--workers 2 --cores 1",
+        [
+            *(f"throng+{how} {who}" for how in ("kill", "pause", "outage") for who in LEADERS[:2]),
+            "throng+swarm+kill sequencer",
+            "throng+pause_whole_log",
+            "throng+kill_proxies",
+            "throng+pause_proxy order",
+            "pause_proxy sequencer",
+            "throng+wipe order",
+        ],
+    ),
+    "hostile": Scenario(
+        "--workers 2 --cores 1 --spares 1 --relays 1 --snapshot-interval 3",
+        [*run.LOG, "siege", "kill worker", "kill_proxies", "kill_everything", "hold_snapshots"],
+    ),
+    "garbled": Scenario(
+        "--workers 2 --cores 1",
+        ["garble_links clients log", "garble_links log worker"] * 2 + ["kill_all_workers"],
+    ),
+    "garbled-routes": Scenario(
+        "--workers 2 --cores 1", ["garble_links log log"] * 2 + ["kill order", "kill_all_workers"]
+    ),
+    "connectors": Scenario(
+        "--workers 2 --cores 1",
+        [*run.LOG, *run.WORKERS[:3], "kill_everything", "outage order", *["crash_source"] * 2],
+    ),
     "calm": Scenario("--workers 2 --cores 1 --replicas 2", ["nothing"] * 8),
 }
 
@@ -195,13 +238,16 @@ class Run(run.Run):
             time.sleep(QUIET_S)
 
     def _run(self, verb: str, *options: object) -> subprocess.CompletedProcess:
-        """`status` runs in a fork, since its imports take a second, which would blur the times."""
         if verb != "status":
             return super()._run(verb, *options)
+        return self._status_in_a_fork("--dir", str(self.folder / "cluster"), *options)
+
+    def _status_in_a_fork(self, *options: str) -> subprocess.CompletedProcess:
+        """Its imports take a second, which would blur the times."""
         with tempfile.TemporaryFile("w+") as output:
             if (pid := os.fork()) == 0:
                 os.dup2(output.fileno(), 1)
-                sys.argv = ["graphtide", verb, "--dir", str(self.folder / "cluster"), *options]
+                sys.argv = ["graphtide", "status", *options]
                 code = 2
                 try:
                     runpy.run_module("graphtide", run_name="__main__")
@@ -215,6 +261,86 @@ class Run(run.Run):
             code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
             output.seek(0)
             return subprocess.CompletedProcess([], code, output.read(), "")
+
+    def siege(self) -> None:
+        """More connections without a token than any port keeps, while new clients come."""
+        ports = hostile.listening([pid for node in self.status()["nodes"] for pid in node["pids"]])
+        for address in ports:
+            with hostile.strangers(address):
+                time.sleep(1)
+
+    def kill_all_workers(self) -> None:
+        for node in self.status()["nodes"]:
+            if "worker" in node["roles"]:
+                self.recorder.note("victim", node["name"])
+        super().kill_all_workers()
+
+    def crash_source(self) -> None:
+        (self.folder / "crash").touch()
+        time.sleep(8)
+
+    def kill_proxies(self) -> None:
+        for pid in self._programs(self._pids("log"), "proxy"):
+            _signal([pid], signal.SIGKILL)
+            self.wait_until_healthy()
+            time.sleep(2)
+
+    def pause_proxy(self, node: dict) -> None:
+        with _paused(self._programs(node["pids"], "proxy")):
+            self._watch(7)
+
+    def hold_snapshots(self) -> None:
+        """No snapshot can count for a while, and then all workers need the log since the last."""
+        with _paused(self._snapshot_keepers()):
+            time.sleep(1)
+            held_at = self.status()["position"]
+            time.sleep(15)
+            trimmed = self.status()["sequencer"]["trimmed_position"]
+            self.recorder.note("trimmed", f"{trimmed} {held_at}")
+            self.kill_all_workers()
+
+    def garble_links(self, sources: str, targets: str) -> None:
+        """One large packet in 30 is altered. Between log nodes, only one link is harmed."""
+        hosts = self.network.hosts
+        links = [(a, b) for a in hosts for b in hosts if a != b]
+        links = [(a, b) for a, b in links if a.startswith(sources) and b.startswith(targets)]
+        if sources == targets:
+            leader = _choose(self.status(), "order")["name"]
+            links = [random.choice([link for link in links if link[0] == leader])]
+        with self.network.harmed(links, network.Harm(0, 0, over_bytes=1500, garbled=1 / 30)):
+            self._watch(12)
+
+    def bad_disk_in_outage(self, node: dict, how: str) -> None:
+        """Writes go to this node and a second. That goes away for 35 s, and this disk goes bad."""
+        second = self._other_log(node)
+        logs = [each for each in self.status()["nodes"] if "log" in each["roles"]]
+        [third] = [each for each in logs if each["name"] not in (node["name"], second["name"])]
+        self._copy_disk(node)
+        with contextlib.ExitStack() as away:
+            with self._down(third):
+                time.sleep(5)
+                away.enter_context(self._down(second))
+                with self._stopped(node):
+                    self._ruin(node, how)
+            self._watch(35)
+
+    def kill_everything_and_spoil(self, node: dict, how: str) -> None:
+        """One other log node is behind, so that only the third has all the writes."""
+        self._copy_disk(node)
+        with _paused(self._other_log(node)["pids"]):
+            time.sleep(4)
+            self._kill_all()
+        self._ruin(node, how)
+        self.recorder.note("mended", "up")
+        self.command("up")
+
+    def reboot_in_outage(self, node: dict) -> None:
+        """While one log node is away, all of another is killed. Only the first stays away."""
+        other = self._other_log(node)
+        with self._down(node):
+            time.sleep(4)
+            self.kill(other)
+            self._watch(15)
 
     def nothing(self) -> None:
         time.sleep(15)
@@ -259,10 +385,10 @@ class Run(run.Run):
             self._watch(15)
 
     def trust_in_outage(self, node: dict) -> None:
-        """The same, and the operator does what the log's page says."""
+        """All of another is killed, and the operator does what the log's page says."""
         with self._down(node):
             time.sleep(4)
-            self._kill_server(other := self._other_log(node))
+            self.kill(other := self._other_log(node))
             time.sleep(3)
             (next(Path(other["dir"]).rglob("progress")).parent / "trust-this-disk").touch()
             self.recorder.note("mended", "trusted")
@@ -366,6 +492,27 @@ class Run(run.Run):
         (self.folder / "gateway").write_text(self.status()["gateway_url"])
         (self.folder / "width").write_text(str(self._scenario.widths[0]))
         (self.folder / "scenario").write_text(self._scenario.up)
+
+    def _snapshot_keepers(self) -> list[int]:
+        return random.sample(self._programs(self._pids("log"), "store"), 2)
+
+    def _programs(self, pids: list[int], name: str) -> list[int]:
+        if not (found := [pid for pid in pids if f"node.{name}".encode() in _command_line(pid)]):
+            raise Failed(f"no {name} runs")
+        return found
+
+    def _copy_disk(self, node: dict) -> None:
+        shutil.rmtree(self.folder / "old-disk", ignore_errors=True)
+        with _paused(node["pids"]):
+            _call("cp", "-a", node["dir"], self.folder / "old-disk")
+
+    def _ruin(self, node: dict, how: str) -> None:
+        if how == "damaged":
+            self._spoil(node, random.choice(DAMAGES), random.choice(["blocks", "any"]))
+            return
+        shutil.rmtree(node["dir"])
+        if how == "old":
+            shutil.move(self.folder / "old-disk", node["dir"])
 
     def _start_trial(self) -> None:
         """A bare `up` takes no graph, so that is ingested, and the judge is given its model."""
@@ -530,8 +677,7 @@ def _call(*words: object) -> None:
     subprocess.run(list(map(str, words)), check=True, stdout=subprocess.DEVNULL)
 
 
-if __name__ == "__main__":
-    chosen = SCENARIOS[sys.argv[1]]
+def main(chosen: Scenario, kind: type[Run]) -> None:
     network.isolate()
     _call("ip", "link", "set", "lo", "up")
     import graphtide.cli.main
@@ -544,4 +690,10 @@ if __name__ == "__main__":
         chosen.faults[:] = sys.argv[3:]
     else:
         chosen.faults.extend(verb for verb in ("resize", "rollout") if getattr(chosen, verb))
-    Run(Path(sys.argv[2]).resolve(), chosen).record()
+    for word in filter(chosen.has, EXTRA_CLIENTS):
+        run.ROLES |= EXTRA_CLIENTS[word]
+    kind(Path(sys.argv[2]).resolve(), chosen).record()
+
+
+if __name__ == "__main__":
+    main(SCENARIOS[sys.argv[1]], Run)

@@ -333,13 +333,14 @@ def rotate_and_down(c):
     assert status()["amiss"]
 
 
-if __name__ == "__main__":
+def main(trials: list, *options: object) -> None:
+    global URL
     failed = 0
     try:
-        ok("up", "--workers", 2, "--cores", 1)
+        ok("up", "--workers", 2, "--cores", 1, *options)
         URL = status()["gateway_url"]
-        with graphtide.connect(DIR) as client:
-            for each in [t for t in TRIALS if t.__name__ in sys.argv[1:] or not sys.argv[1:]]:
+        with graphtide.connect(DIR, token=(DIR / "tokens/write").read_text()) as client:
+            for each in [t for t in trials if t.__name__ in sys.argv[1:] or not sys.argv[1:]]:
                 try:
                     each(client)
                     print(f"{each.__name__}: held", flush=True)
@@ -350,3 +351,7 @@ if __name__ == "__main__":
         cli("down")
         shutil.rmtree(TOP)
     sys.exit(int(failed > 0))
+
+
+if __name__ == "__main__":
+    main(TRIALS)

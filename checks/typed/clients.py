@@ -22,7 +22,7 @@ import numpy as np
 import pyarrow.parquet as pq
 
 import graphtide
-from checks.independent.clients import guarded
+from checks.independent.clients import guarded, token
 from checks.independent.record import ADD, REMOVE, Answer, Batch, Read, Recorder, Sent
 from checks.independent.workload import edges, features, join, read_checked
 from checks.typed import workload
@@ -32,12 +32,14 @@ _REFUSALS = (graphtide.Overloaded, graphtide.InvalidInput)
 _SELF_CHECKS = ("failed_checks", "checksum_mismatches", "audit_findings", "disagreements")
 
 
-def connect(folder: Path, seen: str | None = None):
+def connect(folder: Path, name: str, seen: str | None = None):
     if "GRAPHTIDE_LOG" not in os.environ:
-        return graphtide.connect_async(folder / "cluster", seen=seen, timeout=300)
+        own = token(folder, name)
+        return graphtide.connect_async(folder / "cluster", token=own, seen=seen, timeout=300)
     urls = [f"nats://{host}:7400" for host in os.environ["GRAPHTIDE_LOG"].split(",")]
-    token = os.environ["GRAPHTIDE_TOKEN"]
-    return graphtide.connect_async(urls, token=token, seen=seen, timeout=300)
+    return graphtide.connect_async(
+        urls, token=os.environ["GRAPHTIDE_TOKEN"], seen=seen, timeout=300
+    )
 
 
 def command(folder: Path, *words) -> subprocess.CompletedProcess:
@@ -115,7 +117,7 @@ async def named_writer(caller: Caller) -> None:
             saved.append((number, batch))
         if random.random() < 0.005:
             await caller.client.close()
-            caller.client = await connect(caller.folder)
+            caller.client = await connect(caller.folder, caller.name)
         if saved and random.random() < 0.12:
             await caller.send(*random.choice(saved[-1000:]), named=True)
 
@@ -169,7 +171,8 @@ async def token_reader(caller: Caller) -> None:
     while await caller.goes_on(0.1):
         await caller.read(caller.some(80))
         if random.random() < 0.05:
-            old, caller.client = caller.client, await connect(caller.folder, caller.client.seen())
+            old = caller.client
+            caller.client = await connect(caller.folder, caller.name, old.seen())
             await old.close()
 
 
@@ -269,7 +272,7 @@ def _padded(rows: np.ndarray, width: int = workload.WIDEST_EMBEDDING) -> np.ndar
 
 def _play(folder: Path, name: str, role) -> None:
     async def play() -> None:
-        caller = Caller(folder, name, await connect(folder))
+        caller = Caller(folder, name, await connect(folder, name))
         await role(caller)
         await caller.client.close()
 
@@ -291,7 +294,7 @@ ROLES = {
 
 
 def main(folder: Path) -> None:
-    (folder / "record").mkdir(parents=True)
+    (folder / "record").mkdir(parents=True, exist_ok=True)
     recorder, context = Recorder(folder, "main"), multiprocessing.get_context("spawn")
     recorder.note("clock", str(time.time()))
     guarded(_play, folder, "first", read_everything)

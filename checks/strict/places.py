@@ -1,0 +1,240 @@
+"""Record a fleet, or a cluster on S3: python -m checks.strict.places fleet|s3 FOLDER
+
+`checks.strict.checker` judges it.
+"""
+
+import contextlib
+import json
+import os
+import random
+import shlex
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+from obstore.store import S3Store
+
+from checks.independent import run as independent
+from checks.independent.faults import Failed, _signal, _workers
+from checks.independent.run import Scenario
+from checks.strict import run
+
+_COMMAND = [sys.executable, "-m", "graphtide"]
+_KEYS = {"AWS_ACCESS_KEY_ID": "checker", "AWS_SECRET_ACCESS_KEY": "only-for-this-check"}
+_SERVICES = ("master", "volume", "filer", "s3", "admin")
+
+
+class OnS3(run.Run):
+    def record(self) -> None:
+        (data := self.folder / "s3").mkdir(parents=True)
+        first = random.randrange(20_000, 30_000)  # its sockets in /tmp are named after its ports
+        names = [f"{name}.port{end}" for name in _SERVICES for end in ("", ".grpc")]
+        ports = {name: first + number for number, name in enumerate(names)}
+        words = [
+            *(Path(sys.executable).with_name("weed"), "mini", "-dir=.", "-bucket=graphs"),
+            *("-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-admin.ui=false"),
+            *("-webdav=false", "-s3.port.iceberg=0", "-s3.port.lance=0"),
+            *("-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"),
+            *(f"-{name}={port}" for name, port in ports.items()),
+        ]
+        os.environ.update(_KEYS)
+        self._endpoint = f"http://127.0.0.1:{ports['s3.port']}"
+        with (data / "log").open("wb") as log:
+            self._server = subprocess.Popen(words, cwd=data, stdout=log, stderr=log)
+        try:
+            time.sleep(10)
+            super().record()
+        finally:
+            self._server.kill()
+            for name in _SERVICES:
+                socket = f"/tmp/seaweedfs-{name}-grpc-{ports[f'{name}.port.grpc']}.sock"
+                Path(socket).unlink(missing_ok=True)
+
+    def empty_bucket(self) -> None:
+        """Once `status` is healthy again, all workers must be able to start from the bucket."""
+        options = {"endpoint": self._endpoint, "client_options": {"allow_http": True}}
+        bucket = S3Store.from_url("s3://graphs/check", **options)
+        bucket.delete([each["path"] for each in bucket.list().collect()])
+        time.sleep(3)
+        self.wait_until_healthy()
+        self.kill_all_workers()
+
+    def _first_up(self, *options: object) -> None:
+        bucket = ["--s3", "s3://graphs/check", "--s3-option", f"endpoint={self._endpoint}"]
+        super()._first_up(*options, *bucket)
+
+    def _snapshot_keepers(self) -> list[int]:
+        return [self._server.pid]
+
+
+class Fleet(run.Run):
+    """Three log nodes, a gateway, and four machines of two workers. A shell restarts each node.
+
+    The clients find it through a folder that has only `client.json` and the tokens.
+    """
+
+    def status(self) -> dict:
+        status = super().status()
+        known = {node["name"]: node for node in status["nodes"]}
+        blank = {"roles": [], "leads": [], "worker": None}
+        status["nodes"] = [
+            known.get(name, blank)
+            | {"name": name, "pids": self._below(name), "dir": str(self._disk(name))}
+            for name in self._nodes
+        ]
+        shells = [shell.pid for shell in self._shells.values() if shell.poll() is None]
+        status["nodes"].append(blank | {"name": "watchdog", "roles": ["watchdog"], "pids": shells})
+        if not status["amiss"] and not status["warnings"]:
+            held = defaultdict(list)
+            for worker in filter(lambda worker: worker["serving"], _workers(status)):
+                held[worker["host"]].append(worker["assignment"]["replica"])
+            self.recorder.note("placed", json.dumps([held, status["shared_machines"]]))
+        return status | {"gateway_url": "http://10.78.0.9:7480"}
+
+    def lose_machine(self, node: dict) -> None:
+        with self._switched_off({node["host"]}):
+            self._watch(14)
+
+    def restart_in_turn(self) -> None:
+        """As in an upgrade. The next goes as soon as `status` says healthy."""
+        for node in self.status()["nodes"]:
+            if {"log", "worker"} & set(node["roles"]):
+                self.recorder.note("victim", node["name"])
+                _signal(self._below(node["name"])[:1], signal.SIGTERM)
+                time.sleep(2)
+                self.wait_until_healthy()
+
+    def init_again(self) -> None:
+        self.command("init", *self._init)
+
+    def resize(self) -> None:
+        """Then the old machines lose their power and their disks, all at once."""
+        while len(_workers(status := self.wait_until_healthy())) < 8:
+            time.sleep(1)
+        old = {worker["host"] for worker in _workers(status) if worker["assignment"]}
+        self.command("resize", "--timeout", 200, *self._scenario.resize.split())
+        new = {worker["host"] for worker in _workers(self.status()) if worker["assignment"]}
+        self.recorder.note("seen", f"from {sorted(old)} to {sorted(new)}")
+        with self._switched_off(old - new):
+            self.kill_all_workers()
+            time.sleep(2)
+            self.wait_until_healthy()
+
+    def _first_up(self, *options: object) -> None:
+        run._call("ip", "address", "add", "10.78.0.1/24", "dev", "lo")
+        self._write_access()
+        common = ["--cores", 1, *options[:2]]
+        self._nodes = {f"log-{n}": (f"10.78.0.{n + 1}", ["--role", "log"]) for n in range(3)}
+        self._nodes["gateway"] = "10.78.0.9", ["--role", "gateway"]
+        for number in range(8):
+            name = f"worker-{number}"
+            self._nodes[name] = f"10.78.0.{10 + number // 2}", ["--name", name, *common]
+        self._shells, self._init = {}, options[2:]
+        with subprocess.Popen(self._line("init", *self._init), stdout=subprocess.DEVNULL) as init:
+            time.sleep(2)  # so that it comes before any node
+            self._start_nodes()
+        if init.returncode:
+            raise Failed(f"init exited with {init.returncode}")
+
+    def _write_access(self) -> None:
+        (tokens := self.folder / "cluster" / "tokens").mkdir(parents=True)
+        admin = subprocess.check_output([*_COMMAND, "token"], text=True).strip()
+        urls = [f"nats://10.78.0.{number}:7400" for number in (1, 2, 3)]
+        os.environ.update(GRAPHTIDE_LOG=",".join(urls), GRAPHTIDE_TOKEN=admin)
+        (tokens.parent / "client.json").write_text(json.dumps({"urls": urls, "token": admin}))
+        (tokens / "admin").write_text(admin)
+        for role in ("read", "write"):
+            (tokens / role).write_bytes(
+                subprocess.check_output(self._line("token", "--role", role))
+            )
+
+    def _start_nodes(self) -> None:
+        for name in random.sample(list(self._nodes), len(self._nodes)):
+            if name in self._shells and self._shells[name].poll() is None:
+                continue
+            host, options = self._nodes[name]
+            place = ["--host", host, "--machine", host, "--dir", self._disk(name)]
+            loop = f"while :; do {shlex.join(self._line('node', *place, *options))}; sleep 1; done"
+            (output := self.folder / "cluster" / "cluster.run" / name).mkdir(0o700, True, True)
+            with (output / "output.log").open("ab") as log:
+                self._shells[name] = subprocess.Popen(["sh", "-c", loop], stdout=log, stderr=log)
+
+    def _stop_nodes(self, names: list[str]) -> None:
+        _signal([self._shells[name].pid for name in names], signal.SIGSTOP)
+        _signal([pid for name in names for pid in self._below(name)], signal.SIGKILL)
+        for name in names:
+            self._shells[name].kill()
+            self._shells[name].wait()
+
+    @contextlib.contextmanager
+    def _switched_off(self, hosts: set[str]) -> Iterator[None]:
+        """They come back with empty disks."""
+        names = [name for name, (host, _) in self._nodes.items() if host in hosts]
+        self._stop_nodes(names)
+        for name in names:
+            self.recorder.note("victim", name)
+            shutil.rmtree(self._disk(name))
+        yield
+        self._start_nodes()
+
+    def _run(self, verb: str, *options: object) -> subprocess.CompletedProcess:
+        if verb == "status":
+            return self._status_in_a_fork(*options)
+        if verb == "down":
+            self._stop_nodes([name for name, shell in self._shells.items() if shell.poll() is None])
+        elif verb == "up":
+            self._start_nodes()
+        else:
+            return subprocess.run(self._line(verb, *options), capture_output=True, text=True)
+        return subprocess.CompletedProcess([], 0, "", "")
+
+    def _below(self, name: str) -> list[int]:
+        """The supervisor comes first."""
+        if self._shells[name].poll() is not None:
+            return []
+        return [each.pid for each in psutil.Process(self._shells[name].pid).children(True)]
+
+    def _disk(self, name: str) -> Path:
+        return self.folder / "cluster" / "nodes" / name
+
+    def _line(self, *words: object) -> list[str]:
+        return [*_COMMAND, *map(str, words)]
+
+
+PLACES = {
+    "s3": (
+        Scenario(
+            "--workers 2 --cores 1 --spares 1 --tls --snapshot-interval 3",
+            [
+                *independent.WORKERS,
+                "hold_snapshots",
+                "empty_bucket",
+                "wipe order",
+                "kill_everything",
+            ],
+            resize="--workers 3",
+        ),
+        OnS3,
+    ),
+    "fleet": (
+        Scenario(
+            "--workers 2 --replicas 2",
+            [
+                *("kill worker", "pause worker", "wipe worker", "kill sequencer", "wipe order"),
+                *["lose_machine worker"] * 2,
+                *("restart_in_turn", "init_again", "kill_everything"),
+            ],
+            resize="--workers 1",
+        ),
+        Fleet,
+    ),
+}
+
+if __name__ == "__main__":
+    run.main(*PLACES[sys.argv[1]])

@@ -1,0 +1,250 @@
+"""Kafka and PostgreSQL under load, each followed by two connectors that are killed and paused.
+
+Their vertices are ballast to the oracle. At the end, each notes a digest of what it holds.
+"""
+
+import contextlib
+import hashlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import psycopg
+import pyarrow.parquet as pq
+from confluent_kafka import Producer
+from confluent_kafka.admin import AdminClient, NewTopic
+
+from checks.independent.clients import connect
+from checks.independent.record import Recorder
+from checks.independent.workload import BALLAST
+from checks.strict.clients import environment
+
+FIRST_ID = {"kafka": BALLAST + 2**41, "postgres": BALLAST + 2**42}
+PARTITIONS, FOLLOWS, USERS = 4, 30_000, 300
+_LAST = 1 << 19  # from the first id to the vertices whose features say that all has been applied
+_KAFKA = """
+[kafka]
+bootstrap.servers = "127.0.0.1:9092"
+group.id = "check"
+group.instance.id = "check-{number}"
+[[updates]]
+topic = "updates"
+"""
+_URL = "postgresql://postgres@127.0.0.1:5432/postgres"
+_POSTGRES = f"""
+[postgres]
+url = "{_URL}"
+slot = "check_slot"
+[[edges]]
+table = "public.follows"
+src = "src"
+dst = "dst"
+[[vertices]]
+table = "public.users"
+id = "id"
+features = ["features"]
+"""
+_ANYONE = f"({FIRST_ID['postgres']} + (random() * {USERS})::int)"
+_FEATURES = "array_fill(random()::real + 1::real, array[16])"
+_TABLES = f"""
+CREATE TABLE follows (id serial PRIMARY KEY, src bigint, dst bigint);
+CREATE TABLE users (id bigint PRIMARY KEY, features real[]);
+ALTER TABLE follows REPLICA IDENTITY FULL;
+ALTER TABLE users REPLICA IDENTITY FULL;
+INSERT INTO follows (src, dst) SELECT {_ANYONE}, {_ANYONE} FROM generate_series(1, {FOLLOWS});
+"""
+_TRANSACTION = f"""
+INSERT INTO follows (src, dst) SELECT {_ANYONE}, {_ANYONE} FROM generate_series(1, 20);
+UPDATE follows SET dst = {_ANYONE} WHERE id IN (SELECT id FROM follows ORDER BY id DESC LIMIT 30);
+INSERT INTO users VALUES ({_ANYONE}, {_FEATURES})
+    ON CONFLICT (id) DO UPDATE SET features = excluded.features;
+DELETE FROM users WHERE id = (SELECT {_ANYONE});
+DELETE FROM follows WHERE id IN (SELECT id FROM follows ORDER BY id LIMIT 20);
+"""
+
+
+class Connectors:
+    def __init__(self, folder: Path, name: str, mapping: str) -> None:
+        self._folder, self._name, self._mapping = folder, name, mapping
+        self.recorder, self._due = Recorder(folder, name), time.monotonic() + 2
+        self._processes = [self._start(number) for number in range(2)]
+
+    def turns(self) -> Iterator[None]:
+        """Until the run stops. Every few seconds, one is killed, or paused until the next time."""
+        while not (self._folder / "stop").exists():
+            time.sleep(0.05)
+            yield
+            if time.monotonic() > self._due:
+                self._mend()
+                harm = random.choice([signal.SIGKILL, signal.SIGSTOP])
+                random.choice(self._processes).send_signal(harm)
+                self.recorder.note("connector harmed", harm.name)
+                self._due = time.monotonic() + random.uniform(2, 7)
+
+    def finish(self, last: np.ndarray, edges: Counter, features: dict) -> None:
+        """Wait until these vertices differ from one that was never written."""
+        self.recorder.note("source holds", f"{self._name} {digest(edges, features)}")
+        deadline = time.monotonic() + 50
+        with connect(self._folder, self._name) as client:
+            while time.monotonic() < deadline:
+                self._mend()
+                blank, *rows = client.read([last[0] - 1, *last]).embeddings
+                if all((row != blank).any() for row in rows):
+                    return
+                time.sleep(0.5)
+        self.recorder.note("problem", f"{self._name} was not followed to its end")
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+
+    def _mend(self) -> None:
+        for number, process in enumerate(self._processes):
+            process.send_signal(signal.SIGCONT)
+            if process.poll() is None:
+                continue
+            said = self._path(number, "log").read_text()[-400:]
+            # One that cannot connect at first may stop.
+            if process.returncode >= 0 and not any(
+                words in said for words in ("no log node answers", "connection failed")
+            ):
+                self.recorder.note("connector stopped", f"{self._name}: {said}")
+            self._processes[number] = self._start(number)
+
+    def _start(self, number: int) -> subprocess.Popen:
+        self._path(number, "toml").write_text(self._mapping.format(number=number))
+        words = [
+            sys.executable,
+            "-m",
+            "graphtide",
+            "ingest",
+            "--follow",
+            self._path(number, "toml"),
+        ]
+        with self._path(number, "log").open("ab") as output:
+            variables = environment(self._folder, self._name)
+            return subprocess.Popen(words, env=variables, stdout=output, stderr=output)
+
+    def _path(self, number: int, ending: str) -> Path:
+        return self._folder / f"{self._name}-{number}.{ending}"
+
+
+def kafka(folder: Path, name: str) -> None:
+    """Few edges, often added and removed, so that order shows. One transaction in five aborts."""
+    settings, edges, features = {"bootstrap.servers": "127.0.0.1:9092"}, Counter(), {}
+    first = FIRST_ID[name]
+
+    def some(partition: int) -> dict:
+        src, op = first + random.randrange(30) * PARTITIONS + partition, random.choice([0, 0, 1, 2])
+        if op == 2:
+            return {"op": op, "src": src, "features": [random.randrange(1, 800) / 128] * 16}
+        return {"op": op, "src": src, "dst": first + 1000 + random.randrange(100)}
+
+    def transact(updates: list[dict], is_committed: bool) -> None:
+        # After an abort, this broker hides that producer's later records from every consumer.
+        producer = producers[is_committed]
+        producer.begin_transaction()
+        for update in updates:
+            producer.produce("updates", json.dumps(update), partition=update["src"] % PARTITIONS)
+        producer.flush()
+        (producer.commit_transaction if is_committed else producer.abort_transaction)()
+        for update in updates if is_committed else []:
+            if update["op"] == 2:
+                features[update["src"]] = update["features"]
+            else:
+                edge = update["src"], update["dst"]
+                edges[edge] = max(0, edges[edge] + (-1 if update["op"] else 1))
+
+    with _broker(folder):
+        admin = AdminClient(settings)
+        admin.create_topics([NewTopic("updates", PARTITIONS)])["updates"].result()
+        producers = [Producer(settings | {"transactional.id": each}) for each in "ab"]
+        for producer in producers:
+            producer.init_transactions()
+        with contextlib.closing(Connectors(folder, name, _KAFKA)) as connectors:
+            for _ in connectors.turns():
+                transact([some(at % PARTITIONS) for at in range(40)], random.random() < 0.8)
+            last = first + _LAST + np.arange(PARTITIONS)
+            transact([{"op": 2, "src": src, "features": [1.0] * 16} for src in last.tolist()], True)
+            connectors.finish(last, edges, features)
+
+
+def postgres(folder: Path, name: str) -> None:
+    """No transaction changes the number of edges. The server crashes when told to."""
+    with _database(folder / "postgres") as restart:
+        database = psycopg.connect(_URL, autocommit=True)
+        database.execute(_TABLES)
+        with contextlib.closing(Connectors(folder, name, _POSTGRES)) as connectors:
+            connectors.recorder.note("postgres begins", str(FOLLOWS))
+            for _ in connectors.turns():
+                database.execute(
+                    f"BEGIN; {_TRANSACTION} {random.choice(['COMMIT'] * 4 + ['ABORT'])}"
+                )
+                if (folder / "crash").exists():
+                    (folder / "crash").unlink()
+                    restart()
+                    database = psycopg.connect(_URL, autocommit=True)
+            last = FIRST_ID[name] + _LAST
+            database.execute(f"INSERT INTO users VALUES ({last}, {_FEATURES})")
+            edges = Counter(database.execute("SELECT src, dst FROM follows").fetchall())
+            features = dict(database.execute("SELECT id, features FROM users").fetchall())
+            connectors.finish(np.array([last]), edges, features)
+
+
+def edges_in(backup: Path, name: str) -> Counter:
+    return Counter((row["src"], row["dst"]) for row in _rows(backup / "edges", "src", name))
+
+
+def features_in(backup: Path, name: str) -> dict:
+    rows = _rows(backup / "vertices", "id", name)
+    return {row["id"]: row["features"] for row in rows if any(row["features"])}
+
+
+def _rows(path: Path, column: str, name: str) -> list[dict]:
+    table = pq.read_table(path)
+    return table.filter(table[column].to_numpy() >> 20 == FIRST_ID[name] >> 20).to_pylist()
+
+
+def digest(edges: Counter, features: dict) -> str:
+    rows = sorted((vertex, np.float32(row).tobytes()) for vertex, row in features.items())
+    short = hashlib.sha256(repr((sorted((+edges).items()), rows)).encode()).hexdigest()[:12]
+    return f"{edges.total()}-edges-{len(rows)}-vertices-{short}"
+
+
+@contextlib.contextmanager
+def _broker(folder: Path) -> Iterator[None]:
+    words = [Path(sys.executable).with_name("noida-db"), "start", "--only", "kafka"]
+    words += ["--kafka-port", "9092", "--data-dir", folder / "kafka"]
+    process = subprocess.Popen(words, stdout=subprocess.DEVNULL, start_new_session=True)
+    try:
+        time.sleep(2)
+        yield
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def _database(folder: Path) -> Iterator:
+    def call(program: str, *words: str) -> None:
+        path = max(Path("/usr/lib/postgresql").glob(f"*/bin/{program}"))
+        line = [path, "-D", folder / "data", *words]
+        subprocess.run(line, check=True, stdout=subprocess.DEVNULL, user="postgres", cwd=folder)
+
+    folder.mkdir()
+    shutil.chown(folder, "postgres")
+    call("initdb", "--no-sync", "--username=postgres", "--auth=trust")
+    options = ["-l", "log", "-o", f"-F -k {folder} -c wal_level=logical"]
+    call("pg_ctl", "start", *options)
+    try:
+        yield lambda: call("pg_ctl", "restart", "--mode=immediate", *options)
+    finally:
+        call("pg_ctl", "stop", "--mode=immediate")
