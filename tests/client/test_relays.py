@@ -112,6 +112,34 @@ async def test_a_relays_stale_row_is_taken_only_if_no_fresh_one_can_be_had(is_re
 
 
 @on_loop
+async def test_a_relay_whose_replica_is_left_behind_holds_up_no_read():
+    async with fake_cluster(1, replicas=2, relays=1) as cluster:
+        cluster[0, 0].stale = True
+        cluster[1, 0].publish(5)
+        [relay] = cluster.relays
+        relay.server.set_workers([cluster.replica_set], cluster.addresses | {(1, 0): NOWHERE})
+        assert set((await cluster.read(EVERYWHERE, at_least=5)).positions) == {5}
+
+
+@on_loop
+async def test_a_relay_does_not_take_a_silent_replica_for_a_stale_one(monkeypatch):
+    monkeypatch.setattr("graphtide.client.read.relayed.SECOND_OPINION_S", 600)
+    monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENT_CHECKS", 10**9)
+    async with fake_cluster(1, replicas=2, relays=1) as cluster:
+        [relay], cut_off, fresh = cluster.relays, cluster[0, 0], cluster[1, 0]
+        await cluster.read(EVERYWHERE)
+        await until(lambda: cluster.heard_positions(1, 0) == {0})
+        fresh.flowing.clear()  # which only the relay will notice
+        unproxied = cluster.addresses | {(1, 0): ("127.0.0.1", fresh.port)}
+        cluster.readers[0].set_servers(unproxied, [relay.address])
+        cut_off.publish(1)
+        await cluster.read(EVERYWHERE, at_least=1)
+        cut_off.stale = True
+        fresh.publish(2)
+        assert not (await cluster.read(EVERYWHERE)).stale.any()
+
+
+@on_loop
 async def test_rows_that_are_stale_in_every_replica_send_no_client_to_the_workers():
     async with fake_cluster(1, replicas=2, relays=1) as cluster:
         cluster[0, 0].stale = cluster[1, 0].stale = True

@@ -80,6 +80,7 @@ class Channel(ABC):
         self.tried = asyncio.Event()  # the first attempt to connect has ended, either way
         self.backlog = Backlog()
         self._clock_s = -math.inf  # the server's, in its last answer
+        self.heard_s = -math.inf  # when anything last came
         self._clock_offset_s = math.inf  # the server's clock less ours, or a little below that
         self._greeting = greeting
         self._pacer = pacer
@@ -114,6 +115,7 @@ class Channel(ABC):
         self._silent_checks = 0
         received, now_s = self._received, time.monotonic()
         received += data
+        self.heard_s = now_s
         while len(received) >= ANSWER.size:
             kind, flags, pause_ms, size, number, clock_s = ANSWER.unpack_from(received)
             start = REFUSAL.size if kind == Answer.REFUSED else ANSWER.size

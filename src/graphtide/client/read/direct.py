@@ -6,6 +6,7 @@ its rows have come. If a partition is held up, it does so without it, and again 
 
 import asyncio
 import random
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from itertools import accumulate
@@ -87,9 +88,10 @@ class DirectRoute:
         return waits_s
 
     def is_unsure(self, partition: int) -> bool:
-        """Whether a replica that cannot be reached from here may have fresher rows of it."""
-        links = self._replicas(partition).links.values()
-        return sum(link.trouble is None for link in links) < len(self._replica_set.replicas)
+        """Whether some replica may have fresh rows of it: not all have lately said otherwise."""
+        links, now_s = self._replicas(partition).links.values(), time.monotonic()
+        stale = sum(link.is_surely_stale(now_s) for link in links)
+        return stale < len(self._replica_set.replicas)
 
     def unreached(self) -> list[int]:
         """The partitions that have been asked for, and of whose workers none can be reached."""

@@ -17,7 +17,7 @@ from graphtide.client.read.pacing import Pacer
 from graphtide.protocol import reads
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.reads import UNPUBLISHED, Answer
+from graphtide.protocol.reads import MAX_SILENCE_S, UNPUBLISHED, Answer
 
 LATE_AFTER_S = 0.025
 MAX_UNANSWERED = 256  # reads, so 8 MiB at most
@@ -75,6 +75,10 @@ class Link(Channel, Generic[Tag]):
         if self.trouble is None and not self._watching:
             self._watching = True
             self._send(reads.encode_watch(self.position + 1))
+
+    def is_surely_stale(self, now_s: float) -> bool:
+        """A link that is cut may seem to be up for long, since silence is counted during reads."""
+        return self.trouble is None and self.stale and now_s - self.heard_s < 2 * MAX_SILENCE_S
 
     def unanswered(self) -> list[Tag]:
         """The tags of the reads in flight."""

@@ -248,10 +248,13 @@ class RelayedRoute:
         good = positions >= request.needed[rows]
         if not good.all():
             lookup.eager = True  # a relay prefers the replica that trails
-            came, rows = came[good], rows[good]
+        # The relay cannot reach every replica, but the client may, and may have read from another.
         if (is_unsure := came["stale"] & UNSURE != 0).any():
-            self._seek_fresher(request, rows[is_unsure], came[is_unsure])
-            came, rows = came[~is_unsure], rows[~is_unsure]
+            self._accept_later(lookup, rows[good & is_unsure], came[good & is_unsure])
+            request.detours.add(rows[is_unsure])
+            good &= ~is_unsure
+        if not good.all():
+            came, rows = came[good], rows[good]
         self._accept(lookup, rows, came)
 
     def _accept(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:
@@ -261,9 +264,8 @@ class RelayedRoute:
         lookup.stale[rows] = came["stale"]
         lookup.on_progress()
 
-    def _seek_fresher(self, request: _PendingRequest, rows: Int64s, came: NDArray[np.void]) -> None:
-        """The relay cannot reach every replica, but the client may."""
-        lookup = request.lookup
+    def _accept_later(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:
+        """Those that a detour has not brought by then."""
 
         def settle() -> None:
             if lookup in self._requests:
@@ -272,7 +274,6 @@ class RelayedRoute:
 
         left_s = lookup.deadline - time.monotonic()
         self._loop.call_later(min(SECOND_OPINION_S, left_s / 2), settle)
-        request.detours.add(rows)
 
     def _note_silences(self, request: _PendingRequest, stranded: Int64s) -> None:
         partitions = request.lookup.owners[stranded]
