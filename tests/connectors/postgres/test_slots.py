@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -124,3 +125,21 @@ def test_a_restored_database_stops_it(shop: Shop, has_overtaken: bool) -> None:
     shop.server.start()
     shop.run(f"{OTHER_WRITES}(1, {50_000 if has_overtaken else 1})")
     assert "was restored" in shop.refusal()
+
+
+@pytest.mark.parametrize("is_cut", [True, False], ids=["cut", "idle"])
+def test_a_connection_that_waits_for_the_first_copy_does_not_stop_it(
+    shop: Shop, is_cut: bool
+) -> None:
+    shop.run(views(1, 200))
+    if not is_cut:
+        shop.run("ALTER DATABASE SLOT SET idle_session_timeout = '1s'")
+    connector = paused_in_the_copy(shop, shop.start("--rate", 100))
+    waiting = "FROM pg_stat_activity WHERE datname = 'SLOT' AND backend_type = 'walsender'"
+    if is_cut:
+        shop.run(f"SELECT pg_terminate_backend(pid, 60000) {waiting}")
+    else:
+        time.sleep(1.5)
+    connector.process.send_signal(signal.SIGCONT)
+    shop.assert_in_step(connector)
+    assert ("connecting to PostgreSQL again" in connector.output()) == is_cut

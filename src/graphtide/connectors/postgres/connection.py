@@ -12,8 +12,12 @@ from graphtide.protocol.errors import InvalidInput
 Database = psycopg.Connection[tuple[Any, ...]]
 
 _DEFAULTS = {"application_name": "graphtide", "connect_timeout": 10, "tcp_user_timeout": 60_000}
-# connection, shutdown, too many clients, slot in use, lock timeout
-_PASSING = ("08", "57P", "53300", "55006", "55P03")
+# connection, shutdown, too many clients, slot in use, lock timeout, deadlock, idle in a transaction
+_PASSING = ("08", "57P", "53300", "55006", "55P03", "40P01", "25P03")
+# The connection for replication is idle throughout a comparison. The setting came with version 14.
+_NEVER_IDLE = """
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'idle_session_timeout'
+"""
 # A password's own `@` or `/` would pass the rest of it off as the host, the port or the database.
 _EARLY_END_OF_PASSWORD = re.compile(r"postgres(ql)?://[^@/]*(@|/)[^?]*@")
 _UNREADABLE = (
@@ -39,10 +43,13 @@ def connect(settings: dict[str, Any], **more: Any) -> Database:
     database.execute("SET extra_float_digits = 3")  # or a float's text may be rounded
     database.execute("SET jit = off")  # it can take longer than a query of the catalogue
     database.execute("SET statement_timeout = 0")  # one statement may read all that the slot holds
+    database.execute(_NEVER_IDLE)
     return database
 
 
 def is_passing(error: psycopg.Error) -> bool:
     """Whether connecting again may be all that it takes."""
-    is_lost = isinstance(error, psycopg.OperationalError) and not error.sqlstate
-    return is_lost or str(error.sqlstate).startswith(_PASSING)
+    if error.sqlstate:
+        return error.sqlstate.startswith(_PASSING)
+    # A lost connection has no code. Taken from a bare result, it has no class of its own either.
+    return isinstance(error, psycopg.OperationalError) or type(error) is psycopg.DatabaseError
