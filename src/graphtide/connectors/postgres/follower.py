@@ -33,6 +33,7 @@ class Follower:
         self._shape = shape
         self._compared_lsn = compared_lsn  # until the stream has got there
         self._known_since = dict.fromkeys(shape.parts, 0)  # an LSN for each partition
+        self._grown_lsn = 0  # by which the shape had gained a partition, until the stream is there
         self._memo = memo_of(stream)
         self._decoder = Decoder(catalogue.tables)
         self._mappers: dict[tuple[int, ...], RowMapper] = {}  # by table, and the entries kept
@@ -44,7 +45,7 @@ class Follower:
     def take(self, message: bytes) -> None:
         event = self._decoder.take(message)
         if self._decoder.transaction:
-            self._leave_compared(self._decoder.transaction.commit_lsn)
+            self._arrive_at(self._decoder.transaction.commit_lsn)
         if isinstance(event, Change):
             self._take_change(event)
         elif event:
@@ -53,7 +54,7 @@ class Follower:
     def note_sent(self, lsn: int) -> None:
         """The server has sent all that was committed before `lsn`."""
         if self._decoder.transaction is None:
-            self._leave_compared(lsn)
+            self._arrive_at(lsn)
             self._stream.reach((lsn, 0))
 
     def check_shape(self) -> None:
@@ -63,8 +64,7 @@ class Follower:
         if shape is not self._shape:
             now_lsn = current_snapshot(self._catalogue.database).lsn
             self._known_since = dict.fromkeys(shape.parts, now_lsn) | self._known_since
-            self._shape = shape
-            self._stream.memo = self._memo = replace(self._memo, shape=shape.checksums())
+            self._shape, self._grown_lsn = shape, now_lsn
         if (warning := shape.lack_of_old_rows()) and warning != self._warning:
             logger.warning("%s", warning)
         self._warning = warning
@@ -111,12 +111,15 @@ class Follower:
             if self._stream.reach(offset := (transaction.commit_lsn, number), is_boundary=False):
                 self._map(offset, net.table, net.mapper, old, new)
 
-    def _leave_compared(self, lsn: int) -> None:
-        """All that was compared is applied, or migrations in a row could undo all progress."""
-        if self._compared_lsn and lsn >= self._compared_lsn:
+    def _arrive_at(self, lsn: int) -> None:
+        """All that was committed before it has been taken."""
+        if 0 < self._compared_lsn <= lsn:  # or migrations in a row could undo all progress
             self._stream.flush()
             self._stream.wait()
             self._compared_lsn = 0
+        if 0 < self._grown_lsn <= lsn:  # only now is it known that the partition never had a row
+            self._stream.memo = self._memo = replace(self._memo, shape=self._shape.checksums())
+            self._grown_lsn = 0
 
     def _check_partition(self, change: Change) -> None:
         """A partition, or its rows, may have come and gone between two looks at the catalogue."""
