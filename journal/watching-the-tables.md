@@ -25,7 +25,7 @@ If they agree, all up to that snapshot is applied before the shape is read again
 Two cases need more. A partition can come and go between two looks, so a change in a partition that the shape lacks also starts a comparison.
 And a new, empty partition is so common that a running connector takes it without one.
 
-A truncation that the slot does send is a bad record. The sum is for all tables together, so it is then taken afresh.
+A truncation that the slot does send is a bad record. That table's sum is then taken afresh. [At first](bug-postgres_truncation_excuses_other_tables.md) there was one for all.
 
 ## Cost
 

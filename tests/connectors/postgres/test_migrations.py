@@ -89,6 +89,19 @@ def test_a_new_partition_is_not_trusted_before_its_changes_have_been_seen(shop: 
     assert "truncated" in shop.refusal()
 
 
+def test_a_truncation_that_is_set_aside_names_its_tables_and_excuses_no_other(
+    shop: Shop, tmp_path: Path
+) -> None:
+    words = "--dead-letter", (letters := tmp_path / "dead.jsonl")
+    connector = shop.follow(*words)
+    shop.run("TRUNCATE users; DROP TABLE month_1")
+    assert "the rows of views are no longer" in (refusal := shop.refusal(connector))
+    assert shop.catches_up(connector := shop.accept(refusal, *words))
+    shop.run("TRUNCATE users, views")
+    assert shop.catches_up(connector)
+    assert {each["source"] for each in dead_letters(letters)} == {"users", "views"}
+
+
 def test_an_accepted_difference_excuses_no_other(shop: Shop) -> None:
     connector = shop.follow()
     for _ in range(2):

@@ -1,8 +1,8 @@
 """Telling whether the database still holds what has been followed, when the slot cannot say.
 
 The catalogue shows that a partition has new files, and not whether TRUNCATE or VACUUM FULL made
-them. So the bookmark holds the sum of the checksums of all rows. Whenever the shape changes, the
-tables are read at one moment, and must add up to that sum and the changes in the slot until then.
+them. So the bookmark holds sums of the checksums of the rows. Whenever the shape changes, the
+tables are read at one moment, and must add up to those and the changes in the slot until then.
 """
 
 import logging
@@ -10,10 +10,11 @@ from typing import NamedTuple
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
-from graphtide.connectors.postgres.memo import SUMS, memo_of, remember
+from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_text
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot
+from graphtide.connectors.postgres.sums import NO_ROWS, Sums, added, differences
 from graphtide.connectors.postgres.tables import Table, read_rows, reading
 from graphtide.connectors.streams import SourceError, Stream
 from graphtide.log.messages import checksum
@@ -26,8 +27,8 @@ class Comparison(NamedTuple):
 
     shape: Shape
     lsn: int  # of that moment
-    rows: int  # the sum that the bookmark should have
-    has_truncation: bool
+    rows: Sums  # that the bookmark should have
+    truncated: set[int]  # the tables whose truncation the slot will send
     suspects: set[str]  # what the slot shows that could explain another sum
 
 
@@ -63,12 +64,17 @@ def require_same_rows(
     if memo.shape is None or found.rows != memo.rows:
         if catalogue.shape().difference(found.shape):  # the rows may not have been of one moment
             raise ShapeChanged(cause)
-        code = f"{checksum(repr((memo.shape, (found.rows - memo.rows) % SUMS)).encode()):016x}"
         # A truncation that is sent is a bad record, which stops the connector or is set aside.
-        if memo.shape and not found.has_truncation and code != accepted:
+        lanes = differences(found.rows, memo.rows)
+        differing = [
+            t for t in catalogue.tables if t.lane in lanes and t.oid not in found.truncated
+        ]
+        amounts = sorted({(table.lane, lanes[table.lane]) for table in differing})
+        code = f"{checksum(repr((memo.shape, amounts)).encode()):016x}"
+        if memo.shape and differing and code != accepted:
             more = [*memo.shape.differences(found.shape.checksums()), *sorted(found.suspects)]
             causes = [cause, *(each for each in more if each not in cause)]
-            raise SourceError(_difference(catalogue.tables, causes, code))
+            raise SourceError(_difference(differing, causes, code))
     remember(stream, shape=found.shape.checksums(), rows=found.rows)
     return found
 
@@ -77,22 +83,21 @@ def _compare(catalogue: Catalogue, slot: Slot, stream: Stream) -> Comparison:
     database, tables = catalogue.database, catalogue.tables
     with reading(database, tables):
         snapshot, shape = current_snapshot(database), catalogue.shape()
-        rows = sum(
-            sum(map(table.checksum, some))
-            for table in tables
-            for some in read_rows(database, table, SMALL_BATCH_ROWS)
-        )
+        rows = NO_ROWS
+        for table in tables:
+            for some in read_rows(database, table, SMALL_BATCH_ROWS):
+                rows = added(rows, table.lane, sum(map(table.checksum, some)))
     await_flush(database, snapshot.lsn)
-    has_truncation, suspects = False, set()
+    truncated, suspects = set[int](), set[str]()
     for change in slot.peek(tables, snapshot.lsn):
         if change.offset >= stream.bookmarked and snapshot.sees(change.transaction.xid):
-            rows -= change.checksum()
-            has_truncation |= change.is_truncation
+            rows = added(rows, change.table.lane, -change.checksum())
+            truncated.update(table.oid for table in change.truncated)
             if change.lacks_old_row:
                 suspects.add(f"changes of {change.table.name} lacked REPLICA IDENTITY FULL")
             if change.partition and change.partition not in shape.parts:
                 suspects.add(f"a partition of {change.table.name} was detached or dropped")
-    return Comparison(shape, snapshot.lsn, rows % SUMS, has_truncation, suspects)
+    return Comparison(shape, snapshot.lsn, rows, truncated, suspects)
 
 
 def _difference(tables: list[Table], causes: list[str], code: str) -> str:

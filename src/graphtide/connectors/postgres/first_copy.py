@@ -18,8 +18,9 @@ from psycopg import sql
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
-from graphtide.connectors.postgres.memo import SUMS, memo_of, remember
+from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
+from graphtide.connectors.postgres.sums import NO_ROWS, added
 from graphtide.connectors.postgres.tables import Table, check_published, publish, read_rows, reading
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import (
@@ -117,14 +118,15 @@ class FirstCopy:
             shape = self._catalogue.shape()
             if found := self._database.execute(_REWRITTEN, [list(shape.parts)]).fetchone():
                 raise ShapeChanged(f"{found[0]} was rewritten as the copy began")
-            batches = (each for table in self._catalogue.tables for each in self._batches(table))
-            digests, rows = [], 0
-            for number, (batch, checksums) in enumerate(batches):
-                self._execute("INSERT INTO {} VALUES (%s, %s, %b)", number, lsn, batch)
-                digests.append((number, lsn, sha256(batch).digest()))
-                rows += checksums
+            digests: list[tuple[Any, ...]] = []
+            rows = NO_ROWS
+            for table in self._catalogue.tables:
+                for batch, checksums in self._batches(table):
+                    self._execute("INSERT INTO {} VALUES (%s, %s, %b)", len(digests), lsn, batch)
+                    digests.append((len(digests), lsn, sha256(batch).digest()))
+                    rows = added(rows, table.lane, checksums)
             self._destination.sync_dead_letters()
-        remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows % SUMS)
+        remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
 
     def _batches(self, table: Table) -> Iterator[tuple[bytes, int]]:
         """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""

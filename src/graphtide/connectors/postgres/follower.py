@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from graphtide.connectors.mapping import Vertices
 from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
-from graphtide.connectors.postgres.memo import SUMS, memo_of
+from graphtide.connectors.postgres.memo import memo_of
 from graphtide.connectors.postgres.net_rows import NetRows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, lsn_text
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
+from graphtide.connectors.postgres.sums import added
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
@@ -77,15 +78,16 @@ class Follower:
         if change.offset >= self._stream.bookmarked:
             self._stream.memo = self._memo = replace(
                 self._memo,
-                rows=(self._memo.rows + change.checksum()) % SUMS,
+                rows=added(self._memo.rows, change.table.lane, change.checksum()),
                 commit_lsn=change.transaction.commit_lsn,
                 commit_us=change.transaction.commit_us,
             )
         table, old, new = change.table, change.old, change.new
-        if change.is_truncation:
+        if change.truncated:
             self.check_shape()  # or it would be set aside again after the comparison
             reason = "a truncation names no rows, so use DELETE"
-            self._reject(change.offset, table, reason, b"TRUNCATE")
+            for each in change.truncated:
+                self._reject(change.offset, each, reason, b"TRUNCATE")
         elif change.lacks_old_row:
             with suppress(InvalidInput):  # it is set aside either way
                 mapper.change(old, new, self._stream.out)

@@ -3,9 +3,8 @@
 import msgspec
 
 from graphtide.connectors.postgres.catalogue import Checksums
+from graphtide.connectors.postgres.sums import NO_ROWS, Sums
 from graphtide.connectors.streams import Stream
-
-SUMS = 2**64  # sums of checksums go round at this
 
 
 class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -14,7 +13,7 @@ class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     mapping: int = 0  # a checksum of its entries
     copy: int = 0  # the digest of the staged copy; until there is one, the claim on the slot's name
     shape: Checksums | None = None  # under which `rows` is known to be right
-    rows: int = 0  # the sum of the checksums of all rows
+    rows: Sums = NO_ROWS
     commit_lsn: int = 0  # of the last transaction that changed a mapped table
     commit_us: int = 0
 

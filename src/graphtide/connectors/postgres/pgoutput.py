@@ -40,13 +40,10 @@ class Change(msgspec.Struct, gc=False):
     new: Row | None = None
     lacks_old_row: bool = False  # then `old` has at most a key
     partition: int | None = None  # if it was announced with this change
-
-    @property
-    def is_truncation(self) -> bool:
-        return self.old is None and self.new is None
+    truncated: tuple[Table, ...] = ()  # if it is a truncation: `table`, and any others
 
     def checksum(self) -> int:
-        """What it adds to the sum of the checksums of all rows."""
+        """What it adds to the sum of the checksums of its table's rows."""
         return self.table.checksum(self.new) - self.table.checksum(self.old)
 
 
@@ -94,10 +91,12 @@ class Decoder:
 
     def _change(self, message: bytes) -> Change | None:
         assert self.transaction
-        if not (table := self._table(message)):
+        if not (tables := self._mapped_tables(message)):
             return None
+        table = tables[0]
         change = Change(self.transaction, (self.transaction.commit_lsn, self._changes), table)
         if message[0] == _TRUNCATE:
+            change.truncated = tables
             return change
         if self._announced and self._announced.oid != table.oid:
             change.partition = self._announced.oid
@@ -107,12 +106,13 @@ class Decoder:
         self._read_rows(message, change)
         return change
 
-    def _table(self, message: bytes) -> Table | None:
-        """Of a truncation, the first that is mapped."""
+    def _mapped_tables(self, message: bytes) -> tuple[Table, ...]:
+        """Only a truncation may have several."""
         if message[0] != _TRUNCATE:
-            return self._tables.get(_uint32(message, 1)[0])
+            table = self._tables.get(_uint32(message, 1)[0])
+            return (table,) if table else ()
         oids = struct.unpack_from(f">{_uint32(message, 1)[0]}I", message, 6)
-        return next((self._tables[oid] for oid in oids if oid in self._tables), None)
+        return tuple(self._tables[oid] for oid in oids if oid in self._tables)
 
     def _read_rows(self, message: bytes, change: Change) -> None:
         columns = self._columns[change.table.oid]

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import msgspec
@@ -12,6 +12,7 @@ from psycopg.pq.abc import PGresult
 
 from graphtide.connectors.mapping import Entry
 from graphtide.connectors.postgres.connection import Database
+from graphtide.connectors.postgres.sums import LANES
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import SourceError
 
@@ -38,6 +39,7 @@ class Table:
     rows: sql.Composed  # to select from or publish: with its partitions, but not what inherits it
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
+    lane: int = 0  # of the sums, for its rows
 
     def checksum(self, row: Row | None) -> int:
         """Of the mapped columns. No row has 0."""
@@ -78,7 +80,8 @@ def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Tab
         tables[oid] = Table(
             name, oid, rows.format(sql.Identifier(schema, own_name)), mapper, unmapped
         )
-    return list(tables.values())
+    lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
+    return [replace(table, lane=lanes[oid]) for oid, table in tables.items()]
 
 
 def publish(database: Database, publication: str, tables: list[Table]) -> None:
