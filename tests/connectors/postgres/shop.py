@@ -102,6 +102,22 @@ class Shop:
         sessions = "SELECT FROM pg_stat_activity WHERE application_name = 'graphtide'"
         eventually(lambda: not self.run(f"{sessions} AND datname = 'SLOT'"))
 
+    @contextmanager
+    def synchronous_standbys(self, names: str) -> Iterator[None]:
+        """Meanwhile commits wait for these."""
+
+        def configure(value: str) -> None:
+            self.run(f"ALTER SYSTEM SET synchronous_standby_names = '{value}'")
+            self.run("SELECT pg_reload_conf()")
+            eventually(lambda: self.run("SHOW synchronous_standby_names") == [(value,)])
+            self.run("CHECKPOINT")  # it is the checkpointer that tells the others
+
+        configure(names)
+        try:
+            yield
+        finally:
+            configure("")
+
     def drop_slot(self) -> None:
         self.run("SELECT pg_drop_replication_slot('SLOT')")
 

@@ -1,6 +1,7 @@
 """Changes of the schema, the partitions and the publication, which no slot sends."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -8,10 +9,12 @@ import pytest
 from tests.cluster.waiting import eventually
 from tests.connectors.following import dead_letters
 from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, partition, views
+from tests.e2e.rig import PATIENCE_S
 
 LOOSE = "CREATE TABLE loose (LIKE views INCLUDING ALL); ALTER TABLE loose REPLICA IDENTITY FULL;"
 ATTACH = "ALTER TABLE views ATTACH PARTITION loose FOR VALUES IN (3);"
 REPUBLISH = "ALTER PUBLICATION SLOT SET TABLE views, users"
+REMOVING = VERTICES.replace("}", ', on_delete = "remove_vertex"}')
 
 
 def test_ordinary_migrations_do_not_stop_it(shop: Shop) -> None:
@@ -180,8 +183,7 @@ def test_a_dead_letter_holds_what_was_sent_and_a_vertex_needs_no_old_row(
 
 
 def test_a_row_that_moves_to_another_partition_is_not_deleted(shop: Shop) -> None:
-    removing = VERTICES.replace("}", ', on_delete = "remove_vertex"}')
-    connector = shop.follow(entries=EDGES + removing)
+    connector = shop.follow(entries=EDGES + REMOVING)
     shop.run("UPDATE users SET region = 2; UPDATE users SET region = 1, x = x(8) WHERE id = v(1)")
     shop.assert_in_step(connector)
     shop.run("DELETE FROM users WHERE id = v(1)")
@@ -198,6 +200,48 @@ def test_a_vertex_may_have_two_rows_for_a_while(shop: Shop) -> None:
     shop.run("INSERT INTO users VALUES (2, v(4), x(9))")
     shop.run("DELETE FROM east WHERE id = v(4)")
     shop.assert_in_step(connector)
+
+
+def test_a_connector_that_lags_removes_just_the_vertices_that_had_no_row(shop: Shop) -> None:
+    """In the end, all three have a row that is newer than their delete."""
+    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    shop.run("INSERT INTO users VALUES (2, v(1), x(9)), (2, v(4), x(9))")
+    shop.run("DELETE FROM east WHERE id IN (v(1), v(3), v(4))")
+    shop.run("INSERT INTO users VALUES (2, v(3), x(7))")
+    shop.run("UPDATE users SET x = x(8) WHERE id = v(1); UPDATE users SET region = 1")
+    shop.follow(entries=EDGES + REMOVING)
+    expected = shop.tables()
+    del expected.edges[shop.ids[1], shop.ids[3], 0], expected.edges[shop.ids[2], shop.ids[3], 0]
+    assert shop.graph() == expected
+
+
+def test_a_commit_that_waits_for_the_connector_is_not_waited_for(shop: Shop) -> None:
+    shop.run("INSERT INTO users VALUES (2, v(2), x(2))")
+    connector = shop.follow()
+    with ThreadPoolExecutor(1) as pool, shop.synchronous_standbys("*"):
+        pool.submit(shop.run, "DELETE FROM east WHERE id IN (v(1), v(2))").result(PATIENCE_S)
+    shop.assert_in_step(connector)
+
+
+def test_looking_for_a_vertexs_rows_gives_way_to_a_migration(shop: Shop) -> None:
+    connector = shop.follow()
+    with shop.server.connect() as migration, migration.transaction():
+        migration.execute("LOCK west")
+        shop.run("DELETE FROM east WHERE id = v(1)")
+        eventually(lambda: connector.check_running() or "lock timeout" in connector.output())
+    shop.assert_in_step(connector)
+
+
+def test_a_row_that_a_policy_hides_is_not_taken_for_deleted(shop: Shop) -> None:
+    shop.run("""CREATE ROLE SLOT LOGIN REPLICATION; GRANT SELECT ON views, users TO SLOT;
+        GRANT CREATE ON SCHEMA public TO SLOT;
+        CREATE PUBLICATION SLOT FOR TABLE views, users WITH (publish_via_partition_root)""")
+    connector = shop.connectors.start(shop.mapping().replace("postgres@", f"{shop.slot}@"))
+    assert shop.catches_up(connector)
+    shop.run("ALTER TABLE users ENABLE ROW LEVEL SECURITY; INSERT INTO west VALUES (2, v(1), x(1))")
+    shop.run("DELETE FROM east WHERE id = v(1)")
+    assert "row-level security" in shop.refusal(connector)
+    assert shop.graph() == shop.tables()
 
 
 def test_a_vertex_may_move_to_another_table_and_back(shop: Shop) -> None:

@@ -43,6 +43,7 @@ def connect(settings: dict[str, Any], **more: Any) -> Database:
     database.execute("SET extra_float_digits = 3")  # or a float's text may be rounded
     database.execute("SET jit = off")  # it can take longer than a query of the catalogue
     database.execute("SET statement_timeout = 0")  # one statement may read all that the slot holds
+    database.execute("SET row_security = off")  # an error, where a policy would hide rows
     database.execute(_NEVER_IDLE)
     return database
 

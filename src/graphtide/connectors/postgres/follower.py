@@ -14,6 +14,7 @@ from graphtide.connectors.postgres.net_rows import NetRows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, lsn_text
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.sums import added
+from graphtide.connectors.postgres.survey import Survey
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
@@ -29,6 +30,7 @@ class Follower:
         self, catalogue: Catalogue, stream: Stream, shape: Shape, compared_lsn: int
     ) -> None:
         """If the tables have just been compared, that was at `compared_lsn`, and else it is 0."""
+        self.survey = Survey(0, {})  # for a connection that follows a `SurveyNeeded`
         self._catalogue = catalogue
         self._stream = stream
         self._shape = shape
@@ -106,7 +108,11 @@ class Follower:
         nets, self._net_rows = self._net_rows.values(), {}
         database, transaction = self._catalogue.database, commit.transaction
         changes = chain(
-            ((net, rows) for net in nets for rows in net.losses(database, transaction.xid)),
+            (
+                (net, rows)
+                for net in nets
+                for rows in net.losses(database, transaction, self.survey)
+            ),
             ((net, rows) for net in nets for rows in net.gains()),
         )
         for number, (net, (old, new)) in enumerate(changes, commit.changes):

@@ -7,12 +7,11 @@ it is deleted only if it has none left.
 
 from collections.abc import Iterator
 
-from psycopg import sql
-
 from graphtide.connectors.mapping import Vertices
 from graphtide.connectors.postgres.connection import Database
-from graphtide.connectors.postgres.pgoutput import Change
+from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.snapshots import await_visibility
+from graphtide.connectors.postgres.survey import Survey, SurveyNeeded, Vertex
 from graphtide.connectors.postgres.tables import Table, find_rows
 from graphtide.connectors.rows import Row, RowMapper
 
@@ -38,14 +37,19 @@ class NetRows:
                 if count := counts.pop(cells, 0) + step:
                     counts[cells] = count
 
-    def losses(self, database: Database, xid: int) -> Iterator[tuple[Row | None, Row | None]]:
-        """For each vertex that has only lost rows, a delete, or an insert of one that is left."""
+    def losses(
+        self, database: Database, transaction: Transaction, survey: Survey
+    ) -> Iterator[tuple[Row | None, Row | None]]:
+        """For each vertex that has only lost rows, a delete, or an insert of one that is left.
+
+        Raises `SurveyNeeded`.
+        """
         lost = {
             vertex: next(iter(counts))
             for vertex, counts in self._counts.items()
             if vertex and counts and max(counts.values()) < 0
         }
-        others = self._other_rows(database, xid, list(lost)) if lost else {}
+        others = self._other_rows(database, transaction, survey, list(lost)) if lost else {}
         for vertex, cells in lost.items():
             yield (None, others[vertex]) if vertex in others else (self._row(cells), None)
 
@@ -56,19 +60,23 @@ class NetRows:
                 yield None, self._row(gained[-1])
 
     def _other_rows(
-        self, database: Database, xid: int, ids: list[bytes]
+        self, database: Database, transaction: Transaction, survey: Survey, ids: list[bytes]
     ) -> dict[bytes | None, Row]:
-        """An earlier transaction may have inserted a vertex's new row. Only the table can tell.
+        """An earlier transaction may have inserted a vertex's new row.
 
-        It may also give a later row. Its features are then merely set early, but edges that were
-        due to be removed would stay.
+        The table may also give a later row. Its features are then merely set early, but edges that
+        were due to be removed would stay.
         """
-        listed = b",".join(each for each in ids if each.isdigit()).decode()
-        condition = sql.SQL("{} = ANY({})").format(sql.Identifier(self.entry.id), f"{{{listed}}}")
-        if self.entry.on_delete == "remove_vertex":
-            condition += sql.SQL(" AND age(xmin) > age({}::xid)").format(str(xid))
-        await_visibility(database, xid)
-        return {row[self.entry.id]: row for row in find_rows(database, self.table, condition)}
+        column, xid = self.entry.id, transaction.xid
+        if transaction.commit_lsn < survey.end_lsn:
+            keys = {each: (xid, Vertex(self.table.oid, column, each)) for each in ids}
+            left = survey.rows_left
+            return {vertex: left[key] for vertex, key in keys.items() if key in left}
+        if await_visibility(database, xid):
+            rows = find_rows(database, self.table, column, ids)
+            if not rows or self.entry.on_delete != "remove_vertex":
+                return {row[column]: row for row in rows}
+        raise SurveyNeeded(transaction.commit_lsn)
 
     def _row(self, cells: _Cells) -> Row:
         return dict(zip(self.mapper.columns, cells, strict=True))

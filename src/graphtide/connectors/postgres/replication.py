@@ -22,6 +22,7 @@ from graphtide.connectors.postgres.follower import Follower
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
+from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
 from graphtide.connectors.postgres.tables import Table, check_published, find_tables
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
@@ -54,6 +55,7 @@ class PostgresSource:
         self._has_streamed = False
         self._is_standing_by = False
         self._doubt = ""  # a change of shape that was seen while streaming, until it is cleared
+        self._survey_lsn = 0  # of the last commit that needed a survey
 
     def follow(self) -> None:
         """Returns if the connection is lost, another process has the slot, or a shape changes."""
@@ -67,6 +69,9 @@ class PostgresSource:
         except ShapeChanged as change:
             logger.info("going back to the bookmark: %s", change)
             self._doubt = str(change)
+        except SurveyNeeded as need:
+            logger.info("going back to the bookmark: %s", need)
+            self._survey_lsn = need.commit_lsn
         except psycopg.Error as error:
             if not (self._has_connected and is_passing(error)):
                 raise SourceError(f"PostgreSQL: {error}") from error
@@ -96,6 +101,8 @@ class PostgresSource:
             FirstCopy(catalogue, slot, stream, self._destination).complete()
             require_same_history(slot, tables, stream, lsn_number(log_end))
             follower = self._check_shape(catalogue, slot, stream)
+            if self._survey_lsn >= stream.applied[0]:
+                follower.survey = take_survey(catalogue, slot, stream.applied[0], self._survey_lsn)
             slot.start(stream.applied[0])
             self._has_streamed = True
             self._receive(slot, follower, stream)

@@ -8,6 +8,11 @@ from graphtide.connectors.postgres.pgoutput import lsn_number, lsn_text
 
 _XIDS = 2**32
 _POLL_S = 0.01
+_STANDBY_S = 1.0
+_MAY_BE_STANDBY = """
+    SELECT FROM lower(current_setting('synchronous_standby_names')) names
+    WHERE strpos(names, '*') > 0 OR strpos(names, lower(current_setting('application_name'))) > 0
+"""
 _CURRENT = """
     SELECT txid_snapshot_xmax(s), ARRAY(SELECT txid_snapshot_xip(s)),
         pg_current_wal_insert_lsn()::text
@@ -35,10 +40,17 @@ def current_snapshot(database: Database) -> Snapshot:
     return Snapshot(next_xid, frozenset(xid % _XIDS for xid in running), lsn_number(lsn))
 
 
-def await_visibility(database: Database, xid: int) -> None:
-    """A commit is sent once it is on disk, but is seen only once the standbys have it too."""
+def await_visibility(database: Database, xid: int) -> bool:
+    """A commit is sent once it is on disk, but is seen only once the standbys have it too.
+
+    Returns false if it takes long, and the standby that it waits for may be this very connector.
+    """
+    deadline_s = time.monotonic() + _STANDBY_S
     while not current_snapshot(database).sees(xid):
+        if time.monotonic() > deadline_s and database.execute(_MAY_BE_STANDBY).rowcount:
+            return False
         time.sleep(_POLL_S)
+    return True
 
 
 def await_flush(database: Database, lsn: int) -> None:

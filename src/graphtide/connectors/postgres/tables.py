@@ -30,6 +30,7 @@ _PUBLISHED_WHOLE = """
     WHERE pubname = %s AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
         AND to_jsonb(t) ->> 'rowfilter' IS NULL
 """
+_YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock ends only this
 
 
 @dataclass(frozen=True)
@@ -113,8 +114,7 @@ def reading(database: Database, tables: list[Table], snapshot: str | None = None
         database.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
         if snapshot:
             database.execute(sql.SQL("SET TRANSACTION SNAPSHOT {}").format(snapshot))
-        database.execute("SET LOCAL row_security = off")  # an error, where a policy would hide rows
-        database.execute("SET LOCAL lock_timeout = '500ms'")  # so that a deadlock ends only this
+        database.execute(_YIELD_TO_MIGRATIONS)
         for table in tables:  # `LOCK` would need more than the right to read the mapped columns
             database.execute(sql.SQL("SELECT FROM {} LIMIT 0").format(table.rows))
         database.execute("SET LOCAL lock_timeout TO DEFAULT")
@@ -135,9 +135,13 @@ def read_rows(database: Database, table: Table, count: int) -> Iterator[list[Row
     database.execute("CLOSE copied")
 
 
-def find_rows(database: Database, table: Table, condition: sql.Composable) -> list[Row]:
-    query = sql.SQL("{} WHERE {}").format(_select(table), condition)
-    return _rows(table, database.execute(query).pgresult)
+def find_rows(database: Database, table: Table, column: str, ids: list[bytes]) -> list[Row]:
+    """Those that have one of these ids."""
+    listed = b",".join(each for each in ids if each.isdigit()).decode()
+    query = sql.SQL(_YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
+    cursor = database.execute(query.format(_select(table), sql.Identifier(column), f"{{{listed}}}"))
+    cursor.nextset()
+    return _rows(table, cursor.pgresult)
 
 
 def _select(table: Table) -> sql.Composed:
