@@ -33,6 +33,15 @@ class Entry:
 
     @property
     def columns(self) -> list[str]:
+        return [*self.key_columns, *self.number_columns]
+
+    @property
+    def key_columns(self) -> list[str]:
+        return []
+
+    @property
+    def number_columns(self) -> list[str]:
+        """Those that become features or attributes."""
         return []
 
 
@@ -47,8 +56,12 @@ class Edges(Entry):
     attributes: Columns | None = None
 
     @property
-    def columns(self) -> list[str]:
-        return [self.src, self.dst, *filter(None, [self.kind_column]), *(self.attributes or ())]
+    def key_columns(self) -> list[str]:
+        return [self.src, self.dst, *filter(None, [self.kind_column])]
+
+    @property
+    def number_columns(self) -> list[str]:
+        return self.attributes or []
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -61,8 +74,12 @@ class Vertices(Entry):
     on_delete: Literal["zero_features", "remove_vertex"] = "zero_features"
 
     @property
-    def columns(self) -> list[str]:
-        return [self.id, *self.features]
+    def key_columns(self) -> list[str]:
+        return [self.id]
+
+    @property
+    def number_columns(self) -> list[str]:
+        return self.features
 
 
 @dataclass(frozen=True)

@@ -201,20 +201,21 @@ def _map_edge(entry: Edges, row: Row, is_new: bool, out: BatchBuilder) -> None:
     src, dst = row[entry.src], row[entry.dst]
     if src is not None and dst is not None:
         kind = row[entry.kind_column] if entry.kind_column else entry.kind or 0
-        attributes = _numbers(row, entry.attributes) if entry.attributes else ()
+        attributes = numbers_in(row, entry.attributes) if entry.attributes else ()
         out.add_edge_update(_ADD_EDGE if is_new else _REMOVE_EDGE, src, dst, kind, attributes)
 
 
 def _map_vertex(entry: Vertices, row: Row, is_new: bool, out: BatchBuilder) -> None:
     if is_new:
-        out.set_features(row[entry.id], _numbers(row, entry.features), entry.type)
+        out.set_features(row[entry.id], numbers_in(row, entry.features), entry.type)
     elif entry.on_delete == "remove_vertex":
         out.remove_vertex(row[entry.id], entry.type)
     else:
         out.set_features(row[entry.id], None, entry.type)
 
 
-def _numbers(row: Row, columns: list[str]) -> list[float]:
+def numbers_in(row: Row, columns: list[str]) -> list[float]:
+    """Raises `InvalidInput`, or `KeyError` for a column that the row lacks."""
     numbers: list[float] = []
     for name in columns:
         value = row[name]

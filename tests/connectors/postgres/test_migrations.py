@@ -37,6 +37,15 @@ def test_ordinary_migrations_do_not_stop_it(shop: Shop) -> None:
     shop.assert_in_step(shop.start())
 
 
+def test_a_column_of_features_may_be_widened_but_not_rounded(shop: Shop) -> None:
+    connector = shop.follow()
+    shop.run("UPDATE users SET x[1] = 0.1")  # which becomes 0.10000000149011612
+    shop.run("ALTER TABLE users ALTER x TYPE float8[]")
+    shop.assert_in_step(connector)
+    shop.run("ALTER TABLE users ALTER x TYPE int[]")
+    assert "a mapped column" in shop.refusal(connector)
+
+
 @pytest.mark.parametrize(
     ("statements", "cause", "is_running"),
     [

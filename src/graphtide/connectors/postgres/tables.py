@@ -1,5 +1,6 @@
 """The mapped tables: finding them, publishing them and reading their rows."""
 
+from array import array
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -13,8 +14,9 @@ from psycopg.pq.abc import PGresult
 from graphtide.connectors.mapping import Entry
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.sums import LANES
-from graphtide.connectors.rows import Row, RowMapper
+from graphtide.connectors.rows import Row, RowMapper, numbers_in
 from graphtide.connectors.streams import SourceError
+from graphtide.protocol.errors import InvalidInput
 
 _TABLE = """
     SELECT c.oid, n.nspname, c.relname, c.relkind = 'p',
@@ -43,11 +45,19 @@ class Table:
     lane: int = 0  # of the sums, for its rows
 
     def checksum(self, row: Row | None) -> int:
-        """Of the mapped columns. No row has 0."""
+        """Of the mapped columns. No row has 0.
+
+        Numbers count as the graph holds them, so that their columns' types may be widened.
+        """
         if row is None:
             return 0
-        cells = msgspec.msgpack.encode([row.get(name) for name in self._sorted_columns])
-        return xxhash.xxh3_64_intdigest(cells, self.oid)
+        keys, numbers = self._sorted_columns
+        cells = [row.get(name) for name in keys]
+        try:
+            cells.append(array("f", numbers_in(row, numbers)).tobytes())
+        except (InvalidInput, KeyError):  # a bad record, or a row that is no edge
+            cells += map(row.get, numbers)
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(cells), self.oid)
 
     def as_record(self, old: Row | None, new: Row | None, key: Collection[str] = ()) -> bytes:
         """For the dead-letter file. A column that has since been renamed may be a mapped one."""
@@ -60,8 +70,11 @@ class Table:
         return msgspec.json.encode({"before": old and shown(old), "after": new and shown(new)})
 
     @cached_property
-    def _sorted_columns(self) -> list[str]:
-        return sorted(self.mapper.columns)
+    def _sorted_columns(self) -> tuple[list[str], list[str]]:
+        """Those of keys, and those of numbers."""
+        entries = self.mapper.entries
+        keys = {name for entry in entries for name in entry.key_columns}
+        return sorted(keys), sorted({name for entry in entries for name in entry.number_columns})
 
 
 def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Table]:
