@@ -114,6 +114,18 @@ def test_a_truncation_that_is_set_aside_names_its_tables_and_excuses_no_other(
     assert {each["source"] for each in dead_letters(letters)} == {"users", "views"}
 
 
+def test_a_commit_that_waits_for_a_standby_is_no_difference(shop: Shop) -> None:
+    connector = shop.follow()
+    before = connector.updates()
+    with ThreadPoolExecutor(1) as pool, shop.synchronous_standbys("absent"):
+        pool.submit(shop.run, views(1))
+        eventually(lambda: connector.updates() > before)
+        assert shop.catches_up(connector)
+        shop.run("SET synchronous_commit = local; ALTER TABLE users ALTER id SET NOT NULL")
+        eventually(lambda: connector.check_running() or connector.output().count("comparing") > 1)
+    shop.assert_in_step(connector)
+
+
 def test_an_accepted_difference_excuses_no_other(shop: Shop) -> None:
     connector = shop.follow()
     for _ in range(2):

@@ -13,7 +13,7 @@ from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChang
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_text
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot
+from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot, is_running
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums, added, differences
 from graphtide.connectors.postgres.tables import Table, read_rows, reading
 from graphtide.connectors.streams import SourceError, Stream
@@ -60,9 +60,11 @@ def require_same_rows(
 ) -> Comparison:
     """And put the new shape in the memo. Raises `SourceError`, or `ShapeChanged` to try again."""
     logger.info("comparing the tables with what was followed, since %s", cause)
-    memo, found = memo_of(stream), _compare(catalogue, slot, stream)
+    memo = memo_of(stream)
+    is_ahead = is_running(catalogue.database, memo.xid)  # the bookmark, of what a query sees
+    found = _compare(catalogue, slot, stream)
     if memo.shape is None or found.rows != memo.rows:
-        if catalogue.shape().difference(found.shape):  # the rows may not have been of one moment
+        if is_ahead or catalogue.shape().difference(found.shape):  # or they are not of one moment
             raise ShapeChanged(cause)
         # A truncation that is sent is a bad record, which stops the connector or is set aside.
         lanes = differences(found.rows, memo.rows)
@@ -90,7 +92,13 @@ def _compare(catalogue: Catalogue, slot: Slot, stream: Stream) -> Comparison:
     await_flush(database, snapshot.lsn)
     truncated, suspects = set[int](), set[str]()
     for change in slot.peek(tables, snapshot.lsn):
-        if change.offset >= stream.bookmarked and snapshot.sees(change.transaction.xid):
+        is_followed, is_seen = (
+            change.offset < stream.bookmarked,
+            snapshot.sees(change.transaction.xid),
+        )
+        if is_followed and not is_seen:  # it waits for a standby, which may be this connector
+            rows = added(rows, change.table.lane, change.checksum())
+        elif is_seen and not is_followed:
             rows = added(rows, change.table.lane, -change.checksum())
             truncated.update(table.oid for table in change.truncated)
             if change.lacks_old_row:

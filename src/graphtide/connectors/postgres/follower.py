@@ -83,6 +83,7 @@ class Follower:
                 rows=added(self._memo.rows, change.table.lane, change.checksum()),
                 commit_lsn=change.transaction.commit_lsn,
                 commit_us=change.transaction.commit_us,
+                xid=change.transaction.xid,
             )
         table, old, new = change.table, change.old, change.new
         if change.truncated:

@@ -53,6 +53,12 @@ def await_visibility(database: Database, xid: int) -> bool:
     return True
 
 
+def is_running(database: Database, xid: int) -> bool:
+    """Or waits for a standby. Unlike a snapshot, this is right however old the id is."""
+    query = "SELECT FROM pg_locks WHERE transactionid = %s::xid"
+    return bool(database.execute(query, [str(xid)]).rowcount)
+
+
 def await_flush(database: Database, lsn: int) -> None:
     """An asynchronous commit is seen before it is on disk."""
     database.execute("SELECT txid_current()")  # whose own commit has the log written out
