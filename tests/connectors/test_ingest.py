@@ -330,3 +330,10 @@ def test_a_file_that_was_moved_or_copied_is_not_applied_again(rig: Rig, tmp_path
     with applying_once(rig, updates, tail, shorter):
         assert "Ingested 310 rows" in ingest(rig, grown, "--writer", "again")
         assert "Ingested 299 rows" in ingest(rig, alike)
+
+
+def test_blank_files_are_not_copies_of_each_other(rig: Rig, tmp_path: Path) -> None:
+    quiet_hours = [tmp_path / f"{hour}.jsonl" for hour in range(2)]
+    for path in quiet_hours:
+        path.write_text("\n")
+    assert "Ingested 2 rows" in ingest(rig, *quiet_hours)

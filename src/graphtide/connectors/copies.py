@@ -25,7 +25,9 @@ async def refuse_copy(ingester: Ingester, path: Path, name: str) -> None:
     """
     sample, writer = _sample(path), writer_name(name)
     is_new = not await ingester.has_begun(writer)
-    if not sample or (len(sample) < _SAMPLE_BYTES and not is_new):  # or each growth takes a name
+    if not sample.strip():  # files without updates are all alike
+        return
+    if len(sample) < _SAMPLE_BYTES and not is_new:  # or each growth takes a name
         return
     alias = ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
     original = await read_bookmark(ingester.log, alias)
