@@ -9,6 +9,6 @@ every long comparison: "server closed the connection unexpectedly".
 
 **Fix.** It is now. The connector also turns `idle_session_timeout` off for itself, or it would compare the tables again and again.
 
-**Test.** `test_a_connection_that_waits_for_the_first_copy_does_not_stop_it` in `tests/connectors/postgres/test_slots.py`.
+**Test.** `test_a_connection_that_is_lost_during_the_copy_does_not_stop_it` in `tests/connectors/postgres/test_slots.py`, and the one after it.
 
 **Cost.** None.

@@ -92,11 +92,12 @@ def test_what_was_compared_is_applied_whatever_migration_comes_next(shop: Shop) 
 def test_a_new_partition_is_not_trusted_before_its_changes_have_been_seen(shop: Shop) -> None:
     """Truncated as it is made, it looks as if it had never had a row."""
     connector = shop.follow("--rate", 100)
-    for _ in range(20):
-        shop.run(views(2, 20))
+    with shop.server.connect() as database:
+        for _ in range(600):  # two minutes' worth
+            database.execute(views(2, 20))
     shop.run(f"{partition('views', 'brief', 3)} {views(3)} TRUNCATE brief")
     before = connector.updates()
-    eventually(lambda: connector.updates() >= min(before + 60, 400))
+    eventually(lambda: connector.updates() >= before + 120)  # batches that were under way, and more
     shop.kill(connector)
     assert "truncated" in shop.refusal()
 

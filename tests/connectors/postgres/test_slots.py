@@ -3,12 +3,12 @@
 import shutil
 import signal
 import subprocess
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from graphtide.connectors.postgres.connection import connect, read_url
 from tests.cluster.waiting import eventually
 from tests.connectors.following import Connector, graph_of, open_connectors, restored_from
 from tests.connectors.postgres.shop import Shop, views
@@ -127,19 +127,16 @@ def test_a_restored_database_stops_it(shop: Shop, has_overtaken: bool) -> None:
     assert "was restored" in shop.refusal()
 
 
-@pytest.mark.parametrize("is_cut", [True, False], ids=["cut", "idle"])
-def test_a_connection_that_waits_for_the_first_copy_does_not_stop_it(
-    shop: Shop, is_cut: bool
-) -> None:
+def test_a_connection_that_is_lost_during_the_copy_does_not_stop_it(shop: Shop) -> None:
     shop.run(views(1, 200))
-    if not is_cut:
-        shop.run("ALTER DATABASE SLOT SET idle_session_timeout = '1s'")
     connector = paused_in_the_copy(shop, shop.start("--rate", 100))
-    waiting = "FROM pg_stat_activity WHERE datname = 'SLOT' AND backend_type = 'walsender'"
-    if is_cut:
-        shop.run(f"SELECT pg_terminate_backend(pid, 60000) {waiting}")
-    else:
-        time.sleep(1.5)
+    shop.run("""SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+        WHERE datname = 'SLOT' AND backend_type = 'walsender'""")
     connector.process.send_signal(signal.SIGCONT)
     shop.assert_in_step(connector)
-    assert ("connecting to PostgreSQL again" in connector.output()) == is_cut
+
+
+def test_a_connection_may_be_idle_for_as_long_as_a_comparison_takes(shop: Shop) -> None:
+    shop.run("ALTER DATABASE SLOT SET idle_session_timeout = '10min'")
+    with connect(read_url(shop.server.url), replication="database") as replication:
+        assert replication.execute("SHOW idle_session_timeout").fetchall() == [("0",)]
