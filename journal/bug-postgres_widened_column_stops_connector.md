@@ -10,4 +10,5 @@
 
 **Test.** `test_a_column_of_features_may_be_widened_but_not_rounded` in `tests/connectors/postgres/test_migrations.py`.
 
-**Cost.** COST
+**Cost.** They are parsed once more. With 100 rows in each transaction, `benchmarks/connectors.py` took 86,000 updates a second before, and 83,000
+after this and the fixes beside it. That is one run of each, on 3 cores of a very busy machine.

@@ -8,7 +8,10 @@ from graphtide.connectors.streams import Stream
 
 
 class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """As of the bookmark's end. Bookmarks from before there were memos have only the defaults."""
+    """As of the bookmark's end. Bookmarks from before there were memos have only the defaults.
+
+    A bookmark holds two of these, and then has only 4 bytes to spare.
+    """
 
     mapping: int = 0  # a checksum of its entries
     copy: int = 0  # the digest of the staged copy; until there is one, the claim on the slot's name
