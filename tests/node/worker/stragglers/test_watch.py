@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -13,7 +14,6 @@ from graphtide.node.worker.stragglers import diagnosis, links, loading, watch
 from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_with_vitals
 from graphtide.node.worker.stragglers.watch import StragglerWatch
-from tests.client.fakes import until
 from tests.log.rig import LogCluster
 
 CLOSED_PORT = 1
@@ -50,10 +50,12 @@ def request_of(cluster, index, start):
         async with cluster.connected() as log, asyncio.TaskGroup() as tasks:
             with requests.listening(log):
                 running = list(map(tasks.create_task, start(log)))
-                await until(lambda: requests.last_cause(MEMBERS[0, index]))
+                async with asyncio.timeout(60):
+                    while not (fault := requests.fault_of(MEMBERS[0, index])):  # noqa: ASYNC110
+                        await asyncio.sleep(0.05)
                 for task in running:
                     task.cancel()
-        return requests.fault_of(MEMBERS[0, index])
+        return fault
 
     return asyncio.run(run())
 
@@ -72,10 +74,10 @@ class Connection:
         return links._TCP_INFO.pack(*counts)
 
 
-def watch_of(log, index, *, resent_to_first=0, idle_lag_s=0.0):
+def watch_of(log, index, *, resent_to_first=0, **measured):
     connections = {peer: Connection(resent_to_first * (peer == 0)) for peer in {0, 1, 2} - {index}}
     epochs = SimpleNamespace(joined=1, peers=list(connections), connections=connections)
-    vitals = Vitals(node=f"w{index}", lag_s=5.0, idle_lag_s=idle_lag_s)
+    vitals = Vitals(node=f"w{index}", lag_s=5.0, **measured)
     meter = SimpleNamespace(run=asyncio.Event().wait, vitals=lambda _: vitals)
     met = SimpleNamespace(missing=[])
     return StragglerWatch(log, ownership_of(index), epochs, met, meter, 3, "token").run()
@@ -100,6 +102,18 @@ def test_a_worker_whose_only_bad_links_are_to_the_log_asks_to_be_replaced(cluste
         return [watch_of(Lossy(log), 0, idle_lag_s=5.0), watch_of(log, 1), watch_of(log, 2)]
 
     assert request_of(cluster, 0, start) == Fault("lossy", True)
+
+
+def test_a_starved_worker_gives_spares_the_share_of_cpu_that_their_own_test_finds_there(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr(watch, "cpu_on_offer", AsyncMock(return_value=0.4))
+    niced = {"working": 0.9, "used_cores": 0.05, "denied_cores": 0.95}
+
+    def start(log):
+        return [watch_of(log, 0, **niced), watch_of(log, 1), watch_of(log, 2)]
+
+    assert request_of(cluster, 0, start) == Fault("starved", True, cpu_share=0.4)
 
 
 def test_a_worker_that_cannot_load_and_reaches_no_living_peer_asks_to_be_replaced(cluster):

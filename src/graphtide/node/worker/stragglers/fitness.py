@@ -3,19 +3,15 @@
 The spare may be the last straggler, or share its trouble. Then a takeover would only cost time.
 """
 
-import asyncio
-import hashlib
-import time
-
 from graphtide.log.nats.connection import Log
 from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import links
 from graphtide.node.worker.stragglers.diagnosis import Fault, are_most
 from graphtide.node.worker.stragglers.messages import gather_vitals
+from graphtide.node.worker.stragglers.usage import cpu_on_offer
 from graphtide.node.worker.stragglers.watch import OUTSIDER_PROBES, some_of
 
-SPIN_S = 0.5  # several periods of a cgroup's quota
 CPU_ADVANTAGE = 2.0
 LEAST_CPU_SHARE, ENOUGH_CPU_SHARE = 0.1, 0.75
 
@@ -35,7 +31,7 @@ async def would_do_well(
     needed = LEAST_CPU_SHARE
     if fault and fault.cause in ("starved", "overworked"):
         needed = min(max(needed, CPU_ADVANTAGE * fault.cpu_share), ENOUGH_CPU_SHARE)
-    if await asyncio.to_thread(_cpu_share) < needed:
+    if await cpu_on_offer() < needed:
         return False
     peers = some_of(assignment.replica, membership.members, but=holder.host)
     is_network = fault and fault.cause in ("delayed", "lossy")
@@ -51,11 +47,3 @@ async def _is_farther_from_log(log: Log, others: list[Member]) -> bool:
         return False
     heard = await gather_vitals(log, (each.node for each in others))
     return not are_most([each.log_trouble for each in heard.values()])
-
-
-def _cpu_share() -> float:
-    """How much of a core a busy thread gets. Hashing leaves the interpreter lock free."""
-    began_s, ran_s, block = time.monotonic(), time.thread_time(), bytes(4 << 20)
-    while (passed_s := time.monotonic() - began_s) < SPIN_S:
-        hashlib.sha256(block)
-    return (time.thread_time() - ran_s) / passed_s

@@ -1,6 +1,7 @@
 """How much CPU time a worker gets, and how much more it was ready to use."""
 
 import asyncio
+import hashlib
 import math
 import os
 import time
@@ -15,6 +16,7 @@ from graphtide.node.worker.phases import JOIN, REST
 from graphtide.node.worker.stragglers.diagnosis import Vitals
 
 SPAN_S = 3.0
+SPIN_S = 0.5  # several periods of a cgroup's quota
 CALM_TICK_S = 0.25
 STALE_TICK_S = 0.05
 SIGN_OF_LIFE = 0.001  # of a core. A thread that only looks whether another is done takes less
@@ -54,6 +56,18 @@ def is_hung(spent: Totals) -> bool:
     wanted_cpu = spent.dataflow_ran + spent.dataflow_queued > SIGN_OF_LIFE * spent.clock
     was_paused = spent.stalled > spent.clock / 2
     return not (spent.rounds or spent.waited or spent.meeting or wanted_cpu or was_paused)
+
+
+async def cpu_on_offer() -> float:
+    """How much of a core a busy thread of normal priority gets."""
+
+    def spin() -> float:
+        began_s, ran_s, block = time.monotonic(), time.thread_time(), bytes(4 << 20)
+        while (passed_s := time.monotonic() - began_s) < SPIN_S:
+            hashlib.sha256(block)  # which leaves the interpreter lock free
+        return (time.thread_time() - ran_s) / passed_s
+
+    return await asyncio.to_thread(spin)
 
 
 def _worst_of(samples: Sequence[Lags]) -> Lags:

@@ -32,7 +32,7 @@ from graphtide.node.worker.stragglers.diagnosis import (
     diagnose,
     has_symptoms,
 )
-from graphtide.node.worker.stragglers.usage import UsageMeter
+from graphtide.node.worker.stragglers.usage import UsageMeter, cpu_on_offer
 from graphtide.protocol.access import Address
 
 LOOK_EVERY_S = 1.0
@@ -111,6 +111,7 @@ class StragglerWatch:
         self._vitals = Vitals(node=self._own.node, is_recovering=True)
         self._spares: list[Address] = []
         self._spares_asked_s = 0.0
+        self._cpu_on_offer: float | None = None  # measured once each time that it is named
         self._longest_pause_s = workers // WORKERS_PER_EXTRA_S
         self._pause_s = self._paused_until_s = 0.0
 
@@ -141,8 +142,21 @@ class StragglerWatch:
         if self.verdict.fault and not named:
             cause = self.verdict.fault.describe(self._own.node)
             logger.warning("the replica is held up by %s: %s", cause, vitals)
+        fault = await self._with_fair_cpu_share(fault)
         if fault and self.verdict.wants_replacing:
             messages.request_replacement(self._log, self._own.incarnation, fault)
+
+    async def _with_fair_cpu_share(self, fault: Fault | None) -> Fault | None:
+        """A spare tests itself at normal priority, and the dataflow may be at a low one for now.
+
+        Compared with that, even a spare on the same crowded cores would seem to do better.
+        """
+        if self.verdict.fault is None:
+            self._cpu_on_offer = None
+        elif fault and fault.cause == "starved":
+            self._cpu_on_offer = self._cpu_on_offer or await cpu_on_offer()
+            return replace(fault, cpu_share=max(fault.cpu_share, self._cpu_on_offer))
+        return fault
 
     def _follow_members(self) -> None:
         members, assignment = self._ownership.members, self._ownership.assignment
