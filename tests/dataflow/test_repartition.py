@@ -1,14 +1,19 @@
 """Replicas of a new size, cut from snapshots at any positions, against the oracle."""
 
 import random
+import tracemalloc
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
+from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.repartition import Repartition, patch_of
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
 from graphtide.protocol.partition import UNKEYED, Partitioner, overlapping
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Op, Updates, check
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation
 
 SEEDS = range(40)
@@ -75,9 +80,22 @@ def test_the_trials_need_removals_to_search_lists_that_are_not_symmetric(monkeyp
 def test_the_trials_need_both_kinds_of_mending(monkeypatch, flaw):
     undo = Repartition._undo
     flawed = {
-        "reconcile": lambda _, routed: routed,
+        "reconcile": lambda _, routed: [routed],
         "_undo": lambda self, removed, removed_at: undo(self, removed, removed_at + 10**6),
     }
     monkeypatch.setattr(Repartition, flaw, flawed[flaw])
     with pytest.raises(Violation):
         test_any_size_can_be_cut_from_any_other()
+
+
+def test_putting_an_edge_back_takes_no_memory_for_each_of_its_copies():
+    graph, copies = Partition(4), np.ones(1_000_000, np.int64)
+    graph.apply(*route(check(Updates(Op.ADD_EDGE, copies, 2 * copies), Schema(4)), 1)[0])
+    start = Repartition.combine([take_image(graph, 2)], range(1), 1, UNKEYED)
+    earlier_removal = route(check(Updates(Op.REMOVE_VERTEX, [1]), Schema(4)), 1, positions=1)[0]
+    tracemalloc.start()
+    records = sum(len(part.records) for part in start.reconcile(earlier_removal))
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert records == 2 + 2 * len(copies)  # with the removal, and the features
+    assert peak_bytes < 10 * len(copies)

@@ -5,18 +5,17 @@ snapshot. The removal of a vertex cannot be held back like that, since one recor
 every patch. It is applied, and what it took from patches that had already seen it is put back.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphtide.dataflow.exchange.routing import Routed, merge
+from graphtide.dataflow.exchange.routing import Routed, split_at
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.lists import select_attributes
 from graphtide.graph.records import (
     OP_SHIFT,
-    POSITION_SHIFT,
     TAG_MASK,
     VERTEX,
     featured_ids,
@@ -29,6 +28,7 @@ from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Op
 
+_COPIES_AT_ONCE = 1 << 15
 _NEVER = np.iinfo(np.int64).max
 _BELOW_NUMBER = (1 << NUMBER_SHIFT) - 1
 
@@ -92,24 +92,24 @@ class Repartition(NamedTuple):
         """The position from which on all patches agree, and records need no mending."""
         return int(self.positions.max())
 
-    def reconcile(self, routed: Routed) -> Routed:
-        """What to apply in place of these records, which are in the order of the log."""
+    def reconcile(self, routed: Routed) -> Iterator[Routed]:
+        """What to apply, in turn, in place of these records, which are in the order of the log."""
         (records, features), widths = routed, self.image.widths
         ops, positions = ops_of(records), positions_of(records)
         is_removal = ops == Op.REMOVE_VERTEX
         is_due = is_removal | (positions > self._position_of(records[:, VERTEX].copy()))
         features = widths.select(featured_ids(records), features, is_due[ops == Op.SET_FEATURES])
         due = Routed(records[is_due], features)
-        if not (early := is_removal & (positions <= self.whole_at)).any():
-            return due
-        undoing = self._undo(records[early, VERTEX], positions[early])
-        records = np.concatenate([due.records, undoing.records])
-        return merge(records, np.concatenate([due.features, undoing.features]), 0, widths)
+        if (early := is_removal & (positions <= self.whole_at)).any():
+            for position, undoing in self._undo(records[early, VERTEX], positions[early]):
+                before, due = split_at(due, widths, position)
+                yield from (before, undoing)
+        yield due
 
     def _position_of(self, ids: Int64s) -> Int64s:
         return self.positions[self.partitioner.owners(ids, len(self.positions))]
 
-    def _undo(self, removed: Int64s, removed_at: Int64s) -> Routed:
+    def _undo(self, removed: Int64s, removed_at: Int64s) -> Iterator[tuple[int, Routed]]:
         """Records that restore, at each patch's position, what earlier removals take from it."""
         image, widths = self.image, self.image.widths
         distinct, first = np.unique(removed, return_index=True)
@@ -125,23 +125,31 @@ class Repartition(NamedTuple):
             first_removal(image.neighbour_ids)[image.entries >> NUMBER_SHIFT] <= positions[masters]
         )
         lost = np.flatnonzero(is_cleared[masters] | loses_neighbour)
-        lost = np.repeat(lost, image.entries[lost] & MAX_COPIES)
-        masters, entries = masters[lost], image.entries[lost]
-        adding = _records(
-            image.vertex_ids[masters],
-            image.neighbour_ids[entries >> NUMBER_SHIFT],
-            positions[masters] << POSITION_SHIFT | entries >> COPY_BITS & TAG_MASK,
-            Op.ADD_EDGE,
-        )
-        cleared = image.vertex_ids[is_cleared]
-        setting = _records(
-            cleared, cleared, positions[is_cleared] << POSITION_SHIFT, Op.SET_FEATURES
-        )
-        adding = with_attributes(
-            adding, widths.attributes, select_attributes(image.attributes, lost)
-        )
-        records = np.concatenate([adding, with_attributes(setting, widths.attributes)])
-        return Routed(records, widths.select(image.vertex_ids, image.features, is_cleared))
+        for position in sorted(set(self.positions.tolist())):
+            for some in _each_copy(lost[positions[masters[lost]] == position], image.entries):
+                yield position, self._adding(masters[some], some)
+            if (is_due := is_cleared & (positions == position)).any():
+                cleared = image.vertex_ids[is_due]
+                setting = _records(cleared, cleared, 0 * cleared, Op.SET_FEATURES)
+                features = widths.select(image.vertex_ids, image.features, is_due)
+                yield position, Routed(with_attributes(setting, widths.attributes), features)
+
+    def _adding(self, masters: Int64s, places: Int64s) -> Routed:
+        """One copy for each of these places among the image's entries."""
+        image, widths, entries = self.image, self.image.widths, self.image.entries[places]
+        neighbours = image.neighbour_ids[entries >> NUMBER_SHIFT]
+        tags, attributes = entries >> COPY_BITS & TAG_MASK, image.attributes
+        records = _records(image.vertex_ids[masters], neighbours, tags, Op.ADD_EDGE)
+        records = with_attributes(records, widths.attributes, select_attributes(attributes, places))
+        return Routed(records, widths.zeros())
+
+
+def _each_copy(places: Int64s, entries: Int64s) -> Iterator[Int64s]:
+    """Each place as often as its entry has copies, in slices: one entry may have millions."""
+    ends = (entries[places] & MAX_COPIES).cumsum()
+    for first in range(0, int(ends[-1:].sum()), _COPIES_AT_ONCE):
+        copies = np.arange(first, min(first + _COPIES_AT_ONCE, ends[-1]))
+        yield places[ends.searchsorted(copies, side="right")]
 
 
 def _records(vertices: Int64s, neighbours: Int64s, details: Int64s, op: Op) -> Int64s:

@@ -305,9 +305,9 @@ class Worker:
         self.counters.updates += sum(len(batch.op) for at, batch in batches if at > self.position)
         routed = self._router.release(self.position, end)
         if len(routed.records):
-            routed = self._repartition.reconcile(routed) if self._repartition else routed
-            self.graph.apply(*routed, self._changes, is_symmetric=not self._repartition)
-            self.counters.records += len(routed.records)
+            for part in self._repartition.reconcile(routed) if self._repartition else [routed]:
+                self.graph.apply(*part, self._changes, is_symmetric=not self._repartition)
+                self.counters.records += len(part.records)
         self._agreed_to, self.position = end, max(end, self.position)
         if self._repartition and self.position >= self._repartition.whole_at:
             self._repartition = None

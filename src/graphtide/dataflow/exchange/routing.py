@@ -151,7 +151,7 @@ class Router:
         """The records beyond `after` and up to `end`, in the order of the log."""
         graph, widths = self._graph, self._graph.widths
         held = self._held if graph.workers == 1 else _sort(self._held, widths, graph.pool)
-        due, self._held = _split(_split(held, widths, after)[1], widths, end)
+        due, self._held = split_at(split_at(held, widths, after)[1], widths, end)
         if len(self._held.records) == 0:  # even an empty view would keep all in memory
             self._held = Routed.empty(widths)
         self._released_to = end
@@ -202,7 +202,7 @@ def merge(records: Int64s, features: Float32s, after: int, widths: Widths) -> Ro
     """The records from all routers whose position is beyond `after`, in the order of the log."""
     if not Routed(records, features).is_sound(widths):
         raise Garbled("a peer's records are not those of any batch")
-    return _split(_sort(Routed(records, features), widths, Pool()), widths, after)[1]
+    return split_at(_sort(Routed(records, features), widths, Pool()), widths, after)[1]
 
 
 def _sort(routed: Routed, widths: Widths, pool: Pool) -> Routed:
@@ -220,7 +220,7 @@ def _sort(routed: Routed, widths: Widths, pool: Pool) -> Routed:
     return Routed(ordered, widths.take(records[featured, VERTEX], features, order))
 
 
-def _split(routed: Routed, widths: Widths, position: int) -> tuple[Routed, Routed]:
+def split_at(routed: Routed, widths: Widths, position: int) -> tuple[Routed, Routed]:
     """Sorted records up to a position, and those beyond it."""
     records, features = routed
     at = bisect_right(records, position, key=lambda record: record[DETAIL] >> POSITION_SHIFT)
