@@ -9,6 +9,6 @@
 **Fix.** Each vertex that comes, and each arc or vertex that goes, adds eight numbers to what the next sweep looks at. If a snapshot or a dump holds that up,
 an idle window does it. The reserve counts the vertices that there are, and not the numbers that there have been.
 
-**Test.** The last two in `tests/dataflow/test_sweeping.py`.
+**Test.** The last two in `tests/dataflow/test_sweeping.py`, and `test_removals_make_room_and_an_emptied_worker_is_not_near_its_limit` in `tests/e2e/test_memory.py`.
 
 **Cost.** A window that removes much looks at up to all the numbers. Reads still wait for only 65,536 releases at a time.

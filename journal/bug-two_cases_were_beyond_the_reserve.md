@@ -14,7 +14,8 @@ vertices that come and go in its replay. If the old graph and the new one still 
 newest snapshot before it reaches its limit.
 
 **Test.** In `tests/dataflow/test_reserve.py`, `test_among_many_workers_every_changed_row_was_reserved_for`. In `tests/node/worker/test_capacity.py`,
-`test_new_features_are_priced_as_reaching_every_worker` and `test_a_survivor_that_fills_up_in_a_replay_starts_over`.
+`test_new_features_are_priced_as_reaching_every_worker` and `test_a_survivor_that_fills_up_in_a_replay_starts_over`. In a real cluster of two replicas,
+a survivor with 555,000 passing vertices to replay started over at 423 of its 700 MiB, and `verify` then passed.
 
 **Cost.** Large clusters refuse sooner. On paper, one of 125 workers with 57M mirrors reserves about 3 GiB more, and one of 930 no longer fits in 4 GiB.
-That was not run.
+That was not run. With several replicas, a nearly full survivor may start over when it need not have.

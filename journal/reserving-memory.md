@@ -124,6 +124,29 @@ The reserve is only counted, so it takes no memory. Measuring those workers, wit
 the hubs, half for `smaps`, and 0.3 ms for `mallinfo2`. Four times a second that is up to 8% of a core. So a worker that is dear
 to measure and is not near its limit now does so only once a second.
 
+## In real cgroups
+
+After [windows were bounded by what a worker receives](bug-removals_at_one_vertex_exceed_the_memory_limit.md), each worker was put in a cgroup of version 1,
+with no `--memory-limit`. Each run had churn, a fill of up to 30 s, the dearest windows above, and backlogs of the largest batches of removals:
+at one vertex, spread out, and of vertices. Then one worker was killed, and everything was removed. In all but the two runs with attributes, the restart
+replayed the whole history. Each ran once. **The kernel killed no worker.**
+
+| model | shape | workers × cores | limit, MiB | counted as full, after the fill | highest peak | counted as full, once emptied |
+|---|---|---|---|---|---|---|
+| the stand-in | pairs | 1 × 1 | 1,024 | 94% | 68% | 64% |
+| the stand-in | pairs | 1 × 12 | 1,024 | 95% | 78% | 71% |
+| the stand-in | one giant | 4 × 1 | 600 | 95% | 95% | 74% |
+| widths 16, 256, 256, 16 | one giant | 2 × 1 | 1,024 | 94% | 85% | 75% |
+| widths 512, 16, 250 | isolated vertices | 1 × 1 | 1,024 | 94% | 77% | 75% |
+| 60 relations | linked hubs | 1 × 1 | 1,024 | 94% | 94% | 74% |
+| 9 attributes | short lists | 3 × 1 | 1,024 | 88% | 74% | 81% |
+| 64 attributes | skewed | 2 × 1 | 1,024 | 85% | 79% | 76% |
+| GATv2 | linked hubs | 1 × 2 | 1,024 | 64% | 62% | 57% |
+| mean, std and max | lists in step | 2 × 1 | 700 | 77% | 75% | 78% |
+
+An emptied worker is now below the warning, where it used to count as up to 99% full. Just after a large window, a full worker counted as up to 110%.
+No run had types, more than four workers, or cgroups of version 2.
+
 ## Wrong guesses
 
 - We took the undo log for the only thing that a fixed fraction missed. The doublings and the unwritten rows came from reading the code.
