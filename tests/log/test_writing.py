@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 
 from graphtide import InvalidInput
 from graphtide.log import feed as feed_module
+from graphtide.log.cuts import only_after
 from graphtide.log.messages import (
     MAX_BATCHES_PER_RECORD,
     NODES_SUBJECT,
@@ -21,13 +22,17 @@ from graphtide.log.messages import (
     Identity,
     Location,
     Mark,
+    Placement,
+    Run,
     Verdict,
     checksum,
+    decode_cut,
     decode_request,
+    encode_cut,
     encode_request,
 )
 from graphtide.log.nats.connection import NoAnswer
-from graphtide.log.nats.streams import ORDER, SHARDS
+from graphtide.log.nats.streams import ORDER, SHARDS, Conflict
 from graphtide.log.record_batches import Uploader, unpack
 from graphtide.log.sequencer_client import ask
 from graphtide.log.writer import LogWriter
@@ -253,9 +258,32 @@ def test_a_probe_is_never_older_than_an_acknowledged_write(cluster):
     run(cluster, scenario)
 
 
+async def place_unchecked(log, placements):
+    """Give positions as earlier releases did, whose logs are still read: to any slot at all."""
+    count = sum(len(each.slots) for each in placements)
+    while True:
+        [(index, _, message)] = await ORDER.latest(log, ["cut"], 30)
+        if last := decode_cut(message.body, index):
+            cut = msgspec.structs.replace(
+                last,
+                index=index + 1,
+                clock_ms=last.clock_ms + 1,
+                previous_ms=last.clock_ms,
+                start=last.end,
+                end=last.end + count,
+                mark=None,
+                runs=[Run("unchecked", 0, count)],
+                placements=placements,
+            )
+            with contextlib.suppress(Conflict):  # the sequencer was quicker
+                await ORDER.append(log, "cut", encode_cut(cut), only_after(index), 30)
+                return cut.end
+
+
 def test_garbage_anywhere_harms_nobody(cluster):
     async def scenario(log, writer, start):
         old_cut = await ORDER.get_from_leader(log, (await ORDER.health(log)).last_sequence)
+        placements = [Placement((await Uploader(log).store(record(1)))[0], [5])]
         async with running_feed(log, start) as feed:
             for garbage in [b"", b"\x91\x00", os.urandom(300), b"\x91" * 100_000, old_cut.body]:
                 log.publish(WRITERS_SUBJECT, garbage, "order.cut")
@@ -264,9 +292,13 @@ def test_garbage_anywhere_harms_nobody(cluster):
                 log.publish("stored.shard0.parcel", garbage)
                 await ORDER.append(log, "cut", garbage, None, 30)
                 offset = await SHARDS[0].append(log, "parcel", garbage, None, 30)
-                await commit(log, Location(0, offset, checksum(garbage), len(garbage)))
+                location = Location(0, offset, checksum(garbage), len(garbage))
+                assert (await commit(log, location)).verdict is Verdict.MISSING
+                placements.append(Placement(location, [0]))
+            placed = await place_unchecked(log, placements)
             await writer.write(b"not a batch", None, None, 60)
             end = await writer.write(record(3), None, None, 60)
+            assert end > placed
             assert await drain(feed, end) == {end: 3}
         assert await read_labels(log, start, end) == {end: 3}
 
