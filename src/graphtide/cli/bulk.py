@@ -31,12 +31,12 @@ Follow = Annotated[
 ]
 # Keeps one bad record from stopping a connector; there is no figure for that. Off because the graph
 # then lacks a change that its source has. Turn it on if someone reads the file, and going on
-# matters more. See journal/following-a-source.md and bug-dead_letter_torn_by_a_full_disk.md.
+# matters more. See docs/connectors.md, and journal/bug-dead_letter_torn_by_a_full_disk.md.
 DeadLetter = Annotated[
     Path | None, typer.Option(help="With --follow: add bad records to this file, and go on.")
 ]
 # Shows a connector's lag to Prometheus; its cost was not measured. Off because it opens a port.
-# Turn it on for any connector that runs unattended. See journal/following-a-source.md.
+# Turn it on for any connector that runs unattended. See docs/connectors.md.
 Metrics = Annotated[
     str | None, typer.Option(help="With --follow: serve metrics here.", metavar="HOST[:PORT]")
 ]
