@@ -9,9 +9,10 @@ import graphtide
 from graphtide.client.target import resolve
 from graphtide.log.nats.connection import connect
 from graphtide.log.registry import Registry
+from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import read_topology
 from tests.cluster.waiting import eventually
-from tests.e2e.rig import IDS, Rig, open_rig
+from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
 
 
 async def announce(folder: Path, **digest: int) -> None:
@@ -21,6 +22,14 @@ async def announce(folder: Path, **digest: int) -> None:
     log.publish(f"workers.digests.1.{replica.model}.0", msgspec.msgpack.encode(digest))
     await read_topology(Registry(log))  # so it has been sent
     await log.close()
+
+
+async def mark_one_stripe_of_two(folder: Path) -> int:
+    access = resolve(folder, None)
+    log = await connect(access.urls, access.token)
+    position = await LogWriter(log).mark_audit(0, 2, PATIENCE_S)
+    await log.close()
+    return position
 
 
 def refuses_reads(rig: Rig) -> bool:
@@ -41,4 +50,19 @@ def test_rows_in_dispute_are_withheld_until_most_replicas_uphold_them(tmp_path: 
         eventually(lambda: rig.worker("worker-0").published >= position)
         assert refuses_reads(rig)
         asyncio.run(announce(rig.folder, replica=9, position=own.position, digest=own.digest))
+        rig.check_all_is_there()
+
+
+def test_a_dispute_over_one_stripe_ends_when_verify_finds_all_rows_equal(tmp_path: Path) -> None:
+    with open_rig(tmp_path, workers=1) as rig:
+        rig.write()
+        position = asyncio.run(mark_one_stripe_of_two(rig.folder))
+        [own] = eventually(
+            lambda: [each for each in rig.worker("worker-0").audits if each.position == position]
+        )
+        asyncio.run(announce(rig.folder, replica=8, position=position, digest=own.digest ^ 1))
+        eventually(lambda: refuses_reads(rig))
+        [own] = rig.audit().reports.values()
+        asyncio.run(announce(rig.folder, replica=8, position=own.position, digest=own.digest))
+        eventually(lambda: not refuses_reads(rig))
         rig.check_all_is_there()

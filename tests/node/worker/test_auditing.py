@@ -2,7 +2,7 @@
 
 from graphtide.dataflow.ports import AuditReport
 from graphtide.node.verify import Verification
-from graphtide.node.worker.audits import Digests
+from graphtide.node.worker.audits import Digests, Disputes
 from graphtide.node.worker.config import Assignment
 
 
@@ -16,6 +16,23 @@ def test_digests_are_compared_only_at_the_same_position() -> None:
     assert digests.dissenters(replica=0, position=9, digest=222) == []
     assert digests.dissenters(replica=1, position=5, digest=111) == []
     assert digests.dissenters(replica=1, position=9, digest=333) == [0]
+
+
+def test_a_dispute_ends_only_when_later_audits_have_covered_its_stripe() -> None:
+    def is_open_after(position: int, stripe: int, stripes: int, is_upheld: bool = True) -> bool:
+        disputes.note(AuditReport(position, stripe, stripes, 0, 0, 0), is_upheld)
+        return disputes.is_any_open
+
+    disputes = Disputes()
+    assert not is_open_after(5, 0, 2)
+    assert is_open_after(9, 7, 256, is_upheld=False)
+    assert is_open_after(3, 7, 256)  # from a replica that lags
+    assert is_open_after(4, 0, 1)
+    assert is_open_after(10, 8, 256)
+    assert is_open_after(11, 1, 2)
+    assert not is_open_after(12, 0, 2)
+    assert is_open_after(13, 9, 256, is_upheld=False)
+    assert not is_open_after(14, 9, 256)
 
 
 def test_partitions_may_differ_but_replicas_may_not() -> None:

@@ -1,13 +1,13 @@
 """Making the background audits heard, and comparing their digests between replicas.
 
 The dataflow repairs its own findings. Digests that differ although no worker found itself wrong
-mean that the graphs differ. Unless a majority shares its digest, a worker cannot tell whether it is
-the wrong one. So it gives no rows until that stripe is found equal, or it is restarted.
+mean that some rows differ. Unless a majority shares its digest, a worker cannot tell whether it is
+the wrong one. So it gives no rows until that stripe's vertices are found equal, or it is restarted.
 """
 
 import asyncio
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -59,6 +59,32 @@ class Digests:
         return 2 * list(by_replica.values()).count(by_replica[replica]) > len(by_replica)
 
 
+class Disputes:
+    """Which stripes' rows may be wrong, by the latest comparison of each. Pure.
+
+    `verify` divides the vertices otherwise than routine audits do. So a dispute also ends once
+    every stripe of any one division has been upheld at a later position.
+    """
+
+    def __init__(self) -> None:
+        self._latest: dict[tuple[int, int], tuple[int, bool]] = {}  # position, and whether upheld
+
+    def note(self, report: AuditReport, is_upheld: bool) -> None:
+        """Digests come late from a replica that lags, and then say nothing of newer rows."""
+        stripe = report.stripe, report.stripes
+        if report.position >= self._latest.get(stripe, (0, False))[0]:
+            self._latest[stripe] = report.position, is_upheld
+
+    @property
+    def is_any_open(self) -> bool:
+        disputed = [position for position, is_upheld in self._latest.values() if not is_upheld]
+        if not disputed:
+            return False
+        last = max(disputed)
+        since = Counter(stripes for (_, stripes), (at, _) in self._latest.items() if at > last)
+        return all(upheld < stripes for stripes, upheld in since.items())
+
+
 class AuditWatch:
     """Looks at each report that the dataflow appends to `reports`."""
 
@@ -79,7 +105,7 @@ class AuditWatch:
         self._subject = f"workers.digests.{replica.workers}.{replica.model}.{assignment.partition}"
         self._digests = Digests()
         self._outlets = outlets
-        self._disputed: set[tuple[int, int]] = set()  # stripes, each with how many there were
+        self._disputes = Disputes()
 
     async def run(self) -> None:
         """Watch until cancelled."""
@@ -120,8 +146,8 @@ class AuditWatch:
     def _settle(self, position: int) -> None:
         is_upheld = self._digests.is_upheld(self._assignment.replica, position)
         if is_upheld is not None:
-            reports = list(self._reports)
-            stripes = {(each.stripe, each.stripes) for each in reports if each.position == position}
-            self._disputed = self._disputed - stripes if is_upheld else self._disputed | stripes
+            for report in list(self._reports):
+                if report.position == position:
+                    self._disputes.note(report, is_upheld)
             for outlet in self._outlets:
-                outlet.withhold(bool(self._disputed))
+                outlet.withhold(self._disputes.is_any_open)
