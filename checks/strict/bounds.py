@@ -128,7 +128,7 @@ def writes_in_flight_are_bounded(c):
 
 @trial
 def overload_keeps_the_pace(c):
-    """Ten times the writers get at least 70% as much saved, and no write is held over 8 s."""
+    """1,200 writes in flight get 70% as much saved as 16 do, and none is held over 8 s."""
     rows = np.arange(20_000)
 
     async def offer(clients, tasks):
