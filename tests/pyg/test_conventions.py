@@ -136,6 +136,30 @@ def test_the_table_of_another_training_is_refused_by_up_but_may_be_written_after
         require_same_graph(exported(sage(), data), as_read_by(first, cluster))
 
 
+class WithCast(torch.nn.Module):
+    def __init__(self, columns):
+        super().__init__()
+        self.columns, self.conv = columns, nn.SAGEConv(-1, 2)
+
+    def forward(self, x, edge_index):
+        return self.conv(x[:, self.columns].float(), edge_index)
+
+
+def test_an_integer_x_that_is_only_cast_may_differ_between_examples():
+    first, later = (Data(torch.randint(9, (n, 16)), torch.tensor(PAIRS).T) for n in (3, 4))
+    exported(WithCast(slice(None)), first)
+    graphtide.save_graph(first, GRAPH)
+    cluster, serving = up(), MODEL.read_bytes()
+    exported(WithCast(slice(None)), later)
+    assert rolled_out(serving, cluster) == "new"
+    up()
+    exported(WithCast(slice(8)), first)
+    graphtide.save_graph(first, GRAPH)
+    exported(WithCast(slice(8, 16)), first)
+    with pytest.raises(graphtide.InvalidInput, match="tables as those with the digest"):
+        up()
+
+
 def test_what_makes_no_difference_is_not_refused_but_is_remembered():
     graphtide.save_graph(example(PAIRS), GRAPH)
     exported(sage(), example(PAIRS + LOOP))

@@ -4,8 +4,10 @@ from collections.abc import Iterator
 
 import numpy as np
 import xxhash
+from torch import Tensor
 
 from graphtide.protocol import conventions as words
+from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.conventions import Conventions, topic
 from graphtide.pyg.example import Owner, Slot
 from graphtide.pyg.layout import Layout
@@ -51,7 +53,19 @@ def _features(layout: Layout) -> Iterator[tuple[str, str]]:
         ]
         yield topic(words.FEATURES, type), ", then ".join(parts) or "none"
         if tables:
-            digest = xxhash.xxh3_64()
-            for rows in tables.values():
-                digest.update(np.ascontiguousarray(rows, np.float32).data)
-            yield topic(words.TABLES, type), f"those with the digest {digest.hexdigest()}"
+            x = layout.example.tensors.get(Slot(type, "x"))
+            yield topic(words.TABLES, type), _identity([*tables.values()], x)
+
+
+def _identity(tables: list[Float64s], x: Tensor | None) -> str:
+    """An integer x that is only cast was not trained: it is the graph's, whatever the example."""
+    if (
+        x is not None
+        and not x.is_floating_point()
+        and all(np.array_equal(each, x.reshape(len(x), -1)) for each in tables)
+    ):
+        return "x itself"
+    digest = xxhash.xxh3_64()
+    for rows in tables:
+        digest.update(np.ascontiguousarray(rows, np.float32).data)
+    return f"those with the digest {digest.hexdigest()}"
