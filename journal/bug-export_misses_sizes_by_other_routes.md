@@ -12,7 +12,7 @@ compared a size with several bounds in a loop, or took the length of a slice, or
 question of a loop flipped alone. Each must give the same program. One more trace gives the graph's tensors a class that reports
 any other thread's use of them. A count may shape rows only along the graph's own axis.
 
-**Test.** The last eighteen cases of `test_a_decision_that_no_trial_crosses_is_refused` in `tests/pyg/test_decisions.py`, and the test
+**Test.** Eighteen cases of `test_a_decision_that_no_trial_crosses_is_refused`, from `len(x.split(HUB))` on, in `tests/pyg/test_decisions.py`, and the test
 after it.
 
 **Cost.** Export traces at least once more. These are trials and no proof: code that is written to defeat them still can.

@@ -11,6 +11,6 @@
 **Fix.** `type` and `torch.Size` have stand-ins too. A function of constants may be any that torch calls pointwise, or one that
 works along another axis. Rounding a count gives a count, and a helper that is given a comparison may raise.
 
-**Test.** The first six cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served` in `tests/pyg/test_decisions.py`.
+**Test.** `checks_with_helpers` and the five cases after it, of `test_what_is_the_same_at_every_size_and_on_every_device_is_served` in `tests/pyg/test_decisions.py`.
 
 **Cost.** None. [Some are still refused](bug-export_refuses_sizes_that_leave_torch.md).

@@ -1,14 +1,34 @@
-# Export refuses a size that leaves torch, even where that does no harm (open)
+# Export refuses some harmless uses of a size outside torch (partly open)
 
-**How it showed.** `np.ones((len(x), 1))`, `[row] * len(x)`, `torch.tensor(range(len(x)))` and `torch.FloatTensor(len(x), 4)` are
-refused. `4293658` served such models rightly. No answer is wrong, and `torch.ones` or `torch.arange` does the same.
+**How it showed.** Models that `4293658` served rightly were refused, since Python or NumPy took a size as a plain number, which
+cannot be followed. No answer is wrong.
 
-**Found by.** A tester of the models.
+**Found by.** Two testers of the models.
 
-**Cause.** Python and NumPy take the size as a plain number, which cannot be followed.
+**Served again.** `np.zeros`, `np.ones`, `np.full`, `np.arange`, `range` and `[row] * len(x)`, where a tensor is made of them at once;
+`torch.FloatTensor(len(x), 4)` and `x.new(len(x), 4)`; `float`, `math.sqrt`, logarithms and `json.dumps` of a size, on the side;
+`x.numel() // len(x)`; `has_self_loops()`; a constant's softmax without `dim`; and `view(len(h), -1)` on the pieces of a `split`.
 
-**What was tried.** [The other harmless uses](bug-export_refuses_harmless_sizes.md) are served again. Text is tested by giving it
-a far larger number, but these would allocate that much. Accepting them after trials of a few sizes would let
-`len(range(0, len(x), 10**6))` through, and that is a wrong answer.
+**Fix.** In the modules of the model's classes, those names have stand-ins. A list, range or array that a size has made is a
+`Listing`. Its tensor is made again in torch, where sizes are followed, and any other use of it is refused.
 
-**Test.** `test_a_size_may_shape_an_array_of_numpys` in `tests/pyg/test_decisions.py`, which is expected to fail.
+**Still refused.**
+
+| what | instead |
+|---|---|
+| a loop over `range(len(x))`, or over slices by `range(0, len(x), 4096)` | `split(4096)` |
+| any other work of NumPy's: `np.ones(len(x)) / 2`, `permutation(len(x))`, `np.int64(len(x))` | torch's functions |
+| `torch.Tensor(len(x), 4)` | `torch.empty` |
+| a size in a set, or as a key | `==` |
+| the mean of a whole constant that is as long as the graph, as PyG's `LayerNorm` takes it | `mode="node"` |
+| a table that is looked up by `torch.arange(len(x)) % 1000` | the ids in the example |
+| the served uses above, in a module that has none of the model's classes, or under other names, as `from math import sqrt` gives | torch's functions |
+
+**What was tried.** Text is tested by giving it a far larger number, but a loop or an array would take that long or that much.
+Accepting them after trials of a few sizes would let `len(range(0, len(x), 10**6))` through, and that is a wrong answer. A stand-in
+for `torch.Tensor` would change what `type(x) is Tensor` means.
+
+**Test.** In `tests/pyg/test_decisions.py`: the first six cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
+and the two tests after it. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
+
+**Cost.** None.

@@ -1,6 +1,7 @@
 """What a model's Python code decides, by sizes, numbers or its device, is served or refused."""
 
 import builtins
+import json
 import logging
 import math
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ from queue import SimpleQueue
 import numpy as np
 import pytest
 import torch
+from numpy import ones
 from torch.nn import functional
 from torch_geometric import nn, utils
 from torch_geometric.nn.conv.gcn_conv import gcn_norm
@@ -19,6 +21,7 @@ from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
 pytestmark = [
     pytest.mark.filterwarnings("ignore:CUDA is not available"),
     pytest.mark.filterwarnings("ignore:`torch.jit.script` is deprecated"),
+    pytest.mark.filterwarnings("ignore:Implicit dimension choice"),
 ]
 HUB = 1000  # more edges than any vertex of a trial has
 RUNNING = SimpleQueue(), SimpleQueue()  # to a thread, and back
@@ -160,6 +163,17 @@ FROZEN = [
     (lambda m, x, e: (m.conv(x, e)[:, None] * torch.ones(len(x) // HUB + 1, 1)).sum(1), SIZE),
     (asks_for_a_late_row, "as a number"),
     (masks_the_later_columns, "in place|" + SIZE),
+    (lambda m, x, e: m.conv(x, e) / len(torch.arange(0, len(x), HUB)), SIZE),
+    (lambda m, x, e: m.conv(x, e) / torch.ones(2).repeat(len(x) // HUB + 1).sum(), SIZE),
+    (lambda m, x, e: m.conv(x, e) / (1 if len(x) in range(HUB) else 2), BRANCH),
+    (lambda m, x, e: m.conv(x, e) * (torch.tensor(range(len(x))) < HUB)[:, None], SIZE),
+    (lambda m, x, e: m.conv(x, e) / torch.tensor([1, 1] * (len(x) // HUB + 1)).sum(), SIZE),
+    (lambda m, x, e: m.conv(x, e) / (2 if [0] * (len(x) // HUB) else 1), "as a number"),
+    (lambda m, x, e: m.conv(x, e) / max(HUB, np.sum(np.ones(len(x)))), "as a number"),
+    (lambda m, x, e: m.conv(x, e) / max(3, math.log10(float(len(x)))), BRANCH),
+    (lambda m, x, e: m.conv(x, e) / max(3, len(json.dumps(len(x)))), "in text"),
+    (lambda m, x, e: m.conv(x, e) * (x[:HUB].numel() / len(x)), SIZE),
+    (lambda m, data: m.conv(data.x, data.edge_index) * (1 + data.has_self_loops()), BRANCH),
 ]
 
 
@@ -249,7 +263,29 @@ def makes_constants(m, x, e):
     return m.conv(x + functional.normalize(state + kind + token), e)
 
 
+def makes_constants_outside_torch(m, x, e):
+    array = torch.from_numpy(np.full((len(x), WIDTH), 2).astype(np.float32))
+    listed = torch.tensor([[3.0]] * len(x)) + torch.stack([m.head.bias] * len(x))
+    return m.conv(x + array + listed, e)
+
+
+def makes_constants_the_old_way(m, x, e):
+    return m.conv(x + torch.FloatTensor(len(x), 1).fill_(1) + x.new(len(x), 1).fill_(2), e)
+
+
+def reports_outside_torch(m, x, e):
+    m.report = json.dumps({"vertices": len(x), "shape": x.shape}, indent=1)
+    m.loss = x.norm() / math.sqrt(len(x)) / float(e.size(1))
+    return m.conv(x, e) * (2 if type(sorted("")) is list and type(1 / HUB) is float else 1)
+
+
 HARMLESS = [
+    makes_constants_outside_torch,
+    makes_constants_the_old_way,
+    reports_outside_torch,
+    lambda m, x, e: m.conv(x, e) / (x.numel() // len(x)),
+    lambda m, x, e: m.conv(x, e) * functional.softmax(m.head.bias.expand(len(x), -1)),
+    lambda m, x, e: torch.cat([m.head(h.view(len(h), -1)) for h in m.conv(x, e).split(HUB)]),
     checks_with_helpers,
     computes_sizes_on_the_side,
     makes_constants,
@@ -274,10 +310,60 @@ def test_what_is_the_same_at_every_size_and_on_every_device_is_served(forward):
     np.testing.assert_allclose(rows, in_float64(model, data.x, data.edge_index), atol=1e-5)
 
 
-@pytest.mark.xfail(reason="journal/bug-export_refuses_sizes_that_leave_torch.md", strict=True)
-def test_a_size_may_shape_an_array_of_numpys():
-    model = model_with(lambda m, x, e: m.conv(x, e) + torch.from_numpy(np.ones((len(x), 1))))
-    served(model, graph())
+@pytest.mark.parametrize(
+    "numbering", [lambda n: torch.LongTensor(list(range(n))), lambda n: torch.tensor(np.arange(n))]
+)
+def test_a_table_may_be_looked_up_by_a_range_of_pythons_or_numpys(numbering):
+    def forward(m, x, e):
+        return m.conv(x + m.table(numbering(len(x))), e)
+
+    model, data = model_with(forward, table=torch.nn.Embedding(COUNT, WIDTH)), graph()
+    own = in_float64(model, data.x, data.edge_index)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def test_a_model_may_ask_what_its_graph_is_like():
+    def forward(m, data):
+        m.report = data.has_isolated_nodes(), data.has_self_loops(), data.is_undirected()
+        return m.conv(data.x, data.edge_index)
+
+    model, data = model_with(forward), graph()
+    own = in_float64(model.conv, data.x, data.edge_index)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def works_in_slices(m, x, e):
+    h = m.conv(x, e)
+    return torch.cat([m.head(h[start : start + HUB]) for start in range(0, len(h), HUB)])
+
+
+def shuffles_on_the_side(m, x, e):
+    m.shuffled = x[np.random.default_rng(0).permutation(len(x))]
+    return m.conv(x, e)
+
+
+STILL_REFUSED = [
+    works_in_slices,
+    shuffles_on_the_side,
+    lambda m, x, e: m.conv(x, e) + torch.tensor([[1.0] for _ in range(len(x))]),
+    lambda m, x, e: m.conv(x, e) + torch.from_numpy(np.ones((len(x), 1)) / 2),
+    lambda m, x, e: m.conv(x, e) + torch.Tensor(len(x), 1).fill_(1),
+    lambda m, x, e: m.conv(x, e).view(np.int64(len(x)), -1),
+    lambda m, x, e: m.conv(x, e) * len({len(x), x.size(0)}),
+    lambda m, x, e: m.conv(x, e) * torch.ones(len(x), WIDTH).mean(),
+    lambda m, x, e: m.conv(x, e) + m.head.weight[:1][torch.arange(len(x)) % 1],
+    lambda m, x, e: m.conv(x, e) + torch.from_numpy(ones((len(x), 1))),
+]
+
+
+@pytest.mark.xfail(
+    reason="journal/bug-export_refuses_sizes_that_leave_torch.md",
+    raises=graphtide.InvalidInput,
+    strict=True,
+)
+@pytest.mark.parametrize("forward", STILL_REFUSED)
+def test_any_other_harmless_use_of_a_size_is_served(forward):
+    served(model_with(forward), graph())
 
 
 def test_a_decoder_may_sample_pairs_and_scale_by_their_width():

@@ -1,6 +1,6 @@
 """Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
 
-from itertools import chain
+from itertools import chain, islice
 from typing import Any
 
 import numpy as np
@@ -72,8 +72,9 @@ def _check_branches(subject: Subject, program: Program, trial: Trial, run: Run) 
             met = other_branches(flipped, len(ways) <= _MOST_WAYS) - settled
             ways += {flipped | {each} for each in met} - {*ways}
     # A loop or a helper asks several questions in one place, and their answers may differ.
-    several = (each for x, each in uses.questions.items() if x in branches and len(each) > 1)
-    for question in [*chain.from_iterable(several)][:_MOST_WAYS]:
+    several = [[*each] for x, each in uses.questions.items() if x in branches and len(each) > 1]
+    last = [each[-1] for each in several]  # which ends a search, such as `len(x) in range(1000)`
+    for question in {*last, *islice(chain.from_iterable(several), _MOST_WAYS)}:
         other_branches(frozenset([question]))
 
 

@@ -131,6 +131,7 @@ class Count:
     value: Any
     uses: Uses
     is_whole: bool = False  # it is the number of vertices or of arcs, and not computed from that
+    row_numbers: int = 1  # if it is a whole count times the numbers in each row, as `numel` is
 
     __class__ = int  # type: ignore[assignment]  # for PyG's checks
 
@@ -158,10 +159,20 @@ class Count:
         return function(self.value)
 
     def _compute(self, function: Callable[..., Any], is_swapped: bool, *others: Any) -> Any:
+        if function is operator.mul and type(others[0]) is list and (site := asking_site()):
+            return Listing([*others[0]] * self.value, [*others[0]], (self,), site)
         if not all(isinstance(each, int | float | np.number) for each in others):
             return NotImplemented
         operands = (self.value, *plain(others))
-        return Count(function(*operands[:: -1 if is_swapped else 1]), self.uses)
+        result = function(*operands[:: -1 if is_swapped else 1])
+        is_divided = function in (operator.floordiv, operator.truediv) and not is_swapped
+        return result if is_divided and self._has_rows(*others) else Count(result, self.uses)
+
+    def _has_rows(self, rows: Any) -> bool:
+        """Whether it counts the numbers in so many rows, at any size."""
+        are_whole = type(rows) is Count and self.is_whole and rows.is_whole
+        is_alike = are_whole and self.value == rows.value * self.row_numbers
+        return is_alike and rows.row_numbers == 1 and not self.uses.has_cut_rows
 
     def _compare(self, function: Callable[..., Any], other: Any) -> Any:
         if not isinstance(other, int | float | np.number):
@@ -198,6 +209,51 @@ def _is_alike_from(fewest: int, comparison: Callable[..., Any], bound: Any) -> b
     return bool(bound < fewest or (bound == fewest and comparison in (operator.lt, operator.ge)))
 
 
+@dataclass(frozen=True, eq=False, repr=False)
+class Listing:
+    """A list, a range or an array that a count has sized, and of which a tensor may be made.
+
+    It is `unit` repeated by the `lengths`, or else those are the bounds of a range of its dtype.
+    Any other use of it is a read of the count, at the `site` where it was made.
+    """
+
+    value: Any
+    unit: Any
+    lengths: tuple[Any, ...]
+    site: Site
+    is_range: bool = False
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:  # for isinstance
+        return type(self.value)
+
+    def astype(self, dtype: Any) -> "Listing":
+        return self.converted(lambda each: each.astype(dtype))
+
+    def converted(self, convert: Callable[[Any], Any]) -> "Listing":
+        value, unit = convert(self.value), convert(self.unit)
+        return Listing(value, unit, self.lengths, self.site, self.is_range)
+
+    def as_tensor(self, unit: torch.Tensor, axis: int = 0) -> torch.Tensor:
+        """Given that of its unit. It is made in torch, where sizes are followed."""
+        if self.is_range:
+            return torch.arange(*self.lengths).to(unit.dtype)
+        times, axis = [1] * unit.dim(), axis % unit.dim()
+        times[axis : axis + len(self.lengths)] = self.lengths
+        return unit.repeat(*times)
+
+    def __getattr__(self, name: str) -> Any:
+        counts_in(self.lengths)[0].uses.reads.add(self.site)
+        return getattr(self.value, name)
+
+    def _use(self, name: str, *args: Any) -> Any:
+        return self.__getattr__(name)(*args)
+
+
+for _name in ("len", "iter", "getitem", "setitem", "repr", "eq", "ne", "add", "mul", "rmul"):
+    setattr(Listing, f"__{_name}__", partialmethod(Listing._use, f"__{_name}__"))
+
+
 class Shape(tuple[Any, ...]):
     """In place of a `torch.Size`, which holds only ints."""
 
@@ -208,7 +264,8 @@ class Shape(tuple[Any, ...]):
         counts, product = counts_in(self), math.prod(plain(self))
         if not counts:
             return product
-        return Count(product, counts[0].uses, all(each.is_whole for each in counts))
+        others = math.prod(each for each in self if type(each) is int) if len(counts) == 1 else 1
+        return Count(product, counts[0].uses, all(each.is_whole for each in counts), others)
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)
@@ -224,7 +281,7 @@ class LookAlike(type):
 
     original: type
     make: Callable[..., Any]
-    dtype = np.dtype(int)  # for NumPy, which is given only `Int`
+    dtype = np.dtype(int)  # for NumPy, where a class has no other
 
     def __call__(cls, *args: Any, **kwargs: Any) -> Any:
         return cls.make(*args, **kwargs)

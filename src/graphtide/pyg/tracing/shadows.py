@@ -1,12 +1,25 @@
 """What some names mean in the model's own modules while it is traced, to keep counts as such."""
 
+import json
 import math
+from functools import partial
 from types import ModuleType
 from typing import Any
 
+import numpy as np
 import torch
 
-from graphtide.pyg.tracing.counts import Count, LookAlike, Shape, counts_in
+from graphtide.pyg.tracing.counts import (
+    Count,
+    Listing,
+    LookAlike,
+    Shape,
+    asking_site,
+    counts_in,
+    plain,
+)
+from graphtide.pyg.tracing.interception import Function
+from graphtide.pyg.tracing.symbols import leaves, mapped
 
 
 class _Int(int, metaclass=LookAlike):
@@ -32,6 +45,31 @@ class _Size(metaclass=LookAlike):
         return Shape(lengths) if counts_in(lengths) else torch.Size(lengths)
 
 
+class _Float(float, metaclass=LookAlike):
+    original, dtype = float, np.dtype(float)
+    __torch_function__ = Count.__torch_function__
+
+    @staticmethod
+    def make(given: Any = 0.0) -> Any:
+        return _computed(float, given)
+
+
+class _Range(metaclass=LookAlike):
+    original = range
+
+    @staticmethod
+    def make(*bounds: Any) -> Any:
+        return _numbered(range, *bounds)
+
+
+class _List(list[Any], metaclass=LookAlike):
+    original = list
+
+    @staticmethod
+    def make(items: Any = ()) -> Any:
+        return items.converted(list) if type(items) is Listing and items.is_range else list(items)
+
+
 class _Type(type, metaclass=LookAlike):
     """Or `type(2) is int` would be false."""
 
@@ -40,15 +78,88 @@ class _Type(type, metaclass=LookAlike):
     @staticmethod
     def make(*args: Any, **kwargs: Any) -> Any:
         found = type(*args, **kwargs)
-        found = type(args[0].value) if found is Count else found
-        return {int: _Int, type: _Type, torch.Size: _Size, Shape: _Size}.get(found, found)
+        found = type(args[0].value) if found in (Count, Listing) else found
+        return _Size if found is Shape else _CLASSES.get(found, found)
 
 
-class _Torch(ModuleType):
-    original, Size = torch, _Size
+class _Module(ModuleType):
+    """In which each of some functions has a listener, which is given the function first."""
+
+    def __init__(self, original: ModuleType, listeners: dict[str, Function], **more: Any) -> None:
+        heard = {name: partial(each, getattr(original, name)) for name, each in listeners.items()}
+        vars(self).update(heard, original=original, **more)
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(torch, name)
+        return getattr(self.original, name)
 
 
-SHADOWS: dict[str, Any] = {"int": _Int, "type": _Type, "Size": _Size, "torch": _Torch("torch")}
+def _numbered(function: Function, *bounds: Any, **kwargs: Any) -> Any:
+    if counts_in(bounds) and all(type(x) is int for x in plain(bounds)) and (site := asking_site()):
+        return Listing(
+            function(*plain(bounds), **kwargs), function(1, **kwargs), bounds, site, True
+        )
+    return function(*bounds, **kwargs)
+
+
+def _filled(function: Function, shape: Any, *args: Any, **kwargs: Any) -> Any:
+    lengths, site = tuple(leaves(shape)), asking_site()
+    if not (site and counts_in(lengths)) or counts_in([args, kwargs]):
+        return function(shape, *args, **kwargs)
+    unit = function([1 if type(each) is Count else each for each in lengths], *args, **kwargs)
+    times = tuple(each if type(each) is Count else 1 for each in lengths)
+    return Listing(function(plain(lengths), *args, **kwargs), unit, times, site)
+
+
+def _converted(function: Function, *args: Any, **kwargs: Any) -> Any:
+    if not args or type(args[0]) is not Listing:
+        return function(*args, **kwargs)
+    return args[0].as_tensor(function(args[0].unit, *args[1:], **kwargs))
+
+
+def _joined(function: Function, tensors: Any, *args: Any, **kwargs: Any) -> Any:
+    if type(tensors) is not Listing or kwargs.keys() - {"dim"}:
+        return function(tensors, *args, **kwargs)
+    axis = (*args, *kwargs.values(), 0)[0]
+    return tensors.as_tensor(function(tensors.unit, axis), axis)
+
+
+def _computed(function: Function, *numbers: Any) -> Any:
+    result = function(*plain(numbers))
+    return next((Count(result, each.uses) for each in numbers if type(each) is Count), result)
+
+
+def _printed(function: Function, obj: Any, *args: Any, **kwargs: Any) -> Any:
+    def number(leaf: Any) -> Any:
+        if type(leaf) is Shape:
+            return [*map(number, leaf)]
+        return leaf.uses.text(leaf.value) if type(leaf) is Count else leaf
+
+    return function(mapped(obj, number), *args, **kwargs)
+
+
+def _tensor_class(name: str) -> LookAlike:
+    """Such as `torch.FloatTensor`, which takes either lengths or numbers."""
+    original = getattr(torch, name)
+
+    def make(*args: Any, **kwargs: Any) -> Any:
+        are_lengths = all(isinstance(each, int | torch.Size) for each in args)
+        if are_lengths and counts_in(args):
+            return torch.empty(*args, dtype=original.dtype, **kwargs)
+        return _converted(original, *args, **kwargs)
+
+    return LookAlike(name, (), {"original": original, "make": make, "dtype": original.dtype})
+
+
+_CLASSES = {each.original: each for each in (_Int, _Float, _Range, _List, _Type, _Size)}
+_NUMPY = _Module(np, dict.fromkeys(("zeros", "ones", "full"), _filled) | {"arange": _numbered})
+_TORCH = _Module(
+    torch,
+    dict.fromkeys(("tensor", "as_tensor", "from_numpy"), _converted)
+    | dict.fromkeys(("stack", "cat"), _joined),
+    Size=_Size,
+    **{name: _tensor_class(name) for name in ("FloatTensor", "DoubleTensor", "LongTensor")},
+)
+SHADOWS: dict[str, Any] = {original.__name__: each for original, each in _CLASSES.items()}
+SHADOWS |= {"torch": _TORCH, "np": _NUMPY, "numpy": _NUMPY}
+SHADOWS["math"] = _Module(math, dict.fromkeys(("sqrt", "log", "log2", "log10"), _computed))
+SHADOWS["json"] = _Module(json, dict.fromkeys(("dump", "dumps"), _printed))

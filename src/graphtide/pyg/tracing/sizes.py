@@ -4,6 +4,7 @@ A symbol says where its vertices or arcs lie. The lengths of constants, such as 
 and of what is refused, are followed from function to function.
 """
 
+import math
 from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import Any, NamedTuple
@@ -35,7 +36,8 @@ FACTORIES = ("zeros", "ones", "empty", "rand", "randn", "arange")
 METHODS = ("new_zeros", "new_ones", "new_empty", "expand", "repeat", "tile", "view", "reshape")
 
 _SHAPING = {*FACTORIES, *METHODS, "full", "new_full", "unflatten", "broadcast_to", "narrow"}
-_SHAPING |= {"repeat_interleave"}
+_REPEATING = {"repeat", "tile", "repeat_interleave"}
+_SHAPING |= _REPEATING
 _LOOKING_UP = {"embedding", "getitem", "index_select"}
 _MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach", "view", "reshape", "flatten"}
 _PLACE_OF_AXIS = dict.fromkeys(("softmax", "log_softmax", "unbind"), 1)  # among the arguments
@@ -104,6 +106,8 @@ class Sizes:
         tensors = [each for each in leaves([args, kwargs]) if isinstance(each, Tensor)]
         shapes = [self.shape_of(each) for each in tensors]
         is_of_constants = bool(counts_in(shapes)) and not any(map(self._symbol_of, tensors))
+        if name in ("view", "reshape") and not args[0].numel() and -1 in leaves(plain(args[1:])):
+            args = _with_the_rest(args, shapes[0])
         return Step(name, args, kwargs, counts, shapes, is_of_constants)
 
     def after(self, step: Step, result: object, is_pygs: bool) -> Iterator[tuple[Tensor, str]]:
@@ -217,6 +221,13 @@ def takes_every_row(key: object) -> bool:
     return are_plain and (is_all or (first is ... and rest == [None]))
 
 
+def _with_the_rest(args: Any, shape: Shape) -> Any:
+    """The arguments of a `view` of no rows, as an empty piece has. Torch cannot tell what -1 is."""
+    lengths = leaves(args[1:])
+    given, row = (math.prod(each for each in plain(x) if each > 0) for x in (lengths, shape))
+    return args[0], [row // given if plain(each) == -1 else each for each in lengths]
+
+
 def _takes_all_that_grows(key: object, shape: Shape) -> bool:
     parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
     if not all(each is ... or isinstance(each, int | slice) for each in parts):
@@ -239,7 +250,9 @@ def _cuts_rows(step: Step) -> bool:
 def _axis_in(step: Step) -> int:
     """Along which a function works that takes one."""
     place = _PLACE_OF_AXIS[step.name]
-    return (step.args[place] if len(step.args) > place else step.kwargs.get("dim")) or 0
+    given = step.args[place] if len(step.args) > place else step.kwargs.get("dim")
+    is_second = "softmax" in step.name and len(step.shapes[0]) not in (0, 1, 3)  # torch's default
+    return int(is_second) if given is None else given
 
 
 def _is_within_rows(step: Step) -> bool:
@@ -271,6 +284,9 @@ def _growing_lengths(step: Step, result: Tensor) -> set[int]:
     is_masked = any(isinstance(each, Tensor) and each.dtype == torch.bool for each in keys)
     if is_masked or step.name.startswith(_SELECTING):  # so that its length may be anything
         return {*result.shape[:1], *others}
+    is_repeated_once = step.name in _REPEATING and any(each.value == 1 for each in step.counts)
+    if step.name == "arange" or is_repeated_once:  # even if that does not show in a trial
+        return {*result.shape}
     if _cuts_rows(step):
         return others
     return growing & {*result.shape} or (others - {1} if growing else set())

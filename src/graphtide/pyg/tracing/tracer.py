@@ -19,6 +19,7 @@ from torch.nn.parameter import is_lazy
 from torch.overrides import TorchFunctionMode
 from torch.utils.weak import WeakIdKeyDictionary
 from torch_geometric import nn
+from torch_geometric.data.storage import EdgeStorage
 from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
@@ -220,7 +221,10 @@ class Tracer(TorchFunctionMode):
         functions |= {torch.cuda.is_available: by_name, maybe_num_nodes: self._number_of_vertices}
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
-        methods |= devices.AUTOCAST
+        methods |= devices.AUTOCAST | {
+            (Tensor, "new"): _new,
+            (EdgeStorage, "has_self_loops"): _has_loops,
+        }
         return intercepted(self._model, functions, methods, SHADOWS)
 
     def _length(self, function: Function, sized: Any) -> Any:
@@ -525,6 +529,18 @@ class Tracer(TorchFunctionMode):
 
     def _leave(self, module: torch.nn.Module, args: Any, result: object) -> None:
         self._modules.pop()
+
+
+def _new(function: Function, like: Tensor, *args: Any, **kwargs: Any) -> Any:
+    """The old spelling of `new_empty`, which would read a count."""
+    are_lengths = all(isinstance(each, int | torch.Size) for each in args) and counts_in(args)
+    return like.new_empty(*args, **kwargs) if are_lengths else function(like, *args, **kwargs)
+
+
+def _has_loops(_: Function, store: EdgeStorage) -> Any:
+    """As a comparison of a `Count`, where PyG's own takes an int."""
+    src, dst = store.edge_index
+    return not store.is_bipartite() and len(src[src == dst]) > 0
 
 
 def _name(function: Any) -> str:
