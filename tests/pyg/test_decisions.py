@@ -4,6 +4,7 @@ import builtins
 import json
 import logging
 import math
+import operator
 from concurrent.futures import ThreadPoolExecutor
 from queue import SimpleQueue
 
@@ -13,6 +14,7 @@ import torch
 from numpy import ones
 from torch.nn import functional
 from torch_geometric import nn, utils
+from torch_geometric.data import HeteroData
 from torch_geometric.nn.conv.gcn_conv import gcn_norm
 
 import graphtide
@@ -208,6 +210,21 @@ def test_the_number_of_vertices_is_followed_where_it_is_an_argument(tmp_path):
     model, data = model_with(lambda m, x, e, num_nodes: m.conv(x, e) / num_nodes), graph()
     with pytest.raises(graphtide.InvalidInput, match=SIZE):
         graphtide.export(model, tmp_path / "model", (data.x, data.edge_index, COUNT))
+
+
+@pytest.mark.parametrize(
+    ("weight", "reason"), [(operator.truediv, SIZE), (lambda a, b: 2 if a > b else 1, BRANCH)]
+)
+def test_the_numbers_of_two_types_of_edge_are_not_taken_for_one(weight, reason, tmp_path):
+    def forward(m, x_dict, edge_index_dict):
+        x, (one, other) = x_dict["user"], edge_index_dict.values()
+        return m.conv(x, one) + m.conv(x, other) * weight(one.size(1), other.size(1))
+
+    data = HeteroData({"user": {"x": graph().x}})
+    for name in ("follows", "blocks"):
+        data["user", name, "user"].edge_index = graph().edge_index
+    with pytest.raises(graphtide.InvalidInput, match=reason):
+        graphtide.export(model_with(forward), tmp_path / "model", data)
 
 
 def checks_its_inputs(m, x, e):

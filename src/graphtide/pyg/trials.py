@@ -90,10 +90,11 @@ def random_trial(
             rows = _features(random, len(vertices), x[0].numel(), limit, style)
             x[vertices] = torch.tensor(rows).view(-1, *x.shape[1:])
     written = {}
-    for edge_type in directions.written:
+    for number, edge_type in enumerate(directions.written):
         senders, receivers = (used[type] for type in example.ends_of(edge_type))
         # Where the vertices are the same in every trial, the number of edges must still differ.
         edges = _edges(random, senders, receivers, kinds)[size // 50 if times else 0 :]
+        edges = np.vstack([edges, edges[:number]])  # or two types' numbers would pass for one
         edges = edges.repeat(_COPIES if style == "crowded" else 1, axis=0)
         if any(
             way.written == edge_type and each in example.matrices

@@ -169,10 +169,10 @@ class Count:
         return result if is_divided and self._has_rows(*others) else Count(result, self.uses)
 
     def _has_rows(self, rows: Any) -> bool:
-        """Whether it counts the numbers in so many rows, at any size."""
+        """Whether it is the `numel` of so many rows at any size, and not just equal to them."""
         are_whole = type(rows) is Count and self.is_whole and rows.is_whole
         is_alike = are_whole and self.value == rows.value * self.row_numbers
-        return is_alike and rows.row_numbers == 1 and not self.uses.has_cut_rows
+        return is_alike and rows.row_numbers == 1 < self.row_numbers and not self.uses.has_cut_rows
 
     def _compare(self, function: Callable[..., Any], other: Any) -> Any:
         if not isinstance(other, int | float | np.number):
