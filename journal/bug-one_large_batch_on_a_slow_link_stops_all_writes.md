@@ -9,8 +9,7 @@ The servers then dropped the route, and the writer sent the batch again. Datagra
 called unfit, and went on leading.
 
 **Fix.** A route is *stalled* when nothing that a peer sends through it has come for seven of that peer's heartbeats,
-while both servers answer. That counts as a lossy link, so the node is named and the others lead. Suspects are remembered for a minute, or each
-batch would move the leaders between the two sound nodes. The longest gap was
+while both servers answer. That counts as a lossy link, so the node is named and the others lead. The longest gap was
 then 0.6 to 1.6 s in eight such runs.
 
 **Test.** `test_either_route_may_stall_but_not_while_it_is_made_or_its_machine_is_starved`, in

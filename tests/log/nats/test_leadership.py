@@ -83,6 +83,13 @@ def bad(**links):
     return {"bad_links": links}
 
 
+def test_a_node_whose_fault_is_over_is_not_blamed_for_that_of_another():
+    detector = FaultDetector()
+    assert watch(detector, range(10), c=bad(a="lossy", b="lossy")).nodes == ("c",)
+    assert watch(detector, range(10, 100)) is None
+    assert "a" in watch(detector, range(100, 110), c=bad(a="lossy")).nodes
+
+
 @pytest.mark.parametrize("trouble", ["slow", "lossy"])
 def test_the_node_with_two_bad_links_is_named_or_else_both_ends_of_one(trouble):
     kind, to_c = f"{trouble} network", bad(c=trouble)
@@ -97,13 +104,6 @@ def test_a_loss_that_shows_on_one_link_at_a_time_does_not_move_leaders_back_and_
     assert watch(detector, range(9), a=bad(c="lossy")).nodes == ("a", "c")
     assert watch(detector, range(9, 18), b=bad(c="lossy")).nodes == ("c",)
     assert watch(detector, range(18, 200), a=bad(c="lossy")).nodes == ("c",)
-
-
-def test_nor_does_a_stall_that_comes_back_after_its_fault_was_dropped():
-    detector = FaultDetector()
-    assert watch(detector, range(10), c=bad(a="lossy")).nodes == ("a", "c")
-    assert watch(detector, range(10, 100)) is None
-    assert watch(detector, range(100, 110), c=bad(b="lossy")).nodes == ("c",)
 
 
 def test_clients_are_sent_to_the_nodes_that_are_fit_and_that_agree():

@@ -23,7 +23,6 @@ SLOW_SYNC_S = 0.03
 SLOW_RATIO = 4
 CONFIRMATIONS = 3  # new heartbeats from every node: one that is starved sends none
 FAULT_MEMORY_S = 5.0
-SUSPICION_S = 60.0  # a narrow link shows only while a large batch crosses it
 LONGEST_PAUSE_S = 3.0
 RETRY_AFTER_S = 30.0
 DISTANT_S = 0.45  # a round trip; with shorter ones a handover was the quicker way
@@ -64,7 +63,6 @@ class FaultDetector:
 
     def __init__(self) -> None:
         self.fault: Fault | None = None
-        self._last: Fault | None = None  # which may have been dropped since
         self._seen_s = 0.0
         self._suspected: Fault | None = None
         self._suspected_at: dict[str, int] = {}  # each node's heartbeat
@@ -74,15 +72,14 @@ class FaultDetector:
         nodes = [own, *peers]
         seen = None
         if len(nodes) == COPIES:
-            known = self._last if now_s - self._seen_s < SUSPICION_S else None
-            seen = _bad_network(nodes, known) or _cut_link(own, peers) or _slow_disk(nodes)
+            seen = _bad_network(nodes, self.fault) or _cut_link(own, peers) or _slow_disk(nodes)
         if not (seen and self._suspected and _is_same_fault(self._suspected, seen)):
             self._suspected_at = {each.node: each.heartbeat for each in nodes}
         self._suspected = seen
         if seen and all(
             each.heartbeat - self._suspected_at[each.node] >= CONFIRMATIONS for each in nodes
         ):
-            self.fault, self._last, self._seen_s = seen, seen, now_s
+            self.fault, self._seen_s = seen, now_s
         elif self.fault:
             has_lost_fit_node = len(own.hears.union(self.fault.nodes)) < COPIES
             if has_lost_fit_node or now_s - self._seen_s > FAULT_MEMORY_S:
