@@ -29,9 +29,17 @@ def chaos(
     only: Annotated[
         list[str] | None, typer.Option(help="Only this kind of fault; may be repeated.")
     ] = None,
+    # These four widen what a run covers; what each adds to its time was not measured. They are off
+    # so that a seed keeps drawing the same cluster and faults. Turn one on after changing what it
+    # covers. This one covers the replacing of slow workers: see journal/stragglers.md.
     stragglers: Annotated[bool, typer.Option(help="Also slow workers down.")] = False,
+    # Links that lose only large packets, or only TCP: see
+    # journal/bug-log_node_that_loses_large_packets_stops_writes.md.
     gray: Annotated[bool, typer.Option(help="Also faults that let probes through.")] = False,
+    # Reads through relays: see journal/scattered-reads.md.
     relays: Annotated[int, typer.Option(min=0, help="Read through so many relays.")] = 0,
+    # Resizes and rollouts, at the price of leaving out cuts and full disks: see
+    # journal/replacing-replicas.md.
     replace: Annotated[bool, typer.Option(help="Keep resizing and rolling out models.")] = False,
     ballast: Ballast = 200,
     keep: Annotated[Path | None, typer.Option(help="A new folder to keep the run in.")] = None,

@@ -35,8 +35,9 @@ Follow = Annotated[
 DeadLetter = Annotated[
     Path | None, typer.Option(help="With --follow: add bad records to this file, and go on.")
 ]
-# Shows a connector's lag to Prometheus; its cost was not measured. Off because it opens a port.
-# Turn it on for any connector that runs unattended. See docs/connectors.md.
+# Shows a connector's lag to Prometheus; its cost was not measured. Off because it opens a port that
+# needs no token. Turn it on for any connector that runs unattended. See docs/connectors.md. The
+# nearest entry, journal/following-a-source.md, has no figure for it.
 Metrics = Annotated[
     str | None, typer.Option(help="With --follow: serve metrics here.", metavar="HOST[:PORT]")
 ]
