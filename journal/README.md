@@ -5,6 +5,9 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 Entries from before [the threaded worker](one-graph-for-all-cores.md) describe the code at `86ecb11`, where
 the scripts that they name can still be found.
 
+Each bug found in or after the review of `4293658` has a file `bug-NAME.md`: how it showed, who found it, its cause, its fix, its test and what
+the fix cost. [The changelog](../CHANGELOG.md) links to the gravest, and [the README](../README.md#known-issues) to those that are still open.
+
 **Before we began**
 
 - [reading.md](reading.md): what others do about streaming aggregators, windows and fan-out

@@ -2,6 +2,8 @@
 
 **How it showed.** It asked for deleted snapshots until its timeout, and then blamed the stores.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** It never looked at the topology again.
 
 **Fix.** It watches the topology while it copies, and begins again once its layout has been dropped.

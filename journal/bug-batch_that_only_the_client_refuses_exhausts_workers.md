@@ -2,6 +2,8 @@
 
 **How it showed.** With wide edge attributes, 8 MB of removals were acknowledged, and then took gigabytes in a worker at every start.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Only the client checked the limit on a batch's padding. Nothing checked a batch before it was acknowledged.
 
 **Fix.** The log's decoder enforces every limit that the client does. A proxy decodes each batch of the write token before it

@@ -3,6 +3,8 @@
 **How it showed.** A byte was changed in a stream's block. The server went on counting its records,
 so the log had two copies and showed three until that server's next start.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The server verifies records only as it starts, or when they are read.
 
 **Fix.** Its parent hashes each block's bytes within about 0.2 s of their being written, and reads

@@ -3,6 +3,8 @@
 **How it showed.** With 40,000 writes in flight and one failover, hundreds raised `OutcomeUnknown` long before their
 timeout, and repeating them raised `InvalidInput`.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The sequencer remembers a writer's 8,192 highest sequences. Nothing kept a client's later writes from pushing
 out those that it was still retrying.
 

@@ -3,6 +3,8 @@
 **How it showed.** After 11,000 other writes, which took a second, repeating the pair of an `OutcomeUnknown` raised
 `InvalidInput`. All of a gateway's callers share one client.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The client went on using the session from which it had handed out a pair, and only a session's last 8,192
 writes are remembered.
 

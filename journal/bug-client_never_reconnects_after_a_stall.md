@@ -2,6 +2,8 @@
 
 **How it showed.** After one stall of 2 s, a client could never read from that worker again.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Its time ran out just as the connection was made. uvloop then closes the socket without saying so, and the client
 waited to hear of that.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A worker whose clock showed 1970 crash-looped with "not yet valid".
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Certificates began in 2000, and OpenSSL and the NATS server check that.
 
 **Fix.** Our own connections do not check dates. New certificates begin in 1950, and the NATS server is given the authority's

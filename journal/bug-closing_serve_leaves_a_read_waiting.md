@@ -2,6 +2,8 @@
 
 **How it showed.** A read with `at_least` waited out its whole timeout after `close`.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** `close` woke nobody.
 
 **Fix.** It wakes all who wait, and they look whether the client is still open.

@@ -2,6 +2,8 @@
 
 **How it showed.** `GraphSAGE(768, 512, 2)` exported, and `up` hung on it until its timeout.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The file was one record of the registry, which the servers refused, and the write was repeated for ever.
 
 **Fix.** A file over 1 MiB is stored in parts of that size, and then a record that counts them. The parts are collected with it.

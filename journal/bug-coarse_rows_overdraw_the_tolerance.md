@@ -2,6 +2,8 @@
 
 **How it showed.** With unlucky weights, a plain GraphSAGE was off by 1.02e-5.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Rows on the coarse step use twice their gain of the budget, and the sums were given what is left after once that gain.
 
 **Fix.** The sums get what the chosen step leaves.

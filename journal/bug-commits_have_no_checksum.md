@@ -4,6 +4,8 @@
 taken for a repeat, acknowledged with the other's position, and dropped. With one bit of the answer changed, the caller
 got a wrong position.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Batches and cuts had checksums. Requests to the sequencer and its answers relied on TCP's 16 bits. So did the
 subject that pairs an answer with its request.
 

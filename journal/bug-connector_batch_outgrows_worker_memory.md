@@ -2,6 +2,8 @@
 
 **How it showed.** 400,000 removals, beside an edge type with 256 attributes, took 2.8 GB of a worker with a limit of 1 GiB, at every restart.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A worker pads each update to the widest attributes. Clients refuse a batch with too much padding, and connectors did not look.
 
 **Fix.** A stream ends its batches within that limit, and `BatchBuilder.take` refuses any that is beyond it.

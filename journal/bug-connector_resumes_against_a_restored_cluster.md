@@ -4,6 +4,8 @@
 which doubled every edge. By reading, a Kafka group without offsets would do the same, and one with `start = "committed"`
 would skip all since the backup.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A restored cluster has no bookmarks, so it looked like one that had never followed anything.
 
 **Fix.** `backup.json` names the slots and topics that were followed, and a cluster that is loaded from it keeps the names. Such a slot is refused,

@@ -3,6 +3,8 @@
 **How it showed.** Seventeen containers with addresses of their own shared three machines. One machine lost its disk, and two partitions
 with it.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A store's machine was taken to be its address.
 
 **Fix.** A store registers its kernel's boot id, which the containers of a machine share, and `graphtide node --machine` overrides that. The

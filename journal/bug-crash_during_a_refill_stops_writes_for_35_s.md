@@ -3,6 +3,8 @@
 **How it showed.** The leader crashed and came back while a follower still had an empty disk. Writes
 waited for 34 to 37 s.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The returning node waited for the other two to elect a leader, which an empty voter
 cannot help with, until the gate's 30 s had passed.
 

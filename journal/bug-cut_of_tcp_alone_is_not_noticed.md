@@ -3,6 +3,8 @@
 **How it showed.** With a leader's TCP to its peers blocked and its UDP not, writes stopped for 5 to
 10 s, where a whole cut costs one.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Log nodes judged each other only by datagrams, so nobody called an election or advised
 the clients.
 

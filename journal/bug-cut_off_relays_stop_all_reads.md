@@ -3,6 +3,8 @@
 **How it showed.** With every relay on one machine, and that cut off from the workers alone, no read was answered, and `status`
 was healthy.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A client went to the workers only if no relay was connected.
 
 **Fix.** It counts, for each partition, how long the relays have failed to bring any of its rows. After 0.4 s it also fetches just

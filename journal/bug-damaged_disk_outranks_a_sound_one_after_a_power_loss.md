@@ -3,6 +3,8 @@
 **How it showed.** All three log nodes died, one a moment early, and a Raft log on another lost its
 end. Those two started first and elected each other. 13 to 17 acknowledged writes were gone.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The node with the lowest note of progress waited. The note was up to 0.4 s old, summed up
 all streams, and said nothing of the files beside it.
 

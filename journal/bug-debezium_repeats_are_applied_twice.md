@@ -2,6 +2,8 @@
 
 **How it showed.** Debezium goes back to its last saved position after a crash. Each insert that it repeated added another copy of its edge.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Records were told apart only by their offsets.
 
 **Fix.** Each partition's bookmark holds the highest `source.sequence` and the latest time of a commit. A change that is behind both is

@@ -2,6 +2,8 @@
 
 **How it showed.** `follows` and `rev_follows` both became undirected, so followers and followed were mixed.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Within one type of vertex, "both" did not ask whether the type had a partner.
 
 **Fix.** A type whose partner is kept as its reverse is directed.

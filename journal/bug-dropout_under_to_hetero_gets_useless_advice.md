@@ -2,6 +2,8 @@
 
 **How it showed.** `F.dropout(x, training=self.training)` was refused, with the advice to write just that.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** `to_hetero` traces the model once, and writes the flag into its code. So the dropout really is random in eval mode.
 
 **Fix.** There the advice is a `torch.nn.Dropout` module, with which the trained weights still load.

@@ -3,6 +3,8 @@
 **How it showed.** With `token = ""`, nodes started, and anyone was the admin. Any short text was taken too, and so was one that
 begins with a dot, whose password is empty.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Only a missing token was refused.
 
 **Fix.** `node`, and `token` when it derives tokens or accounts, refuse a secret that is short, repetitive, or looks like an

@@ -3,6 +3,8 @@
 **How it showed.** A name that had once been forgotten could not start again from sequence 0 after `writers forget
 --erase`. If it had not come back since, the command did not know it.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Erasing only added no tombstone. Nothing could remove one, and the command looked only among the remembered
 names.
 

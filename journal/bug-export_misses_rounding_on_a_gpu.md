@@ -2,6 +2,8 @@
 
 **How it showed.** `torch.autocast("cuda")`, and autocast that is enabled by `x.is_cuda`, were accepted.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Without a GPU, torch switches that autocast off. And the copy that is traced is always on the CPU.
 
 **Fix.** While a model is traced, autocast stays as it asks. One that asks for its device is traced again, and told that it is on

@@ -2,6 +2,8 @@
 
 **How it showed.** Twelve models exported, and were wrong once the graph grew, emptied or got a hub.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Sizes were plain integers, and tensors of integers could leave torch. TorchScript, and changes in inference mode, went
 unseen.
 

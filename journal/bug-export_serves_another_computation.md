@@ -2,6 +2,8 @@
 
 **How it showed.** In 13 cases the embeddings differed from the model's own output on its own example.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Export compared only with a traced copy in float64, and skipped a large example. The copy lost hooks, its lambdas saw
 the original in training mode, and defaults that depend on the dtype changed. Optional arguments were dropped, and anything made
 of two slices was taken for a decoder.

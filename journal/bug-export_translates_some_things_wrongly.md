@@ -3,6 +3,8 @@
 **How it showed.** An R-GCN with its own `aggregate`, a clamped `1 / 0`, and degrees in int16 exported, and were wrong at a hub or
 with weights of 0.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** R-GCN and HGT are translated whole, whatever a subclass overrides. No trial had a weight of 0. The dtype of a count was
 ignored.
 

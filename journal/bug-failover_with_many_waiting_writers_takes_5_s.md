@@ -3,6 +3,8 @@
 **How it showed.** Killing the sequencer stopped all writes for 4.6 to 5.1 s with 48 writers who wait for their answers,
 and for about 1 s with 6.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A new sequencer has missed the announcements of the records in flight. Among many writers it held their
 commits for 2 s, in case those were only queued, and counted on later records to show that they were not. Waiting
 writers send none. They gave up on each commit before its answer came, and its repeat was held again. A lost

@@ -2,6 +2,8 @@
 
 **How it showed.** On NATS servers without `sync_interval: always`, batches were acknowledged before they were on any disk, and `status` was healthy.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Only a server's system account can tell, and we had no login there.
 
 **Fix.** `--nats-accounts` adds one, which may ask that one question. Each sequencer asks every server that holds a current copy, once a

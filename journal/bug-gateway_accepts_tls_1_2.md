@@ -2,6 +2,8 @@
 
 **How it showed.** `curl --tls-max 1.2` got an answer, where the page on security says TLS 1.3.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Uvicorn makes the gateway's TLS context, with its own defaults.
 
 **Fix.** The gateway of an encrypted cluster requires TLS 1.3, whichever certificate it shows.

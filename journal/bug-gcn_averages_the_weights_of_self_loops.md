@@ -3,6 +3,8 @@
 **How it showed.** With several loops at a vertex, the embedding was PyG's for no order of the edges. The example's loops could
 not be removed with their own weights.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** PyG keeps the last loop. Export served their mean, and hid that on the example by changing the weights that it saved.
 
 **Fix.** The heaviest loop is served, which is PyG's answer for edges that are sorted by weight. Weights are saved unchanged. An

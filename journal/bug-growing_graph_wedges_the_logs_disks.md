@@ -3,6 +3,8 @@
 **How it showed.** A new cluster was filled until writes were refused for want of room. The snapshot that would have let the log be trimmed
 no longer fitted, so they stayed refused.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A log node kept room for twice the largest snapshot that it had, and knew nothing of the next.
 
 **Fix.** Workers tell the sequencers how much they have grown since their snapshots. Writes stop while each log node still has room for

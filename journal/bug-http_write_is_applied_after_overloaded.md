@@ -4,6 +4,8 @@
 `Overloaded`. The first gateway woke and applied it. The caller sent the edges again as its next batch, so they were
 there twice. A paused Python client whose pair another process had repeated could do the same.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A refusal stopped only the commits that had been *sent* before it. A call that had *begun* before it just
 sent another. And a gateway noticed neither that its caller had gone, nor that the timeout had passed while the request
 lay in its socket.

@@ -2,6 +2,8 @@
 
 **How it showed.** That read never returned, and neither did another task's.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** NumPy overflowed on the client's loop, after the read had been taken and before it had a timer.
 
 **Fix.** No position is that large, so every client refuses it with `InvalidInput`.

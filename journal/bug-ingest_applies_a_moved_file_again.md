@@ -2,6 +2,8 @@
 
 **How it showed.** The documents admitted it: a file was known only by its path, so a copy added a second copy of each edge.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Nothing in the cluster led from a file's content to its bookmark.
 
 **Fix.** A file gets an alias, named for a sample of its bytes, that points to its writer. A new path with that sample is read up to that

@@ -2,6 +2,8 @@
 
 **How it showed.** A large batch was refused for want of room, and stayed refused when `ingest` was run again with `--batch-rows 1000`.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The bookmark fixes a batch before it is sent, so that two processes never send different rows under one sequence.
 
 **Fix.** A batch of more than 10,000 additions is cut to three quarters of the workers' room before it is bookmarked. If others take that

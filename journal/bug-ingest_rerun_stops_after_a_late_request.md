@@ -2,6 +2,8 @@
 
 **How it showed.** `ingest` was killed and run again, and stopped with `another process is ingesting`, though there was none.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The dead process's request to move the bookmark arrived after its successor had read the bookmark.
 
 **Fix.** A run first puts a random mark on the bookmark, by compare-and-set, and reads it again if that fails. No earlier request can move

@@ -3,6 +3,8 @@
 **How it showed.** With one edge type, `ingest graph/edges/*/*.parquet` turned the edges in `movie__rev_rates__user/` and
 `user__hates__movie/` into ratings.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A folder that was none of the model's types left its file untyped, and the only type is the default.
 
 **Fix.** Such a folder is refused, in the words of `up --graph`, unless the rows name their own type. That holds for JSON lines too, for

@@ -2,6 +2,8 @@
 
 **How it showed.** After 20 to 1,000 interrupts, every call hung, on all threads.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The interrupt left the lock of a `Future` held, and the client's loop then waited for it.
 
 **Fix.** The outcome is handed over in a `SimpleQueue`, which has no lock that Python code holds.

@@ -2,6 +2,8 @@
 
 **How it showed.** About one interrupt in four left wrong rows for good, with no error.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The window ran on the caller's thread, and an interrupt could leave the graph half changed. The next call applied the
 batch on top of that.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `cat a.parquet b.parquet | graphtide ingest -` applied the rows of the first, and succeeded.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Parquet is read from its footer, whose offsets count from the start. So the last file's footer was read with the first file's
 pages.
 

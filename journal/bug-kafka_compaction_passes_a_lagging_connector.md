@@ -3,6 +3,8 @@
 **How it showed.** A row's edge moved several times while the connector was stopped, and compaction kept only the last change. The first
 edge was never removed.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Gaps among offsets were not looked at, since transactions leave gaps too.
 
 **Fix.** At a gap in a compacted topic, a second consumer fetches from there and counts everything, markers and aborted records included. If

@@ -3,6 +3,8 @@
 **How it showed.** After `writers forget --idle-hours`, a quiet partition's next record stopped the connector at every start, also with the
 setting that it advised.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The bookmark went with the name, and the connector began again at sequence 0, which the tombstone refuses.
 
 **Fix.** `--idle-hours` spares connectors. One that is forgotten by name goes on above its tombstone, from the group's offset. Each commit

@@ -2,6 +2,8 @@
 
 **How it showed.** A connection was dropped at the SASL handshake, long after the first login. The connector exited.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** librdkafka reports any failure during a login as one of authentication, and the connector took each for a wrong password.
 
 **Fix.** Such errors stop it only until it has first reached the brokers. Later ones are logged, and the library connects again.

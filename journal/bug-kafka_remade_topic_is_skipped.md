@@ -3,6 +3,8 @@
 **How it showed.** A topic was deleted and made again under a connector with `auto.offset.reset = "earliest"`. 30 of its 130 records were
 applied, with a lag of 0.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Topics' ids were read once, at the start, and a record below the bookmark was taken for one that had been applied. The tests'
 broker gives every topic the id 0, so the check had never worked in a test.
 

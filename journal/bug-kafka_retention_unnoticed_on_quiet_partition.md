@@ -3,6 +3,8 @@
 **How it showed.** A connector followed an empty partition and was stopped. Retention took 40 of the next 50 records. It applied the other
 10 and said nothing.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A partition had no bookmark until its first record, and without one it was read from whatever was left.
 
 **Fix.** A partition's first offset is bookmarked when it is assigned. The bookmark also says how many partitions the topic had, so one that

@@ -3,6 +3,8 @@
 **How it showed.** With UDP to it 12 s late, a node trimmed its streams with the others, found that
 it lacked records which they had held before, and emptied its disk: six times in 100 s.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The search for holes counted on a peer's holdings being newer than its own of 3 s ago,
 because they had arrived later.
 

@@ -3,6 +3,8 @@
 **How it showed.** With UDP to one log node 12 s late, that node came back with an old disk, heard
 that both peers were up to date, and started. 50 acknowledged writes were lost.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A presence was dated by its arrival.
 
 **Fix.** Heartbeats count from a random number, and whatever a node reports comes with the

@@ -2,6 +2,8 @@
 
 **How it showed.** One loader had two files, and another had a copy of one of them. The load succeeded.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A loader had one fingerprint for all its files, so only equal sets were refused.
 
 **Fix.** Each file of edges has its own, which is sent once, and the refusal names the file. Files of vertices may be shared,

@@ -3,6 +3,8 @@
 **How it showed.** The user `nobody`, with no token, read features on their way between two machines. It bound the Unix name of a
 remote worker, and passed all bytes on over TLS of its own.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A worker trusted whoever listened under that name, and its greeting was the same on any connection of the epoch.
 
 **Fix.** Both ends of a Unix socket ask the kernel for the other's user, and a stranger there means TCP. Greetings answer two

@@ -3,6 +3,8 @@
 **How it showed.** The three log nodes got new disks, one at a time, each when both signals were true. The snapshot's copies went from 2 to
 0, and a worker's restart lost the graph.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A new disk gets the log in seconds and the snapshots in minutes. Both signals looked only at the log.
 
 **Fix.** Both ask `snapshots/copies.py`, as `status`, `resize` and the gateway's status page do. `log_has_copies` needs all three copies of each snapshot that a log

@@ -3,6 +3,8 @@
 **How it showed.** When the gate had failed, a sequencer appended a cut that followed nothing, and
 workers called their rows fresh because they were past the log's end.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The fence compared only the index of a cut, and a read index was believed even if it was
 lower than the last.
 

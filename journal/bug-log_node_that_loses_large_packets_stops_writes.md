@@ -3,6 +3,8 @@
 **How it showed.** With packets over 1,500 bytes lost at the order stream's leader, writes stopped
 for 11 to 24 s.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Its datagrams were small, and got through. Its TCP connections were stuck behind their
 first large segment.
 

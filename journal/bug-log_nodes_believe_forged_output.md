@@ -3,6 +3,8 @@
 **How it showed.** A reader had the server quote a header with line breaks in it. Each log node read
 `[ERR] corrupt`, killed its server, and discarded its copy.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The output was split at line breaks, and any line was believed that did not name a
 connection.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `ea0779a` served it, and later releases refused it, so after the upgrade no worker would have started.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Lowering programs brought a limit of 16 rounds of messages. Nothing in a worker needs one. It only bounds the time that
 lowering takes.
 

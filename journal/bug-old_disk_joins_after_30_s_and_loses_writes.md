@@ -4,6 +4,8 @@
 server of the third hung. After 30 s the two stale copies elected each other, and position 1 was
 given out again.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The gate took 30 s without agreement between its peers to mean that one of them had lost
 its disk, and started the server anyway.
 

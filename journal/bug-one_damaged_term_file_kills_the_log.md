@@ -3,6 +3,8 @@
 **How it showed.** A follower came back with `tav.idx` full of 0xFF. All three servers adopted the
 term 2^64 - 1, after which there is none to elect a leader in.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The file has no checksum, and nothing looked at it before the server started.
 
 **Fix.** Before each start the node writes that file anew, with the latest term that it or a peer

@@ -4,6 +4,8 @@
 It depended on who led: when the narrow node led everything, the longest gap was 7 to 30 s in six runs of six, and no
 large batch was saved in its 20 s.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A batch takes 1.3 s to cross that link, and cuts and Raft's heartbeats wait behind it on the same connection.
 The servers then dropped the route, and the writer sent the batch again. Datagrams passed the queue, so the node was not
 called unfit, and went on leading.

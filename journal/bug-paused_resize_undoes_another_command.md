@@ -3,6 +3,8 @@
 **How it showed.** It was found by reading. A `resize` that was overtaken by a `rollout` brought the old model back. One that was
 paused a little later stopped the serving nodes, and deleted their folders.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** It acted on a topology that it had read earlier: in choosing its design, in dropping replicas, and in fitting the
 nodes.
 

@@ -3,6 +3,8 @@
 **How it showed.** A slot was dropped, and its name was used for a new cluster. The old cluster's connector applied the new one's copy, and had 10,000
 edges for 5,000 rows. Any role that could make or write a table of that name could have had its own updates applied.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Nothing tied the table `SLOT_copy` to a bookmark.
 
 **Fix.** A copy is applied only if the bookmark stands within it, the connector's own role owns the table, and its SHA-256 digest is the one in the

@@ -2,6 +2,8 @@
 
 **How it showed.** Two entries of a table exchanged their kinds. The connector went on, and edges outlived their row.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The mapping's checksum pooled the values of all of a table's entries.
 
 **Fix.** The bookmark also holds a checksum that keeps the entries apart. An older bookmark gains it at its next move.

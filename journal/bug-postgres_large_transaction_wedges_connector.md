@@ -2,6 +2,8 @@
 
 **How it showed.** An insert of 400,000 rows was refused for ever by a half-empty worker of 1 GiB, which took the same rows in smaller batches.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A transaction of up to 8 MB was one batch, whatever room the workers had. A bookmarked batch cannot be made smaller, since a paused process
 may yet send it whole.
 

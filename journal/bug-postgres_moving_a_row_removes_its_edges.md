@@ -2,6 +2,8 @@
 
 **How it showed.** With `on_delete = "remove_vertex"`, an update of an unmapped column left a vertex none of its 50 edges.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The server sends such an update as a delete and an insert, and each was applied by itself.
 
 **Fix.** Unless a unique index on the id rules this out, the rows of each vertex are netted over the transaction, in `postgres/net_rows.py`. A vertex

@@ -3,6 +3,8 @@
 **How it showed.** A table gained a partition with a primary key. Its rows were inserted and deleted, and their 50 edges stayed, with no stop and no
 lag.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A partition does not inherit `REPLICA IDENTITY FULL`. The server marks its old rows as whole if the table's are, and sends nulls beyond the
 key. A null end means no edge.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The database's disk was put back to an earlier copy. The graph kept rows that were gone, and missed new ones.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The copy has the same id and the slot, and gives the same LSNs to other changes. Only a slot that was ahead was refused.
 
 **Fix.** The log must reach the bookmark. The bookmark also holds the LSN and time of the last commit that it followed. If the slot is behind the

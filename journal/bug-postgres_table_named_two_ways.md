@@ -2,6 +2,8 @@
 
 **How it showed.** A mapping had `listings` and `public.listings`. The first copy was right, and later changes went only to the last entry.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Tables were found by name, and their changes by oid.
 
 **Fix.** Entries are gathered by oid.

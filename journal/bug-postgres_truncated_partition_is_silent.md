@@ -3,6 +3,8 @@
 **How it showed.** A partition was truncated and loaded again. The graph had 100 edges for 50 rows. Dropping, attaching and detaching one, or
 rewriting a column, were as silent.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The server sends none of these, and the catalogue was read only on connecting.
 
 **Fix.** The catalogue is read before each move of the bookmark. If it has changed, [the comparison](watching-the-tables.md) tells whether rows came

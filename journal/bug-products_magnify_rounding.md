@@ -3,6 +3,8 @@
 **How it showed.** A contrived model took the difference of two roundings of one number, and multiplied it by a square. It
 exported, and was 44 times the tolerance from torch's float64.
 
+**Found by.** The author of the exporter's fixes, as the review had asked.
+
 **Cause.** The refusal of weights that magnify rounding looks only at linear maps. The trial's features were mostly far below the
 limit, and its m counted the square.
 

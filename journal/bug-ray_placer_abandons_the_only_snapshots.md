@@ -3,6 +3,8 @@
 **How it showed.** Three machines with 17 workers lost power for 30 s. They came back with their disks, and the graph could never be read
 again.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The placer gave up on a silent worker's whole node. Its replacement has a new name, and so a new folder, and the old store never
 ran again.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One message with the read token had all three servers killed, and then each node deleted its copy of the log.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The server uses a client's name [as a format string](nats-server-flaws.md), so a reader could write whole lines of its output. The log node believed them.
 
 **Fix.** A reader's name and headers end at [the proxy](../docs/security.md#the-logs-proxies), which logs none of them, and a reader has no login on the server.

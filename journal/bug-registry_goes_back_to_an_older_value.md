@@ -3,6 +3,8 @@
 **How it showed.** It did not. It was feared, because copies are compared by their last record and
 their number of keys, and an older value in the place of a lost one would change neither.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** There is none. A server that starts cuts each stream back to its Raft snapshot, drops all
 that the snapshot lists as deleted, and replays its Raft log. So a lost value is either stored
 again, or its key is missing, which the count shows.

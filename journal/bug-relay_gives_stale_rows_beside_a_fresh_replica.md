@@ -3,6 +3,8 @@
 **How it showed.** A rack with a relay and one replica was cut off, except from clients. Nine in ten of their reads were stale,
 though they could reach the fresh replica.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A row from a relay was final, whatever its mark.
 
 **Fix.** A relay adds a second mark to a stale row if it cannot reach every replica. The client then asks the workers itself, and

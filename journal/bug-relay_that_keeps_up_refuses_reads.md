@@ -3,6 +3,8 @@
 **How it showed.** With a relay that ran for 40 ms in each 200, one read in nine was refused as overloaded, though none waited for
 over 0.2 s.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The relay called itself busy for being late, even when it then caught up. And the client's estimate of its rate began
 at 0, and faded while the client was idle.
 

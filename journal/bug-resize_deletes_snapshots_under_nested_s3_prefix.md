@@ -3,6 +3,8 @@
 **How it showed.** With the prefixes `shop` and `shop/staging`, a resize of the first deleted the only snapshots of the second.
 With one prefix for both, any save did. So did a copy of a stopped cluster's folder.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A sweep took any key for its own whose folder was named like a snapshot, at any depth.
 
 **Fix.** A snapshot's name ends in its cluster's identity. A sweep deletes only exact paths with its own, and so does a store. A

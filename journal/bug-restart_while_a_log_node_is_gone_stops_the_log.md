@@ -3,6 +3,8 @@
 **How it showed.** One log node was lost, and the server of a second was killed once. It did not
 start again until an operator stepped in, and `status` did not say so.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Each start waited for both peers, though the server's parent had been running all along.
 
 **Fix.** The parent needs nobody's word if the folder is the one that it has held open, each Raft

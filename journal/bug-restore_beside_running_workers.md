@@ -4,6 +4,8 @@
 saved its old graph into the new catalogue, and then crashed at every start. A client that had kept running would have written
 into the new cluster.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Nothing told one log from another, and every process reconnects for ever.
 
 **Fix.** The description holds a random identity, and reading it binds the connection. A bound connection uses a new link only

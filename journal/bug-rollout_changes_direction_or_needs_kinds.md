@@ -3,6 +3,8 @@
 **How it showed.** The same weights, exported from a directed example, were rolled out on an undirected graph, and half of all
 messages stopped. After a rollout to an R-GCN, an edge with no kind was taken as kind 0.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Only a graph with types recorded its directions, and nothing compared self loops, tables or kinds.
 
 **Fix.** `rollout` compares [the conventions](bug-up_takes_a_graph_saved_for_another_model.md) of the new model with the

@@ -3,6 +3,8 @@
 **How it showed.** Beyond 16 workers, `rollout` returned, the old machines were switched off, and three partitions were on no disk. The next
 restart of their workers lost them.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Spares' stores take snapshots too, but only the stores of the old replicas' workers were emptied. Emptying them even moved copies
 onto the old spares. A withdrawal, and a worker that had been evicted earlier, left the same gap.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `--s3-option sse_customer_key_base64=...` was accepted, and options are kept where every reader can see them.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The filter was a list of two forbidden words.
 
 **Fix.** It is now a list of the options that are known to be public. A URL with a password or a query is refused too. A cluster

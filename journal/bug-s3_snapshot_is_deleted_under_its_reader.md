@@ -3,6 +3,8 @@
 **How it showed.** A download took 17 s, and the other replica saved every 5 s. Ten downloads in a row ended in 404, and the worker came
 back only when the writes stopped.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A save deleted the snapshot before it at once, and a reader asks for four parts at a time. A part that took over 20 s also
 failed, however steadily it came. With stores, a download that broke off began again, by when its snapshot was gone.
 

@@ -3,6 +3,8 @@
 **How it showed.** A model looked up a plain `Parameter` by each vertex's category. With a large example every step succeeded, and
 all 10,000 embeddings were wrong.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The rows that are looked up become features, and they were taken from a trial graph of 101 vertices. Their number then
 replaced the example's.
 

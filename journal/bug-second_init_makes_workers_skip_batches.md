@@ -4,6 +4,8 @@
 batch that used it, edges and all. Rows were fresh, and `status` was healthy. With a model of another width they dropped every
 batch.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Each `init` overwrote the description, and workers had read the first. The feed skips what its schema refuses, and only
 logged that. A repeated `init` of a loaded cluster ignored its options.
 

@@ -3,6 +3,8 @@
 **How it showed.** By reading: someone on the path could record presences, or workers' questions
 with their progress, and play them again at any time.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The signature covered only the body.
 
 **Fix.** A datagram also carries a serial number, and a ticket that its receiver has given out in

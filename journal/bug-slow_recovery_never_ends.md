@@ -3,6 +3,8 @@
 **How it showed.** One worker of two replicas was killed, and its download was slow. It started over three times in a row, each time because
 the log had been trimmed, though that held 1 MiB.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Trimming waited 20 intervals for a replica, whether it was dead or getting on.
 
 **Fix.** Before each trim, the sequencer asks who is reading (`snapshots/holds.py`). A replica keeps the log from its lowest position while

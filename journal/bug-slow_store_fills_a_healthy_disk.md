@@ -2,6 +2,8 @@
 
 **How it showed.** With one store's link at 1 MB/s, another kept ten snapshots of one partition, until its disk was short of room.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A store swept only between copies, and went on sending a snapshot that had become garbage. The scrubber too kept a deleted file
 open, and its room taken.
 

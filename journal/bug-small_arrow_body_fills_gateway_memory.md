@@ -3,6 +3,8 @@
 **How it showed.** A body of 392 KB, sent with the read token, took the gateway from 190 MB to 1.7 GB. A Kafka record of a few hundred bytes
 that claimed 2^45 null rows allocated without end.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** PyArrow allocates whatever a stream describes. Fields may share one name, buffers may be compressed, nulls need no buffer, and
 dictionaries and views repeat a value. The gateway looked only after PyArrow had built the schema, and the connector did not look at all.
 

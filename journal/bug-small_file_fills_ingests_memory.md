@@ -3,6 +3,8 @@
 **How it showed.** By reading: Parquet's dictionaries and runs let a few KB stand for gigabytes, and JSON lines were held by count, however
 long they were.
 
+**Found by.** The author of the fixes for files, as the review had asked.
+
 **Cause.** Rows were read 65,536 at a time, whatever their size.
 
 **Fix.** The footer decides how many rows are read at once, so that they take 64 MB, and a row that needs more is refused. Pages can hide

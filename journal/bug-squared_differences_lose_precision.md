@@ -2,6 +2,8 @@
 
 **How it showed.** A message `(x_j - x_i) ** 2` was hundreds of times outside the tolerance, and a fourth power thousands.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** It was multiplied out, and `x_j ** 2` was sent in float32 as if it were the model's own message. The trial passed,
 since it counted those terms into m.
 

@@ -3,6 +3,8 @@
 **How it showed.** By reading, and after the losses of the old gate, when a sound node was not a
 copy again within 60 s.
 
+**Found by.** The author of the new gate.
+
 **Cause.** A copy was compared only with the first holdings that its node had heard of.
 
 **Fix.** Whenever it has reached what both peers held, it aims at what they hold now. Standing still

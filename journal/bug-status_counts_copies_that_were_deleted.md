@@ -3,6 +3,8 @@
 **How it showed.** A snapshot's three files were deleted under an idle cluster. `status` stayed healthy, and the next restart lost the
 graph.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A store remembered which copies it had verified, and never looked again. A worker saved only when its position had moved.
 
 **Fix.** A copy stays verified only while its file's inode, size and time are the same. Each worker looks for its snapshot's copies every 2

@@ -3,6 +3,8 @@
 **How it showed.** A model that only adds up one attribute of its edges exported, and then its own example's negative values were
 refused.
 
+**Found by.** The author of the exporter's fixes.
+
 **Cause.** Every such sum was taken for a weighted degree, whose weights may not be negative.
 
 **Fix.** If the example has a negative value there, the sum is an ordinary weighted one.

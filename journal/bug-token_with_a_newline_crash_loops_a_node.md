@@ -2,6 +2,8 @@
 
 **How it showed.** `node` said again and again that the log refused the token, when `GRAPHTIDE_TOKEN` held all of `tokens/admin`.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The client stripped white space from a token, and the commands did not.
 
 **Fix.** The shared `--token` option strips it, from a flag, the environment or a file.

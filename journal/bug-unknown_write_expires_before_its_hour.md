@@ -3,6 +3,8 @@
 **How it showed.** After 55 idle minutes a write timed out, and 20 minutes later its repeat raised `InvalidInput`. After
 an idle hour, a mere failover gave a pair that had expired already.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** The client judged its session by the log's time as last heard, which stands still while the client is idle.
 And a session lasted an hour from its last *applied* write, which is always less than an hour from the error.
 

@@ -3,6 +3,8 @@
 **How it showed.** `export`, `save_graph` and `up` all succeeded, and nearly every row was wrong. It took only a sampled batch as
 the example, or an attribute added to the example in between.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** `export` and `save_graph` each decide direction, self loops, reverses and tables from an example, and nothing recorded
 what they had decided.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Seen once in 24 damaged disks, and then made to happen in a test.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A trim had removed the hole, so the copy was rightly called whole. The search for holes
 then judged it by a sample from before the trim.
 

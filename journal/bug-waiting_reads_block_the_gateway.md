@@ -3,6 +3,8 @@
 **How it showed.** While one worker was paused, eight chunked reads of its vertices got other chunked reads and writes a
 503. A request could also take several times its `timeout`.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A chunked or large request held one of eight places until it was answered, even after its caller had gone.
 The waits for the cluster, for a place and for the answer each had the whole timeout.
 

@@ -3,6 +3,8 @@
 **How it showed.** By reading: a cache folder that others could write was made private, and Numba then unpickled whatever they had
 put there.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Only the mode was mended.
 
 **Fix.** The cached versions are discarded too. The folder's sticky bit marks that as under way, so a crash in between leaves it

@@ -2,6 +2,8 @@
 
 **How it showed.** After one append with a hidden `Nats-TTL`, all three servers failed on that entry at every start.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** Writers appended straight to the streams, with headers that [the server checks badly](nats-server-flaws.md).
 
 **Fix.** A writer's append goes to [a proxy](../docs/security.md#the-logs-proxies), which sends on only the body, and only if every batch in it is valid.

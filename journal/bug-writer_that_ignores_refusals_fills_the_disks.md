@@ -2,6 +2,8 @@
 
 **How it showed.** It was [a known limit](full-disks.md). The log went on storing record batches while it refused every commit.
 
+**Found by.** The review of `4293658`.
+
 **Cause.** A record batch is stored before it is committed, and only commits were admitted.
 
 **Fix.** A proxy stores 4 MiB for each time that the sequencer says the log has room. Beyond that it refuses, and the writer gets `Overloaded`.
