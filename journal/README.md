@@ -76,6 +76,7 @@ the fix cost. [The changelog](../CHANGELOG.md) links to the gravest, and [the RE
 - [upgrading.md](upgrading.md): shutting an old release out, even where it is still running, and recording each format
 - [log-failover.md](log-failover.md): writing again within 2 s
 - [a-slow-log-node.md](a-slow-log-node.md): why 300 ms stopped all writes, and routing around a node that still answers
+- [votes-and-floors.md](votes-and-floors.md): the gate by which a log server votes only on evidence
 - [old-and-damaged-disks.md](old-and-damaged-disks.md): what JetStream alone gets wrong
 - [full-disks.md](full-disks.md): refusing writes early, a reserve, and never starting without room
 - [log-cpu.md](log-cpu.md): what the log costs
@@ -99,6 +100,7 @@ the fix cost. [The changelog](../CHANGELOG.md) links to the gravest, and [the RE
 - [stragglers.md](stragglers.md): naming and replacing a slow or cut-off worker, but not the slowest of an overload
 - [strangers-on-a-port.md](strangers-on-a-port.md): one listener for every port, which callers without a token cannot use up
 - [security.md](security.md): tokens, a hole in NATS permissions, TLS and its cost, and what fuzzing found
+- [nats-server-flaws.md](nats-server-flaws.md): what a client can do to a NATS server, written to be sent upstream
 - [keyed-partitioning.md](keyed-partitioning.md): ids that outsiders cannot aim at one worker, and a hash table inside NumPy
 
 **Data in and out, and watching**
@@ -107,6 +109,7 @@ the fix cost. [The changelog](../CHANGELOG.md) links to the gravest, and [the RE
 - [resuming-an-ingest.md](resuming-an-ingest.md): exactly once, when batches are cut by timing
 - [dumping.md](dumping.md): every embedding at one position, in slices between windows
 - [following-a-source.md](following-a-source.md): exactly once from Kafka and PostgreSQL, with no help from either
+- [watching-the-tables.md](watching-the-tables.md): following PostgreSQL through migrations
 - [timing-windows.md](timing-windows.md): what each phase ran and waited for, without giving up the interpreter lock
 - [the-gateway.md](the-gateway.md): HTTP, tokens for many callers, and what metrics cost
 
