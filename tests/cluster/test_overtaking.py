@@ -78,7 +78,7 @@ def test_a_resize_that_is_withdrawn_stops_waiting_for_copies(log, monkeypatch, w
     def withdraw(registry: Registry):
         return change_topology(registry, lambda old: old.without("joining"))
 
-    monkeypatch.setattr(replacement._Replacement, "_await_fresh", AsyncMock())
+    monkeypatch.setattr(replacement._Replacement, "_await_fresh", AsyncMock(return_value=([], [])))
     with pytest.raises(ClusterError, match="has withdrawn"):
         replace_replicas(
             Access(list(log.urls), TOKEN), wish, Spares(), Patience(30, withdraw_when_it_waits)

@@ -90,8 +90,8 @@ def test_after_a_power_loss_a_cut_raft_log_loses_to_a_sound_one_whatever_the_not
         before = {block: block.stat().st_size for block in (tmp_path / WRONG).rglob("*.blk")}
         await history.write(50)
         cluster.kill(*NODES)
-        for block, size_bytes in before.items():
-            os.truncate(block, size_bytes)
+        for block in (tmp_path / WRONG).rglob("*.blk"):  # the server may have begun new ones
+            os.truncate(block, before.get(block, 0))
         LogDisk(tmp_path / INTACT).save_progress(0)
         cluster.start(*NODES)
 
