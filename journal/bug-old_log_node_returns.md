@@ -1,23 +1,29 @@
-# A log node that outlives a restore can wreck the restored cluster (open)
+# A log node that outlived a restore wrecked the restored cluster
 
 **How it showed.** A fleet had its log on `a`, `b` and `c`. While `c` hung, it was restored on `a`, `b` and `d`, with the same token. Then `c` went
 on. Sequencers and a worker reported that the log had been rolled back, and nothing could be read, even after `c` was switched off.
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** A running server dials its routes again, and their login depends only on the token. It passes no gate, so
-[the comparison of disks](bug-disk_of_an_earlier_cluster_takes_over.md) never sees it. The sequencer beside it is bound to no identity either.
+**Cause.** A running server dials its routes again, and their login depended only on the token. It passes no gate, so
+[the comparison of disks](bug-disk_of_an_earlier_cluster_takes_over.md) never saw it. Its node's datagrams were taken for those of `d`, which has
+the same name. And the sequencer and the store beside it were bound to no identity.
 
-**Fix.** None yet. Three were thought through, and none was built:
+**Fix.** Each way in is closed.
 
-- The old node could ask its peers, and stop its server. But the routes are made before it has an answer.
-- The routes' login could depend on the list of log hosts. That would break fleets whose nodes spell the list differently, as behind proxies.
-- Each node's login could depend on a random number that it keeps on its disk, and gives to its own peers in its answers at their gates.
-  That should work. But after a disk is emptied, only that node could dial until the others had restarted, so every fault test needs running again.
+- The routes' login is drawn at random, and kept only in memory. A node that starts takes the one that its peers use, so it changes only when
+  all three have stopped, as in a restore. If nodes ever differ, the fewest servers restart, and first compare their logs with their peers'.
+- A node listens only to a process that returns its pings, and it pings only its own peers.
+- Every sequencer and store ends with its cluster.
+- A connection that is bound to a cluster now also checks the links that it had opened before. The addresses `a`, `b` and `c` lead to two logs.
 
-Each of them also needs all sequencers to end with their cluster.
-Until then, restore with a new token, or make sure that every old log node is off.
+A login from the list of hosts would have broken fleets that spell the list differently. With one for each node, only one end could dial after
+a restart. One that is kept on disk could be lost, damaged or old.
 
-**Test.** The last in `tests/log/nats/test_other_logs.py`, which is expected to fail.
+**Test.** The last five in `tests/log/nats/test_other_logs.py`, and the last in `tests/node/logserver/test_presence.py`.
 
-**Cost.** None.
+**Cost.** A log node that starts is heard only after one exchange of pings, which go out every 0.1 s. Each connection makes one more request of each server, once.
+Presences and echoes have one more field. After a start by `trust-this-disk` while no running server could be heard, one server may restart once.
+
+A sequencer or store that restarts on the old node may join the new cluster, as any node does, under the name that it shares with `d`. Such a store
+may be given copies that are meant for `d`, so the old node should still be switched off.

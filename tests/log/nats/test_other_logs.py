@@ -7,13 +7,26 @@ import signal
 import pytest
 
 from graphtide.log.nats.connection import address_of, connect, happens_within
-from graphtide.log.nats.disk import LogDisk
+from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import META_GROUP
+from graphtide.log.nats.route_login import RouteLogin, agreed_login
+from graphtide.log.registry import Registry
+from graphtide.metadata.description import (
+    Description,
+    change_identity,
+    describe,
+    is_own_log,
+    join_cluster,
+    new_identity,
+)
+from graphtide.metadata.storage import Stores
+from graphtide.protocol.schema import Schema
 from tests.log import rig
 from tests.log.failures import run
 from tests.log.nats.test_holes import until_all_verified
 from tests.log.nats.test_wrong_disks import LAGGING, WRONG, until_status_says
 from tests.log.rig import NODES, LogCluster
+from tests.snapshots.stores.servers import StoreCluster
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +72,6 @@ def test_its_node_waits_for_an_operator_if_it_is_one_against_one(tmp_path, other
     run(tmp_path, scenario)
 
 
-@pytest.mark.xfail(reason="journal/bug-old_log_node_returns.md")
 def test_a_server_that_outlived_its_cluster_gets_no_route_to_the_next(tmp_path, monkeypatch):
     async def is_heard() -> bool:
         heard = asyncio.Event()
@@ -81,3 +93,66 @@ def test_a_server_that_outlived_its_cluster_gets_no_route_to_the_next(tmp_path, 
         with LogCluster(tmp_path / "new", sequencers=False):
             old.signal(signal.SIGCONT, NODES[2])
             assert not asyncio.run(asyncio.wait_for(is_heard(), 60))
+
+
+def test_a_login_in_use_beats_any_proposal_and_two_servers_beat_one():
+    low, high = RouteLogin(1, is_used=True), RouteLogin(2, is_used=True)
+    assert agreed_login([RouteLogin(1), RouteLogin(2), RouteLogin(0)]) == high
+    assert agreed_login([RouteLogin(3), RouteLogin(4), low]) == low
+    assert agreed_login([high, low, low]) == low
+    assert agreed_login([low, high]) == agreed_login([high, low])
+
+
+def test_a_server_that_hung_while_both_others_were_restarted_gets_its_routes_back(tmp_path):
+    async def scenario(cluster, history):
+        await until_all_verified(cluster)
+        cluster.signal(signal.SIGSTOP, NODES[2])
+        cluster.kill(*NODES[:2])
+        for node in NODES[:2]:
+            (tmp_path / node / TRUST_FILE).touch()
+            cluster.start(node)
+        await history.write(10)
+        cluster.signal(signal.SIGCONT, NODES[2])
+        await until_all_verified(cluster)
+
+    run(tmp_path, scenario)
+
+
+async def found(cluster, identity):
+    async with cluster.connected() as log:
+        description = Description(schema=Schema(4), storage=Stores(), identity=identity)
+        await describe(Registry(log), description)
+
+
+def test_a_connection_to_the_servers_of_two_clusters_keeps_those_of_one(tmp_path):
+    async def main():
+        await asyncio.gather(found(old, "old"), found(new, "new"))
+        log = await connect([old.urls[0], new.urls[0]], old.token)
+        while len(log.sockets) < 2:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        await join_cluster(Registry(log))
+        while len(log.sockets) != 1:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        assert await is_own_log(Registry(log))
+        await log.close()
+
+    with (
+        LogCluster(tmp_path / "old", sequencers=False) as old,
+        LogCluster(tmp_path / "new", sequencers=False) as new,
+    ):
+        asyncio.run(asyncio.wait_for(main(), 60))
+
+
+def test_the_sequencer_and_the_store_of_a_log_node_end_with_their_cluster(tmp_path):
+    async def main(processes):
+        await found(cluster, "old")
+        async with cluster.connected() as log:
+            while any(each.poll() is None for each in processes):  # a slow one joins a later one
+                await change_identity(Registry(log), new_identity())
+                await asyncio.sleep(0.5)
+
+    with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
+        processes = cluster.processes[NODES[0], "sequencer"], stores.processes[0]
+        asyncio.run(asyncio.wait_for(main(processes), 60))
+    for name in f"{NODES[0]}-sequencer.log", "store-0.log":
+        assert "AnotherCluster" in (tmp_path / name).read_text()

@@ -3,6 +3,9 @@
 import asyncio
 import socket
 
+from msgspec.structs import replace
+
+from graphtide.log.nats.quorum import Presence
 from graphtide.log.nats.setup import ServerConfig
 from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.logserver import presence
@@ -39,3 +42,25 @@ async def test_a_silent_peer_is_looked_up_again(monkeypatch) -> None:
                     neighbours.tell(None)
                     await asyncio.sleep(0.01)
     resolving.cancel()
+
+
+@on_loop
+async def test_a_node_that_has_been_replaced_is_not_taken_for_its_successor() -> None:
+    own, successor, replaced = free_ports(3)
+    nodes, heartbeats = {}, {own: 1 << 40, successor: 2 << 40, replaced: 3 << 40}
+    for port, peer in (own, successor), (successor, own), (replaced, own):
+        name, peers = "log-0" if port == own else "log-1", (("127.0.0.1", peer),)
+        config = ServerConfig(node=name, token="t", folder="", port=0, route_port=port, peers=peers)
+        nodes[port] = name, await Neighbours.listen(config)
+    resolving = [asyncio.create_task(each.keep_resolving()) for _, each in nodes.values()]
+    heard = []
+    async with asyncio.timeout(30):
+        while len(heard) < 20:
+            for port, (name, each) in nodes.items():
+                said = Presence(name, 0, False, False, {}, {}, frozenset())
+                each.tell(replace(said, heartbeat=heartbeats[port]))
+            await asyncio.sleep(0.01)
+            heard += nodes[own][1].heartbeats()
+    assert set(heard) == {heartbeats[successor]}
+    for task in resolving:
+        task.cancel()

@@ -4,6 +4,7 @@ That is what a process meets when it outlives its cluster, as across a restore f
 """
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Callable
 from typing import NamedTuple
@@ -42,6 +43,13 @@ class Binding(NamedTuple):
                 pause_s *= 1.2
         link.unsubscribe(subscription)
         return self.identity_in(record.result()) == self.identity
+
+    async def end_unless_admitted(self, link: Link) -> None:
+        """For a link that was open first: one address of several may lead to another cluster."""
+        with contextlib.suppress(OSError):
+            if await self.admits(link):
+                return
+        link.abort()
 
     def guard(self, link: Link) -> None:
         """End the link if another cluster is founded on servers that have kept running."""

@@ -174,11 +174,12 @@ class Log:
         return self._binding is not None
 
     def bind(self, binding: Binding) -> None:
-        """Stay with the cluster that the open links lead to. Raises `AnotherCluster`."""
+        """Stay with the cluster that a link has led to. Raises `AnotherCluster`."""
         if self._binding is None:
             self._binding = binding
             for link in self._inboxes:
                 binding.guard(link)
+                self._reconnectors.append(asyncio.create_task(binding.end_unless_admitted(link)))
         elif binding.identity != self.identity:
             raise AnotherCluster
 

@@ -29,6 +29,7 @@ class Ping(msgspec.Struct, frozen=True, tag=True):
 class Echo(msgspec.Struct, frozen=True, tag=True):
     sent_s: float
     node: str  # that returns it
+    heartbeat: int = 0  # the last that it has sent, which tells its process from any other
 
 
 class LinkMeter:

@@ -10,6 +10,7 @@ import msgspec
 
 from graphtide.log.health import DiskSpace
 from graphtide.log.nats.pings import LinkTrouble
+from graphtide.log.nats.route_login import RouteLogin
 
 META_GROUP = "_meta_"
 ELECTION_S = 1.2  # followers stand within 0.8 s of being called
@@ -113,6 +114,7 @@ class Presence(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     groups_after: frozenset[int] = frozenset()
     holdings_after: frozenset[int] = frozenset()
     awaited: str = ""  # what keeps its server from starting or voting, in words for an operator
+    login: RouteLogin = RouteLogin()
 
 
 def agreed_present(own: Presence, peers: Sequence[Presence]) -> frozenset[str]:

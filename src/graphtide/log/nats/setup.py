@@ -60,10 +60,10 @@ def server_environment() -> dict[str, str]:
     return {"GOMAXPROCS": "2"}
 
 
-def server_settings(config: ServerConfig, tls_files: TlsFiles | None) -> bytes:
+def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles | None) -> bytes:
     """A configuration file for `nats-server`."""
     secret = password(config.token)
-    route_login = {"user": "route", "password": secret.encode().hex()}  # safe in a URL
+    route_login = {"user": route_user, "password": secret.encode().hex()}  # safe in a URL
     settings: dict[str, Any] = {
         "server_name": config.node,
         "host": config.host,

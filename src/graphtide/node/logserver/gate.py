@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import NO_ENTRY, Presence, Question, RaftGroup, StoredGroup
 from graphtide.log.nats.rejoin import Lineage, RejoinGate, is_asked
+from graphtide.log.nats.route_login import RouteLogin, agreed_login
 from graphtide.log.nats.streams import STREAMS
 from graphtide.node.logserver.presence import Neighbours
 
@@ -25,6 +26,7 @@ class Gatekeeper:
         self, disk: LogDisk, neighbours: Neighbours, peer_count: int, question: Question
     ) -> None:
         self.gate = RejoinGate(peer_count, question)
+        self.login = RouteLogin.proposed()  # the one to use, whenever the gate is open
         self.awaited = ""  # for an operator, once the wait is longer than usual
         self.has_lost_entries = False  # by the server's own word, so its Raft logs prove nothing
         self.answer = _NO_ANSWER  # what its disk holds, and the heartbeats heard before it looked
@@ -57,6 +59,14 @@ class Gatekeeper:
             self.gate.trust(before.floors_after(ends))
             self._seen = seen  # in case the next run ends before it is seen at all
 
+    async def wait_for_answers(self) -> None:
+        """Of all peers that can be heard, and at least one, even if this disk is trusted."""
+        while True:
+            present = {peer.node for peer in self._neighbours.present()}
+            if present and present.issubset(self.gate.answered):
+                return
+            await asyncio.sleep(_LOOK_INTERVAL_S)
+
     async def holds_another_log(self) -> bool:
         """Than the cluster's. Call it once the gate is open. It waits while that is in dispute."""
         own = Lineage.of(await self._read_disk())
@@ -83,6 +93,8 @@ class Gatekeeper:
             elif await asyncio.to_thread(self._disk.take_trust):
                 logger.warning("trusting this disk, as an operator has asked")
                 self.gate.trust({})
+            if self.gate.may_start:
+                self.login = agreed_login([self.login, *(peer.login for peer in peers)])
             self.awaited = awaited if now() - content_s > _USUAL_WAIT_S else ""
             if self.awaited and now() - complained_s > _COMPLAINT_INTERVAL_S:
                 complained_s = now()

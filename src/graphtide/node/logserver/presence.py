@@ -2,6 +2,9 @@
 
 They use the UDP port with the same number as the servers' route port. The same socket carries the
 pings that measure each link, and the inquiries of `status` while no server runs.
+
+A node that has been replaced, as in a restore, may still send under its successor's name. So only a
+process that returns this node's pings, which go to its own peers alone, is listened to.
 """
 
 import asyncio
@@ -54,6 +57,7 @@ class Neighbours:
     def __init__(self, config: ServerConfig) -> None:
         self._now = asyncio.get_running_loop().time
         self._heard: dict[str, tuple[Presence, float]] = {}
+        self._echoed: dict[str, int] = {}  # by node, the heartbeat in its last echo
         self._node = config.node
         self._told: Presence | None = None
         self._meters = defaultdict[str, LinkMeter](LinkMeter)
@@ -106,6 +110,10 @@ class Neighbours:
             for message in [*[Ping(self._now())] * BURST_PINGS, presence]:
                 self._socket.send(message, address)
 
+    def _is_of_a_peer(self, presence: Presence) -> bool:
+        echoed = self._echoed.get(presence.node)
+        return echoed is not None and abs(presence.heartbeat - echoed) < _ONE_RUN_HEARTBEATS
+
     def _is_overtaken(self, presence: Presence) -> bool:
         """A peer that has restarted counts from somewhere else altogether."""
         last, _ = self._heard.get(presence.node, (presence, 0.0))
@@ -113,11 +121,13 @@ class Neighbours:
 
     def _hear(self, message: Presence | Ping | Echo | Inquiry, sender: Any) -> None:
         if isinstance(message, Ping):
-            self._socket.send(Echo(message.sent_s, self._node), sender)
+            if self._told:
+                self._socket.send(Echo(message.sent_s, self._node, self._told.heartbeat), sender)
         elif isinstance(message, Echo):
             self._meters[message.node].note(message, self._now())
+            self._echoed[message.node] = message.heartbeat
         elif isinstance(message, Inquiry):
             if self._told:
                 self._socket.send(self._told, sender)
-        elif not self._is_overtaken(message):
+        elif self._is_of_a_peer(message) and not self._is_overtaken(message):
             self._heard[message.node] = message, self._now()

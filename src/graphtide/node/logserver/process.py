@@ -30,6 +30,7 @@ from graphtide.log.nats.quorum import (
 )
 from graphtide.log.nats.raft import holdings, raft_groups
 from graphtide.log.nats.rejoin import Cover
+from graphtide.log.nats.route_login import RouteLogin
 from graphtide.log.nats.routes import BEACON_BYTES, HEARTBEATS_PER_BEACON, RouteWatch
 from graphtide.log.nats.setup import (
     ServerConfig,
@@ -105,6 +106,7 @@ class LogServer:
         self._heartbeat = secrets.randbits(62)  # so that no answer to an earlier process fits
         self._inspector = Inspector(self._ask())
         self._keeper = Gatekeeper(self._disk, neighbours, len(config.peers), self._ask())
+        self._login = self._keeper.login  # of the server's present or last run
         self._routes = RouteWatch()
         self._steering = Steering()
         self._syncs = SyncTimer()
@@ -157,6 +159,7 @@ class LogServer:
             groups_after=self._groups_after,
             holdings_after=self._holdings_after,
             awaited=self._keeper.awaited,
+            login=self._keeper.login,
         )
 
     def _reachable(self) -> list[Presence]:
@@ -213,6 +216,9 @@ class LogServer:
         """Wait until the server may start, and get its disk ready."""
         await self._wait_for_room()
         await self._wait_at_gate()
+        if self._login.is_used and self._login != self._keeper.login:
+            await self._keeper.wait_for_answers()  # with another login may come another log
+        self._login = self._keeper.login
         if await self._keeper.holds_another_log():
             await self._set_aside()
         if self._is_suspect and await self._is_replaceable():
@@ -276,7 +282,7 @@ class LogServer:
         self._system = Log([self._url], self._config.token, SYSTEM_USER)
         output, servers_end = one_line_pipe()
         with self._disk.pinned() as is_same_disk:
-            server = await _spawn(self._config, servers_end)
+            server = await _spawn(self._config, self._login, servers_end)
             os.close(servers_end)
             try:
                 await self._watch(server, self._system, output)
@@ -308,6 +314,13 @@ class LogServer:
                 tasks.create_task(self._inspect(system))
                 tasks.create_task(self._scrub())
                 tasks.create_task(self._keep_saving_progress())
+                tasks.create_task(self._watch_login())
+
+    async def _watch_login(self) -> None:
+        """A server that is ended before it has been sampled would lose the trust in its disk."""
+        while self._keeper.login == self._login or not self._groups:  # noqa: ASYNC110
+            await asyncio.sleep(TICK_S)
+        raise _ServerFailed("the other servers use another login for their routes")
 
     async def _relay_output(self, server: asyncio.subprocess.Process, output: int) -> None:
         complaints = Complaints(self._disk.folder)
@@ -411,7 +424,9 @@ class LogServer:
             self._disk.save_progress(self._progress)
 
 
-async def _spawn(config: ServerConfig, output: int) -> asyncio.subprocess.Process:
+async def _spawn(
+    config: ServerConfig, login: RouteLogin, output: int
+) -> asyncio.subprocess.Process:
     """The settings hold the token, and the disk may be full, so they are passed in memory."""
     with contextlib.ExitStack() as files:
         descriptors: list[int] = []
@@ -426,7 +441,7 @@ async def _spawn(config: ServerConfig, output: int) -> asyncio.subprocess.Proces
             tls_files = TlsFiles(path_of(identity), path_of(timeless_authority(config.token)))
         return await asyncio.create_subprocess_exec(
             server_binary(),
-            *("--config", path_of(server_settings(config, tls_files))),
+            *("--config", path_of(server_settings(config, login.user, tls_files))),
             pass_fds=descriptors,
             env=server_environment() | dict(os.environ),
             stderr=output,

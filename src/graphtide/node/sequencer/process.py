@@ -306,8 +306,7 @@ async def _run(config: SequencerConfig) -> None:
     log = await connect(config.log_urls, config.token)
     await upgrade_format(Registry(log))
     async with asyncio.TaskGroup() as tasks:
-        if not config.has_disk_reports:  # with no server of its own, it can outlive the log
-            tasks.create_task(end_with_cluster(log))
+        tasks.create_task(end_with_cluster(log))
         sequencer = Sequencer(log, config, await load_state(log))
         if not config.has_disk_reports:
             tasks.create_task(sequencer.keep_checking_syncs())

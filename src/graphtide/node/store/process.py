@@ -17,7 +17,7 @@ import msgspec
 from graphtide.log.nats.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
-from graphtide.metadata.description import check_format
+from graphtide.metadata.description import check_format, end_with_cluster
 from graphtide.metadata.stores import Store
 from graphtide.node.linux import boot_id
 from graphtide.node.listener import CONNECTIONS, Listener
@@ -68,4 +68,6 @@ async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
         answering(log, STATUS_SUBJECT, encoded_status),
     ):
         await check_format(Registry(log))  # before anything is taken for garbage
-        await Upkeep(store, folder, config, Registry(log)).run()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(end_with_cluster(log))
+            await Upkeep(store, folder, config, Registry(log)).run()
