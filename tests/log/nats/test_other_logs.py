@@ -10,6 +10,7 @@ from graphtide.log.nats.connection import address_of, connect, happens_within
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import META_GROUP
 from graphtide.log.nats.route_login import RouteLogin, agreed_login
+from graphtide.log.nats.setup import create_streams
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import (
     Description,
@@ -32,10 +33,17 @@ from tests.snapshots.stores.servers import StoreCluster
 @pytest.fixture(scope="module")
 def other_disk(tmp_path_factory):
     """Of a log that has seen more elections, so that its node would be elected."""
+
+    async def lengthen_metadata(other):
+        async with asyncio.timeout(60), other.connected() as log:
+            for _ in range(5):
+                await create_streams(log)
+
     folder = tmp_path_factory.mktemp("other")
     for node in NODES:
         LogDisk(folder / node).raise_terms({META_GROUP: 1000})
     with LogCluster(folder, sequencers=False) as other:
+        asyncio.run(lengthen_metadata(other))
         asyncio.run(asyncio.wait_for(until_all_verified(other), 60))
     return folder / WRONG
 
@@ -55,6 +63,20 @@ def test_it_is_set_aside_if_both_other_nodes_hold_one_log(tmp_path, other_disk):
 
     run(tmp_path, scenario)
     assert list((tmp_path / WRONG).glob("another-log-*/*/streams/order"))
+
+
+def test_one_without_streams_does_not_have_the_others_delete_theirs(tmp_path, other_disk):
+    async def scenario(cluster, _history):
+        await until_all_verified(cluster)
+        cluster.kill(*NODES)
+        put_in(cluster, other_disk)
+        for pattern in ("jetstream/*/streams", "jetstream/*/_js_/S-*"):
+            for folder in list((tmp_path / WRONG).glob(pattern)):
+                shutil.rmtree(folder)
+        cluster.start(*NODES)
+        await until_all_verified(cluster)
+
+    run(tmp_path, scenario)
 
 
 def test_its_node_waits_for_an_operator_if_it_is_one_against_one(tmp_path, other_disk):

@@ -21,7 +21,7 @@ from graphtide.log.health import LEFT_FOR_LOG_BYTES, DiskSpace
 from graphtide.log.messages import checksum
 from graphtide.log.nats import files
 from graphtide.log.nats.accounts import ACCOUNT
-from graphtide.log.nats.quorum import StoredGroup
+from graphtide.log.nats.quorum import META_GROUP, StoredGroup
 from graphtide.log.nats.scrub import Scrubber
 from graphtide.log.nats.setup import SYSTEM_ACCOUNT
 
@@ -32,7 +32,7 @@ IN_FLIGHT_BYTES = 32 << 20  # allowed for what is stored after writes are first 
 
 
 class LogDisk:
-    """`raise_terms`, `force_check`, `discard` and `set_aside` need the server to be stopped."""
+    """Whatever changes JetStream's own files needs the server to be stopped."""
 
     def __init__(self, folder: Path, snapshots: Path | None = None) -> None:
         self.folder = folder
@@ -136,6 +136,10 @@ class LogDisk:
         for summary in self._streams.rglob("index.db"):
             summary.unlink()
         files.drop_lone_peer_lists(self._groups)
+
+    def drop_metadata(self) -> None:
+        """Delete the Raft group that says which streams there are. It holds no records."""
+        shutil.rmtree(self._groups / META_GROUP)
 
     def discard(self) -> None:
         """Empty the folder. A crash part of the way leaves it empty, not partly so."""

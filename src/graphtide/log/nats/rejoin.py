@@ -91,7 +91,13 @@ class RejoinGate:
 
     def is_outnumbered(self, own: Lineage) -> bool:
         """Whether all peers hold one log, and it is not this."""
-        return len(self.rivals(own)) == self._peer_count and not self.are_peers_rivals
+        return len(self.rivals(own)) == self._peer_count and self.do_peers_share_a_log
+
+    @property
+    def do_peers_share_a_log(self) -> bool:
+        """Whether each of them holds streams, and of the same one."""
+        holders = sum(map(bool, self._lineages.values()))
+        return holders == self._peer_count and not self.are_peers_rivals
 
     @property
     def are_peers_rivals(self) -> bool:

@@ -5,7 +5,14 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
-from graphtide.log.nats.quorum import NO_ENTRY, Presence, Question, RaftGroup, StoredGroup
+from graphtide.log.nats.quorum import (
+    META_GROUP,
+    NO_ENTRY,
+    Presence,
+    Question,
+    RaftGroup,
+    StoredGroup,
+)
 from graphtide.log.nats.rejoin import Lineage, RejoinGate, is_asked
 from graphtide.log.nats.route_login import RouteLogin, agreed_login
 from graphtide.log.nats.streams import STREAMS
@@ -75,6 +82,18 @@ class Gatekeeper:
             await asyncio.sleep(_LOOK_INTERVAL_S)
         self._rivals = []
         return bool(rivals)
+
+    async def drop_unproven_metadata(self) -> None:
+        """On a disk without streams it may be another log's, which would have all streams deleted.
+
+        If it is this log's, nothing is lost: only the peers have confirmed any stream's entries.
+        """
+        stored = await self._read_disk()
+        has_metadata = META_GROUP in stored and stored[META_GROUP].last_entry != NO_ENTRY
+        if has_metadata and not Lineage.of(stored) and self.gate.do_peers_share_a_log:
+            logger.warning("this disk has no streams, so its list of them is fetched anew")
+            await asyncio.to_thread(self._disk.drop_metadata)
+            self.note_discarded()
 
     def note_discarded(self) -> None:
         """Only the others' answers can make up for what is gone."""

@@ -221,6 +221,7 @@ class LogServer:
         self._login = self._keeper.login
         if await self._keeper.holds_another_log():
             await self._set_aside()
+        await self._keeper.drop_unproven_metadata()
         if self._is_suspect and await self._is_replaceable():
             await self._discard()
             await self._wait_at_gate()
