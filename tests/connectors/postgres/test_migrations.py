@@ -246,6 +246,20 @@ def test_a_connector_that_lags_removes_just_the_vertices_that_had_no_row(shop: S
     assert shop.graph() == expected
 
 
+def test_what_precedes_a_survey_is_not_given_up_for_it(shop: Shop) -> None:
+    """Or with one survey after another, nothing would be applied."""
+    shop.kill(shop.follow(entries=EDGES + REMOVING))
+    shop.run("INSERT INTO west SELECT 2, v(g), x(g) FROM generate_series(1, 500) g")
+    expected = shop.tables()
+    shop.run("DELETE FROM east")
+    with shop.server.connect() as migration, migration.transaction():
+        migration.execute("LOCK month_1")  # which holds up the survey
+        connector = shop.connectors.start(shop.mapping(EDGES + REMOVING))
+        eventually(lambda: connector.check_running() or "lock timeout" in connector.output())
+        assert shop.graph() == expected
+    shop.assert_in_step(connector)
+
+
 def test_a_commit_that_waits_for_the_connector_is_not_waited_for(shop: Shop) -> None:
     shop.run("INSERT INTO users VALUES (2, v(2), x(2))")
     connector = shop.follow()

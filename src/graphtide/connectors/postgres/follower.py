@@ -14,7 +14,7 @@ from graphtide.connectors.postgres.net_rows import NetRows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, lsn_text
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.sums import added
-from graphtide.connectors.postgres.survey import Survey
+from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
@@ -101,7 +101,11 @@ class Follower:
 
     def _take_commit(self, commit: Commit) -> None:
         if self._net_rows:
-            self._take_net_rows(commit)
+            try:
+                self._take_net_rows(commit)
+            except SurveyNeeded:  # the next may be needed as soon as this one has been used
+                self._keep_progress()
+                raise
         self._stream.reach((commit.end_lsn, 0))
 
     def _take_net_rows(self, commit: Commit) -> None:
@@ -123,12 +127,16 @@ class Follower:
     def _arrive_at(self, lsn: int) -> None:
         """All that was committed before it has been taken."""
         if 0 < self._compared_lsn <= lsn:  # or migrations in a row could undo all progress
-            self._stream.flush()
-            self._stream.wait()
+            self._keep_progress()
             self._compared_lsn = 0
         if 0 < self._grown_lsn <= lsn:  # only now is it known that the partition never had a row
             self._stream.memo = self._memo = replace(self._memo, shape=self._shape.checksums())
             self._grown_lsn = 0
+
+    def _keep_progress(self) -> None:
+        """Going back to the bookmark will not undo the transactions so far."""
+        self._stream.flush()
+        self._stream.wait()
 
     def _check_partition(self, change: Change) -> None:
         """A partition, or its rows, may have come and gone between two looks at the catalogue."""

@@ -156,16 +156,16 @@ class PostgresSource:
         confirm_due_s = 0.0
         most_messages = 4 * self._destination.sender.batch_rows  # a row may take three
         while True:
+            if time.monotonic() >= confirm_due_s:  # first, as a connection may be short-lived
+                confirm_due_s = time.monotonic() + CONFIRM_S
+                follower.check_shape()  # a commit can be sent a moment before it can be seen
+                slot.confirm(stream.applied[0])
             for message in slot.receive(most_messages, POLL_S):
                 if message[0] == _DATA:
                     follower.take(message[_DATA_HEADER_BYTES:])
                 elif message[0] == _KEEPALIVE:
                     follower.note_sent(int.from_bytes(message[1:9]))
             stream.flush()
-            if time.monotonic() >= confirm_due_s:
-                confirm_due_s = time.monotonic() + CONFIRM_S
-                follower.check_shape()  # a commit can be sent a moment before it can be seen
-                slot.confirm(stream.applied[0])
 
 
 def _entries(tables: list[Table]) -> list[list[str]]:
