@@ -46,6 +46,13 @@ def test_a_column_of_features_may_be_widened_but_not_rounded(shop: Shop) -> None
     assert "a mapped column" in shop.refusal(connector)
 
 
+def test_a_bad_row_does_not_keep_its_column_from_being_widened(shop: Shop, tmp_path: Path) -> None:
+    shop.run("UPDATE users SET x[1] = 0.1, x[2] = NULL, x[3] = -1e-20 WHERE id = v(1)")
+    connector = shop.follow("--dead-letter", tmp_path / "bad.jsonl")
+    shop.run("ALTER TABLE users ALTER x TYPE float8[]")
+    assert shop.catches_up(connector), connector.output()
+
+
 @pytest.mark.parametrize(
     ("statements", "cause", "is_running"),
     [

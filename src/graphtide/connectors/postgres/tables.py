@@ -1,5 +1,6 @@
 """The mapped tables: finding them, publishing them and reading their rows."""
 
+import re
 from array import array
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
@@ -33,6 +34,7 @@ _PUBLISHED_WHOLE = """
         AND to_jsonb(t) ->> 'rowfilter' IS NULL
 """
 _YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock ends only this
+_NUMBER = re.compile(rb"\d+(\.\d+)?(e[-+]?\d+)?")
 
 
 @dataclass(frozen=True)
@@ -56,7 +58,7 @@ class Table:
         try:
             cells.append(array("f", numbers_in(row, numbers)).tobytes())
         except (InvalidInput, KeyError):  # a bad record, or a row that is no edge
-            cells += map(row.get, numbers)
+            cells += (_rounded(row.get(name)) for name in numbers)
         return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(cells), self.oid)
 
     def as_record(self, old: Row | None, new: Row | None, key: Collection[str] = ()) -> bytes:
@@ -155,6 +157,11 @@ def find_rows(database: Database, table: Table, column: str, ids: list[bytes]) -
     cursor = database.execute(query.format(_select(table), sql.Identifier(column), f"{{{listed}}}"))
     cursor.nextset()
     return _rows(table, cursor.pgresult)
+
+
+def _rounded(cell: bytes | None) -> bytes | None:
+    """With each number in its text as a 32-bit float, whatever else it holds."""
+    return cell and _NUMBER.sub(lambda found: array("f", [float(found[0])]).tobytes(), cell)
 
 
 def _select(table: Table) -> sql.Composed:
