@@ -120,6 +120,33 @@ def test_the_first_reads_in_an_outage_keep_to_their_timeout(tmp_path: Path) -> N
     assert max(map(float, output.split())) < 15  # connecting gives up after 30 s
 
 
+# The parent's connection keeps trying a closed port. Then the child reads from a cluster.
+FORKING = """
+import os, sys, types, contextlib, graphtide
+from graphtide.connectors.feast_store import GraphtideOnlineStore
+store, view = GraphtideOnlineStore(), types.SimpleNamespace(tags={})
+def read(target, timeout_s):
+    settings = types.SimpleNamespace(target=target, token_file="tokens/read", timeout_s=timeout_s)
+    return store.online_read(types.SimpleNamespace(online_store=settings), view, [], ["position"])
+with contextlib.suppress(graphtide.Unavailable):
+    read(sys.argv[1], 0.2)
+if os.fork():
+    os.wait()
+else:
+    print(read(sys.argv[2], 60), flush=True)
+    os._exit(0)
+"""
+
+
+def test_a_process_that_is_forked_while_connecting_connects_by_itself(tmp_path: Path) -> None:
+    folder = tmp_path / "shop"
+    with local.running(folder, local.Options(cores=1, compact=True)), socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        away = f"http://127.0.0.1:{closed.getsockname()[1]}"
+        command = [PYTHON, "-c", FORKING, away, load_config(folder / "cluster.json").gateway_url]
+        assert subprocess.check_output(command, cwd=folder) == b"[]\n"
+
+
 # Exit handlers run last to first, so this waits for the threads once the client has been stopped.
 WAITING_AT_EXIT = """
 import atexit, threading

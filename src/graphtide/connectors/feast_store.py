@@ -23,6 +23,7 @@ from graphtide.client.blocking import Client, connect
 from graphtide.client.read.bundle import ReadResult
 from graphtide.protocol.columns import advice_on_strings
 from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.forks import this_process
 
 TYPE_TAG = "graphtide.type"
 FEATURES: dict[str, Callable[[ReadResult], list[Value]]] = {
@@ -53,6 +54,7 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
 
     def __init__(self) -> None:
         self._connection: Future[Client] | None = None
+        self._connecting_process = this_process()
         self._lock = threading.Lock()
 
     def online_read(
@@ -97,13 +99,20 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         """Connecting may take longer than a read is allowed, so it goes on in its own thread."""
         with self._lock:
             connection = self._connection
-            if connection is None or (connection.done() and connection.exception()):
+            if connection is None or self._is_hopeless(connection):
                 connection = self._connection = Future()
+                self._connecting_process = this_process()
                 threading.Thread(target=_connect, args=[settings, connection], daemon=True).start()
         try:
             return connection.result(settings.timeout_s)
         except TimeoutError:
             raise Unavailable(f"not yet connected after {settings.timeout_s:g} s") from None
+
+    def _is_hopeless(self, connection: Future[Client]) -> bool:
+        """A client survives a fork, but the thread that is still making it does not."""
+        if connection.done():
+            return connection.exception() is not None
+        return self._connecting_process != this_process()
 
 
 def _connect(settings: GraphtideOnlineStoreConfig, connection: Future[Client]) -> None:
