@@ -517,6 +517,13 @@ def debezium_mapping(broker: Broker, topic: str, settings: str = "") -> str:
     return text.replace("[[updates]]", "[[edges]]")
 
 
+def shorten_segments(broker: Broker, topic: str) -> None:
+    """The newest is never compacted."""
+    setting = ConfigEntry("segment.bytes", "14", incremental_operation=AlterConfigOpType.SET)
+    resource = ConfigResource("topic", topic, incremental_configs=[setting])
+    broker.admin.incremental_alter_configs([resource])[resource].result()
+
+
 def test_compaction_is_told_from_transactions(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -547,15 +554,47 @@ def test_compaction_is_told_from_transactions(
     await_end(1, connector := connectors.start(text))
     connector.kill()
 
-    setting = ConfigEntry("segment.bytes", "14", incremental_operation=AlterConfigOpType.SET)
-    resource = ConfigResource("topic", topic, incremental_configs=[setting])
-    broker.admin.incremental_alter_configs([resource])[resource].result()
+    shorten_segments(broker, topic)
     for old in range(3, 7):
         move_edge(Producer(broker.settings), old, old + 1)
     eventually(is_compacted)
     assert "compaction has removed records" in connectors.start(text).last_words()
     assert graph_of(rig, range(101, 102)).edges == {(101, 3, 0): 1}
     await_end(1, connectors.start(debezium_mapping(broker, topic, EARLIEST)))
+
+
+def test_compaction_of_the_last_records_stops_it(broker: Broker, connectors: Connectors) -> None:
+    """A delete gives way to its tombstone, which expires. Only aborted records come after."""
+    settings = {"min.cleanable.dirty.ratio": "0", "delete.retention.ms": "1"}
+    topic = broker.new_topic(**settings, **{"cleanup.policy": "compact"})
+    text, row = debezium_mapping(broker, topic), {"a": 102, "b": 1}
+    aborter = Producer(broker.settings | {"transactional.id": topic})
+
+    def publish(key: str, value: dict | None) -> None:
+        producer = Producer(broker.settings)
+        producer.produce(topic, value and json.dumps(value), key)
+        producer.flush()
+
+    def has_expired() -> bool:
+        aborter.begin_transaction()
+        aborter.produce(topic, "{}", "another row")
+        aborter.flush()
+        aborter.abort_transaction()
+        settings = {"group.id": "other", "enable.partition.eof": True}
+        with closing(Consumer(broker.settings | settings)) as reader:
+            reader.assign([TopicPartition(topic, 0, 2)])
+            return bool(reader.poll(60).error())
+
+    publish("kept", {"op": "c", "after": row | {"b": 2}})
+    publish("the row", {"op": "c", "after": row})
+    await_end(1, connector := connectors.start(text))
+    connector.kill()
+    shorten_segments(broker, topic)
+    publish("the row", {"op": "d", "before": row})
+    publish("the row", None)
+    aborter.init_transactions()
+    eventually(has_expired)
+    assert "compaction has removed records" in connectors.start(text).last_words()
 
 
 def test_what_debezium_publishes_again_is_applied_once(

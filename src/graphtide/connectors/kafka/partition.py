@@ -97,8 +97,9 @@ class Partition:
         self.stream.reach((self._next, 0))
 
     def reach_end(self, offset: int) -> None:
-        """A gap before the end is of transactions, since compaction keeps the last record."""
+        """Compaction takes even the last record, if that is a tombstone which has expired."""
         self._require_no_return(offset)
+        self._require_no_compaction(offset)
         self._next = offset
         self.stream.reach((offset, 0))
 
