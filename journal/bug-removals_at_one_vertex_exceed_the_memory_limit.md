@@ -15,4 +15,4 @@ The intake and the feed shrink with the memory limit, and the reserve has the fe
 **Test.** `tests/dataflow/test_intake.py`.
 
 **Cost.** Three more numbers in a window's announcement, and three in an epoch's. A backlog that is all for one worker takes more windows: one for each batch,
-if they are large. A large offer is hashed once more. The reserve for a window is 224 MiB and 112 for each further core, where it was 195 and 60.
+if they are large. A large offer is hashed once more. The reserve for a window is 224 MiB and 96 for each further core, where it was 195 and 60.

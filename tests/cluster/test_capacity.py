@@ -11,6 +11,7 @@ from graphtide.cluster.capacity.planning import Machine, plan
 from graphtide.cluster.capacity.work import Demand, work
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program, stand_in
+from graphtide.node.worker.status import MEMORY, refusing_at
 from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.workloads.marketplace import Marketplace
 from tests.programs import FAMILIES
@@ -78,6 +79,13 @@ def test_a_plan_promises_no_more_than_kestrelmart_s_machines_kept_fresh():
     machine = Machine(8, 32)
     assert plan(shares(1000, load=0.1), machine).workers <= 125
     assert plan(shares(1000, load=0.27), machine).workers > 125
+
+
+def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps():
+    """With its reserve, `one_of_many.py --workers 32 --shares 3` counted as 7.8 GiB."""
+    demand, machine = shares(96, load=0.1), Machine(2, 8)
+    counted = 7.8 / planning.estimate(demand, 32, machine).memory_gib
+    assert plan(demand, machine).memory_gib * counted < refusing_at(MEMORY) * machine.memory_gib
 
 
 def test_what_no_fleet_could_carry_is_refused():

@@ -8,7 +8,7 @@ from graphtide.cluster.capacity.work import Demand, work_by_layer
 from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
-MOST_MEMORY = 0.7  # the rest is about what a worker with mirrors keeps in reserve
+MOST_MEMORY = 0.6  # a worker with many mirrors counts half as much again, with its reserve
 MOST_BUSY = 0.7  # of the cores: runs held up to about this on their busiest machine
 MOST_EXCHANGING = 1 / 3  # of the time. At 0.4, 125 workers gave stale rows to one read in 80
 MOST_WORKERS = 4096
