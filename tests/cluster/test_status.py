@@ -13,7 +13,7 @@ from graphtide.metadata.membership import Member
 from graphtide.metadata.topology import STAND_IN_MODEL, Design, Topology, model_name
 from graphtide.model.files import stand_in
 from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.status import WorkerStatus
+from graphtide.node.worker.status import MEMORY, WorkerStatus, too_small
 from graphtide.protocol.access import Access
 from graphtide.snapshots.copies import SnapshotStatus
 
@@ -155,3 +155,23 @@ def test_no_signal_says_go_ahead_while_a_snapshot_lacks_copies(
 def test_snapshots_that_could_not_be_looked_up_are_not_taken_for_safe():
     assert not ready_nodes(sound_log(may_be_loaded=True))
     assert not status._log_has_copies(sound_log(may_be_loaded=True))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "takes_over"),
+    [
+        (0.8, 0.94, True),
+        (0.8, 0.97, False),
+        (0.953, 0.97, True),
+        (0.953, 1.05, False),
+        (1.1, 1.05, True),
+    ],
+)
+def test_full_workers_take_over_only_from_full_ones_and_no_further_past_the_limit(
+    old, new, takes_over
+):
+    def at(fullness):
+        fields = {"fullness": {MEMORY: fullness}, "room": 1000 * (fullness < 0.95)}
+        return [WorkerStatus(node="w", pid=1, incarnation="x", **fields)]
+
+    assert (too_small(at(new), at(old)) is None) == takes_over

@@ -30,12 +30,11 @@ from graphtide.metadata.topology import (
     store_model,
 )
 from graphtide.node.worker.status import (
-    MEMORY,
     SETTLING_S,
     WorkerStatus,
     describe_memory,
     gather_status,
-    without_room,
+    too_small,
 )
 from graphtide.protocol.access import Access
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
@@ -248,11 +247,10 @@ class _Replacement:
         return {member.node for assignment, member in members.items() if assignment[0] in numbers}
 
     async def _await_room(self, replicas: list[Replica]) -> None:
-        """Raise if the new workers would refuse to grow, unless the old ones are fuller still."""
+        """Raise if the new workers would refuse to grow, and are worse off than the old ones."""
         for pause_s in (SETTLING_S, 0):
-            new, others = await self._await_fresh(replicas)
-            full, old = without_room(new), without_room(others)
-            if full is None or (old and full.fullness[MEMORY] <= old.fullness[MEMORY]):
+            full = too_small(*await self._await_fresh(replicas))
+            if full is None:
                 return
             await asyncio.sleep(pause_s)
         assert full is not None

@@ -107,6 +107,17 @@ def without_room(workers: Iterable[WorkerStatus]) -> WorkerStatus | None:
     return max(full, key=lambda worker: worker.fullness[MEMORY], default=None)
 
 
+def too_small(new: Iterable[WorkerStatus], old: Iterable[WorkerStatus]) -> WorkerStatus | None:
+    """The fullest new worker, if it had better not take over from the old ones.
+
+    Where the graph cannot grow as it is, nothing is lost by workers that stay within their limit.
+    """
+    full, full_before = without_room(new), without_room(old)
+    if full and full_before and full.fullness[MEMORY] <= max(1, full_before.fullness[MEMORY]):
+        return None
+    return full
+
+
 def describe_memory(worker: WorkerStatus) -> str:
     fullness = describe_fullness(worker.node, MEMORY, worker.fullness[MEMORY])
     return f"{fullness} ({worker.memory_limit_bytes >> 20:,} MiB, with --cores {worker.cores})"
