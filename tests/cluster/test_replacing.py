@@ -168,3 +168,16 @@ def test_up_starts_no_cluster_that_would_refuse_its_first_edge(folder: Path):
     succeed(start("up", "--dir", folder, "--cores=15", "--memory-limit=2GiB"))
     with graphtide.connect(folder) as client:
         assert client.add_edges([1], [2], timeout=60)
+
+
+def test_a_backup_is_restored_even_if_it_fills_its_workers(folder: Path, tmp_path: Path):
+    with local.running(tmp_path / "old", local.Options(workers=1, cores=1)):
+        with graphtide.connect(tmp_path / "old") as client:
+            position = client.add_edges([1], [2], timeout=60)
+            rows = client.read([1, 2], at_least=position, timeout=60).embeddings
+        succeed(start("backup", "--dir", tmp_path / "old", backup := tmp_path / "backup"))
+    saved = "--graph", backup, "--model", backup / "model.safetensors"
+    small = "--workers=2", "--cores=15", "--memory-limit=800MiB"
+    succeed(start("up", "--dir", folder, *saved, *small))
+    with graphtide.connect(folder) as client:
+        assert np.array_equal(client.read([1, 2], timeout=60).embeddings, rows)

@@ -94,10 +94,16 @@ def checked_model(model: Path | None, graph: Path | None, feature_limit: float |
     except InvalidInput as error:
         raise InvalidInput(f"{model or 'the stand-in model'}: {error}") from error
     if graph is not None:
-        if model is None and (graph / backup.MANIFEST).exists():
+        if model is None and is_backup(graph):
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
         _agreed_schema(content, schema, graph)
     return content
+
+
+def is_backup(graph: Path | str | None) -> bool:
+    from graphtide.cluster import backup
+
+    return graph is not None and Path(graph, backup.MANIFEST).exists()
 
 
 def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
@@ -212,7 +218,8 @@ def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER
 def require_room(access: Access, patience: Patience, nodes: int | None, *, is_new: bool) -> None:
     """Raise if a healthy cluster would refuse its first edge for lack of memory.
 
-    One that has filled up in use must still start, to be read, emptied or resized.
+    One that has filled up in use must still start, to be read, emptied or resized. So must its
+    backup, which is not `is_new`.
     """
 
     async def find_full() -> WorkerStatus | None:

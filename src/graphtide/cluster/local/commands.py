@@ -215,7 +215,8 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         )
         if is_cold:
             nodes = len(config.worker_nodes) or None
-            bootstrap.require_room(config.access, patience, nodes, is_new=not origin.loaded)
+            is_new = not (origin.loaded or bootstrap.is_backup(origin.graph))
+            bootstrap.require_room(config.access, patience, nodes, is_new=is_new)
     except BaseException:
         if is_cold:
             _stop_all(folder)
