@@ -134,6 +134,7 @@ def test_a_connection_that_is_lost_during_the_copy_does_not_stop_it(shop: Shop) 
         WHERE datname = 'SLOT' AND backend_type = 'walsender'""")
     connector.process.send_signal(signal.SIGCONT)
     shop.assert_in_step(connector)
+    assert "connecting to PostgreSQL again" in connector.output()
 
 
 def test_a_connection_may_be_idle_for_as_long_as_a_comparison_takes(shop: Shop) -> None:
