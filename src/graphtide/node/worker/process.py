@@ -156,7 +156,7 @@ class WorkerProcess:
         model = load_model(model_file, self._description.schema.feature_limit)
         verdict = self._loading_verdict = Verdict(workers, time.monotonic())
         watching = tasks.create_task(
-            watch_loading(self._log, ownership, self._loading, verdict, config.token)
+            watch_loading(self._log, ownership, self._loading, self._thread, verdict, config.token)
         )
         worker = await self._load(model, replica, assignment.partition)
         watching.cancel()

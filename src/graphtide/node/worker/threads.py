@@ -35,6 +35,11 @@ def cpu_s(native_id: int) -> float:
     return time.clock_gettime(~native_id << 3 | _THREAD_CPU_CLOCK)
 
 
+def is_ready(native_id: int) -> bool:
+    """Whether a thread has a core or waits for one. `RunQueues` counts a wait once it is over."""
+    return Path(f"/proc/self/task/{native_id}/stat").read_text().rpartition(") ")[2][0] == "R"
+
+
 class RunQueues:
     """Reads how long threads have waited for a core. Use it from one thread at a time."""
 

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import hashlib
 import socket
 import threading
+
+import pytest
 
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Worker
@@ -17,7 +20,7 @@ from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.freshness import Lags
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Fault, diagnose
-from graphtide.node.worker.stragglers.usage import UsageMeter
+from graphtide.node.worker.stragglers.usage import HangTest, UsageMeter
 from tests.client.fakes import on_loop
 
 
@@ -81,3 +84,31 @@ async def test_one_whose_peer_is_missing_or_silent_only_waits():
                     await vitals_once(meter, lambda _: driver.traffic.waited_s > waited_s)
                 ).is_hung
                 await vitals_once(meter, lambda each: each.waiting > 0.8)
+
+
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+@on_loop
+async def test_a_thread_that_is_idle_compiles_or_waits_to_does_not_stand_still(is_elsewhere):
+    thread, is_done = DataflowThread(), threading.Event()
+    test = HangTest(thread)
+
+    def compile_at_length():
+        block = bytes(1 << 20)
+        while not is_done.is_set():
+            hashlib.sha256(block)
+
+    async def is_seen_to_move():
+        """A busy machine may keep a niced thread from running for a whole look."""
+        for _ in range(100):
+            if not await test.stands_still(0.3):
+                return True
+        return False
+
+    assert await is_seen_to_move()
+    if is_elsewhere:
+        threading.Thread(target=compile_at_length).start()
+    thread.submit(is_done.wait if is_elsewhere else compile_at_length)
+    try:
+        assert await is_seen_to_move()
+    finally:
+        is_done.set()

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -9,6 +10,7 @@ import pytest
 
 from graphtide.metadata.membership import Member
 from graphtide.node.worker.config import Assignment
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading
 from graphtide.node.worker.stragglers import diagnosis, links, loading, watch
 from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals
@@ -121,7 +123,20 @@ def test_a_worker_that_cannot_load_and_reaches_no_living_peer_asks_to_be_replace
         own, failing, verdict = ownership_of(0), Loading(failures=1), Verdict(3, 0.0)
         assert not await loading._is_cut_off(log, own, "token")  # they are down
         with answering_with_vitals(log, "w1", lambda: Vitals(node="w1")):
-            await loading.watch_loading(log, own, failing, verdict, "token")
+            await loading.watch_loading(log, own, failing, DataflowThread(), verdict, "token")
 
     fault = request_of(cluster, 0, lambda log: [watch_beside_a_living_peer(log)])
     assert fault == Fault("cut off", True)
+
+
+def test_a_worker_whose_thread_hangs_before_it_has_loaded_asks_to_be_replaced(cluster):
+    thread, is_thawed = DataflowThread(), threading.Event()
+    thread.submit(is_thawed.wait)
+
+    def start(log):
+        return [loading.watch_loading(log, ownership_of(0), Loading(), thread, Verdict(3, 0), "")]
+
+    try:
+        assert request_of(cluster, 0, start) == Fault("hung", True)
+    finally:
+        is_thawed.set()

@@ -13,6 +13,7 @@ from graphtide.node.worker import threads
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.freshness import FRESH_FOR_S, Lags
 from graphtide.node.worker.phases import JOIN, REST
+from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Vitals
 
 SPAN_S = 3.0
@@ -20,6 +21,7 @@ SPIN_S = 0.5  # several periods of a cgroup's quota
 CALM_TICK_S = 0.25
 STALE_TICK_S = 0.05
 SIGN_OF_LIFE = 0.001  # of a core. A thread that only looks whether another is done takes less
+SIGN_OF_COMPILING = 0.02  # of a core
 
 
 class Totals(NamedTuple):
@@ -56,6 +58,36 @@ def is_hung(spent: Totals) -> bool:
     wanted_cpu = spent.dataflow_ran + spent.dataflow_queued > SIGN_OF_LIFE * spent.clock
     was_paused = spent.stalled > spent.clock / 2
     return not (spent.rounds or spent.waited or spent.meeting or wanted_cpu or was_paused)
+
+
+class HangTest:
+    """For a dataflow's thread that runs no rounds yet, and may well have nothing to do."""
+
+    def __init__(self, thread: DataflowThread) -> None:
+        self._thread = thread
+        self._run_queues = threads.RunQueues()
+
+    async def stands_still(self, seconds: float) -> bool:
+        """Whether for so long it takes up no work and wants no CPU, while the process runs.
+
+        Only one thread can compile at a time, so it may be waiting for another that is at work.
+        """
+        began_s, wanted_s, ran_s = time.monotonic(), self._wanted_s(), _others_ran_s()
+        errand = self._thread.submit(lambda: None)
+        await asyncio.sleep(seconds)
+        is_ready = any(map(threads.is_ready, self._thread.native_ids))
+        wanted_cpu = is_ready or self._wanted_s() - wanted_s > SIGN_OF_LIFE * seconds
+        may_be_waiting = _others_ran_s() - ran_s > SIGN_OF_COMPILING * seconds
+        was_paused = time.monotonic() - began_s > 2 * seconds
+        return not (errand.done() or wanted_cpu or may_be_waiting or was_paused)
+
+    def _wanted_s(self) -> float:
+        native_ids = self._thread.native_ids
+        return sum(threads.cpu_s(each) + self._run_queues.waited_s(each) for each in native_ids)
+
+
+def _others_ran_s() -> float:
+    return time.process_time() - time.thread_time()
 
 
 async def cpu_on_offer() -> float:
