@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
+from typing import Any
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -16,6 +17,7 @@ from graphtide.metadata.membership import Member, set_member
 from graphtide.node.worker.assignments import machine_plan, rules, search
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.stragglers import fitness, links
 from graphtide.node.worker.stragglers.diagnosis import Fault
 from graphtide.node.worker.stragglers.messages import ReplacementRequests
 from tests.log.helpers import SCHEMA, found_cluster
@@ -173,6 +175,35 @@ def test_a_spare_replaces_a_straggler_only_if_no_other_holder_is_silent(
         assert assignment == Assignment(0, taken)
 
     with_two_replicas(tmp_path, 2, test)
+
+
+@pytest.mark.parametrize("trouble", ["lossy", None])
+def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_place(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, trouble: str | None
+) -> None:
+    """Its own trouble is over by the time that it hears the request."""
+    looks, findings = iter([trouble]), asyncio.Queue[bool]()
+
+    async def noted(*given: Any) -> bool:
+        findings.put_nowait(await fitness.would_do_well(*given))
+        return False
+
+    monkeypatch.setattr(search, "would_do_well", noted)
+    monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={"b0"}))
+    monkeypatch.setattr(fitness, "cpu_on_offer", AsyncMock(return_value=1.0))
+    monkeypatch.setattr(fitness, "LINGERS_S", NEVER)
+    monkeypatch.setattr(links, "SLOW_ROUND_TRIP_S", NEVER)
+    monkeypatch.setattr(links.LogLinkWatch, "trouble", lambda *_: next(looks, None))
+    monkeypatch.setattr(ReplacementRequests, "fault_of", lambda *_: Fault("lossy", True))
+
+    async def test(log: Log) -> None:
+        await assign(log, "b0", Assignment(0, 0))
+        config = msgspec.structs.replace(config_of("a0"), replica=0)
+        seeking = asyncio.create_task(find_assignment(Registry(log), config))
+        assert await findings.get() == (trouble is None)
+        seeking.cancel()
+
+    with_two_replicas(tmp_path, 1, test)
 
 
 def test_a_worker_whose_answers_the_log_delays_is_not_taken_for_silent(tmp_path: Path) -> None:

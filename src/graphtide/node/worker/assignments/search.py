@@ -37,7 +37,7 @@ from graphtide.node.worker.assignments.rules import (
     replicas_at,
 )
 from graphtide.node.worker.config import Assignment, WorkerConfig
-from graphtide.node.worker.stragglers.fitness import would_do_well
+from graphtide.node.worker.stragglers.fitness import LogTrouble, would_do_well
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, gather_vitals
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.protocol.access import is_loopback
@@ -73,6 +73,7 @@ async def find_assignment(
     ):
         async with asyncio.TaskGroup() as tasks:
             following = tasks.create_task(search.follow())
+            watching = tasks.create_task(search.log_trouble.watch(registry.log))
             while not (
                 assignment := await search.abandoned_assignment()
                 or await search.free_assignment()
@@ -80,6 +81,7 @@ async def find_assignment(
             ):
                 continue
             following.cancel()
+            watching.cancel()
     return assignment, search.membership
 
 
@@ -94,6 +96,7 @@ class _Search:
     ) -> None:
         self.membership = self._newest = membership
         self.poller = HeartbeatPoller(registry.log)
+        self.log_trouble = LogTrouble()
         self._registry = registry
         self._config = config
         self._topology = topology
@@ -167,8 +170,8 @@ class _Search:
             return None
         random.shuffle(wanted)  # so that spares seldom want the same
         assignment, fault = wanted[0], requests.fault_of(members[wanted[0].key])
-        log, config = self._registry.log, self._config
-        is_wise = await would_do_well(log, config, assignment, self.membership, fault)
+        log, config, trouble = self._registry.log, self._config, self.log_trouble
+        is_wise = await would_do_well(log, config, assignment, self.membership, fault, trouble)
         if is_wise and (fault or await self._are_others_fresh(assignment.replica)):
             alike = [
                 each for each in wanted if members[each.key].host == members[assignment.key].host

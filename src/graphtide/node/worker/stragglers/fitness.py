@@ -3,17 +3,41 @@
 The spare may be the last straggler, or share its trouble. Then a takeover would only cost time.
 """
 
+import asyncio
+import math
+import time
+from typing import NoReturn
+
 from graphtide.log.nats.connection import Log
 from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import links
 from graphtide.node.worker.stragglers.diagnosis import Fault, are_most
-from graphtide.node.worker.stragglers.messages import gather_vitals
-from graphtide.node.worker.stragglers.usage import cpu_on_offer
-from graphtide.node.worker.stragglers.watch import OUTSIDER_PROBES, some_of
+from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S, gather_vitals
+from graphtide.node.worker.stragglers.usage import SPAN_S, cpu_on_offer
+from graphtide.node.worker.stragglers.watch import LOOK_EVERY_S, OUTSIDER_PROBES, some_of
 
 CPU_ADVANTAGE = 2.0
 LEAST_CPU_SHARE, ENOUGH_CPU_SHARE = 0.1, 0.75
+LINGERS_S = links.LOSS_SPAN_S + SPAN_S + REQUEST_LIFE_S  # a request, after its cause has gone
+
+
+class LogTrouble:
+    """A spare's watch on its own links to the log. Keep `watch` running."""
+
+    def __init__(self) -> None:
+        self._seen_s = -math.inf
+
+    @property
+    def is_recent(self) -> bool:
+        return time.monotonic() - self._seen_s <= LINGERS_S
+
+    async def watch(self, log: Log) -> NoReturn:
+        log_links = links.LogLinkWatch()
+        while True:
+            if log_links.trouble(log.sockets, now_s := time.monotonic()):
+                self._seen_s = now_s
+            await asyncio.sleep(LOOK_EVERY_S)
 
 
 async def would_do_well(
@@ -22,6 +46,7 @@ async def would_do_well(
     assignment: Assignment,
     membership: Membership,
     fault: Fault | None,
+    log_trouble: LogTrouble,
 ) -> bool:
     """Whether this spare should take `assignment`, whose holder has `fault` or none."""
     holder = membership.members[assignment.key]
@@ -35,6 +60,8 @@ async def would_do_well(
         return False
     peers = some_of(assignment.replica, membership.members, but=holder.host)
     is_network = fault and fault.cause in ("delayed", "lossy")
+    if is_network and not peers and log_trouble.is_recent:
+        return False  # the holder had no witness, and it may be the log's own network that is bad
     if await _is_farther_from_log(log, peers or ([] if is_network else [holder])):
         return False
     addresses = (each.exchange_address for each in peers)
