@@ -1,3 +1,5 @@
+import pytest
+
 from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.topology import Design, Topology
 from graphtide.node.worker.assignments.rules import (
@@ -121,3 +123,12 @@ def test_a_machine_that_serves_joins_a_new_replica_only_if_that_makes_it_whole()
     assert place_of_serving_machine(h=3, a=2, b=1) is None
     assert place_of_serving_machine(h=1, a=1) is None
     assert place_of_serving_machine(h=2, a=1) == 2
+
+
+@pytest.mark.xfail(reason="journal/bug-resize_never_revises_its_plan.md", strict=True)
+def test_a_free_machine_that_applies_late_is_preferred_to_one_that_serves_and_has_not_begun() -> (
+    None
+):
+    topology = TWO_OF_FOUR.with_successors(Design(1, 3, "model", 4))
+    plan = extend_plan({}, topology, applicants(h=3), membership("w"))
+    assert extend_plan(plan, topology, applicants(h=3, a=3), membership("w")) == {"h": None, "a": 2}

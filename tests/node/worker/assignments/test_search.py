@@ -206,6 +206,36 @@ def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_p
     with_two_replicas(tmp_path, 1, test)
 
 
+@pytest.mark.xfail(
+    reason="journal/bug-evicted_straggler_takes_a_dead_workers_place.md", strict=True
+)
+def test_a_spare_that_would_do_badly_leaves_a_dead_workers_place_to_others_at_first(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def is_sound(_: Log, config: WorkerConfig, *__: object) -> bool:
+        return config.node != "a0"
+
+    async def poll(*_: object) -> set[str]:
+        nonlocal calls
+        if (calls := calls + 1) == rules.MISSED_HEARTBEATS + 2:
+            has_had_its_chance.set()
+        return {"c0"}
+
+    calls, has_had_its_chance = 0, asyncio.Event()
+    monkeypatch.setattr(search, "would_do_well", is_sound)
+    monkeypatch.setattr(search.HeartbeatPoller, "poll", poll)
+
+    async def test(log: Log) -> None:
+        await assign(log, "b0", Assignment(0, 0))
+        await assign(log, "c0", Assignment(1, 0))
+        seeking = asyncio.create_task(find_assignment(Registry(log), config_of("a0")))
+        waiting = asyncio.create_task(has_had_its_chance.wait())
+        await asyncio.wait([seeking, waiting], return_when=asyncio.FIRST_COMPLETED)
+        assert not seeking.done()
+
+    with_two_replicas(tmp_path, 1, test)
+
+
 def test_a_worker_whose_answers_the_log_delays_is_not_taken_for_silent(tmp_path: Path) -> None:
     async def test(log: Log) -> None:
         def answer_late(call: Message) -> None:
