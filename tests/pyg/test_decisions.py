@@ -227,6 +227,34 @@ def test_the_numbers_of_two_types_of_edge_are_not_taken_for_one(weight, reason, 
         graphtide.export(model_with(forward), tmp_path / "model", data)
 
 
+def export_users_and_items(weight, items, path):
+    """The users have a table, so that every trial has as many of both as the example."""
+
+    def forward(m, x_dict, edge_index_dict):
+        users, x, (e,) = m.table.weight, x_dict["item"], edge_index_dict.values()
+        h = m.conv((users, x), e)
+        return {"item": h * weight(users, x, h)}
+
+    data = HeteroData({"user": {"num_nodes": 48}, "item": {"x": graph(items).x}})
+    data["user", "buys", "item"].edge_index = graph(items).edge_index
+    graphtide.export(model_with(forward, table=torch.nn.Embedding(48, WIDTH)), path, data)
+
+
+@pytest.mark.parametrize(
+    ("weight", "items", "reason"),
+    [
+        (lambda users, x, h: 1 if len(users) == len(x) else 2, 48, BRANCH),
+        (lambda users, x, h: 2 if len(x) > len(users.relu()) else 1, 48, BRANCH),
+        (lambda users, x, h: 2 if x.numel() > len(users) else 1, 48 // WIDTH, BRANCH),
+        (lambda users, x, h: x.numel() / len(users), 48, "cannot export"),
+    ],
+)
+def test_the_numbers_of_two_types_of_vertex_are_not_taken_for_one(weight, items, reason, tmp_path):
+    with pytest.raises(graphtide.InvalidInput, match=reason):
+        export_users_and_items(weight, items, tmp_path / "model")
+    export_users_and_items(lambda _, x, h: 1 if h.shape == x.shape else 2, items, tmp_path / "same")
+
+
 def checks_its_inputs(m, x, e):
     assert 0 < len(x) < 10**9 and x.shape[1:] == (WIDTH,) and e.size(0) == 2
     if e.numel() == 0:

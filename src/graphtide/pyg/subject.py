@@ -196,7 +196,8 @@ class Subject:
                 offered[name] = torch.ones_like(tensors[Slot(None, "edge_index")][0]).double()
                 tracer.mark(offered[name], Refused(calling.not_served(name)))
         counts = {
-            type: Count(count, tracer.sizes.uses, True) for type, count in trial.counts.items()
+            type: Count(count, tracer.sizes.uses, True, owner=number)
+            for number, (type, count) in enumerate(trial.counts.items())
         }
         call = invocation.of(self._model, tensors, counts, offered)
         result = invocation.chosen(tracer.run(call))

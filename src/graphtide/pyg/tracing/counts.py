@@ -132,6 +132,7 @@ class Count:
     uses: Uses
     is_whole: bool = False  # it is the number of vertices or of arcs, and not computed from that
     row_numbers: int = 1  # if it is a whole count times the numbers in each row, as `numel` is
+    owner: object = None  # the type of vertex that a whole count is of, since two may be as large
 
     __class__ = int  # type: ignore[assignment]  # for PyG's checks
 
@@ -170,17 +171,20 @@ class Count:
 
     def _has_rows(self, rows: Any) -> bool:
         """Whether it is the `numel` of so many rows at any size, and not just equal to them."""
-        are_whole = type(rows) is Count and self.is_whole and rows.is_whole
-        is_alike = are_whole and self.value == rows.value * self.row_numbers
-        return is_alike and rows.row_numbers == 1 < self.row_numbers and not self.uses.has_cut_rows
+        is_alike = self._grows_with(rows) and self.value == rows.value * self.row_numbers
+        return is_alike and rows.row_numbers == 1 < self.row_numbers
+
+    def _grows_with(self, other: Any) -> bool:
+        """Whether what a trial shows of the two holds for every graph."""
+        are_whole = type(other) is Count and self.is_whole and other.is_whole
+        return are_whole and self.owner == other.owner and not self.uses.has_cut_rows
 
     def _compare(self, function: Callable[..., Any], other: Any) -> Any:
         if not isinstance(other, int | float | np.number):
             return NotImplemented
         outcome, is_for_none = function(self.value, plain(other)), False
         if others := counts_in(other):
-            are_whole = self.is_whole and others[0].is_whole and not self.uses.has_cut_rows
-            is_settled = are_whole and self.value == others[0].value
+            is_settled = self._grows_with(others[0]) and self.value == others[0].value
         else:
             is_of_vertices = self.value in self.uses.vertices
             fewest = _FEWEST_VERTICES if is_of_vertices else 1
@@ -265,7 +269,8 @@ class Shape(tuple[Any, ...]):
         if not counts:
             return product
         others = math.prod(each for each in self if type(each) is int) if len(counts) == 1 else 1
-        return Count(product, counts[0].uses, all(each.is_whole for each in counts), others)
+        is_whole = all(each.is_whole for each in counts)
+        return Count(product, counts[0].uses, is_whole, others, counts[0].owner)
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)

@@ -72,8 +72,13 @@ class Step(NamedTuple):
 class Sizes:
     """Those of one traced call."""
 
-    def __init__(self, uses: Uses, symbol_of: Callable[[Tensor], Symbol | None]) -> None:
-        self.uses, self._symbol_of = uses, symbol_of
+    def __init__(
+        self,
+        uses: Uses,
+        symbol_of: Callable[[Tensor], Symbol | None],
+        type_of: Callable[[Symbol | None], int | None],
+    ) -> None:
+        self.uses, self._symbol_of, self._type_of = uses, symbol_of, type_of
         self.has_counted_by_edges = False  # the highest id may have been taken for the last one
         self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
@@ -84,7 +89,7 @@ class Sizes:
             return Shape()
         axis, growing = self._axis_of(tensor), self._lengths.get(tensor, ())
         return Shape(
-            Count(length, self.uses, n == axis)
+            Count(length, self.uses, n == axis, owner=self._owner(tensor, length))
             if n == axis or (axis is None and length in growing)
             else length
             for n, length in enumerate(tensor.shape)
@@ -158,6 +163,14 @@ class Sizes:
             case None | Refused():
                 return None
         return 0
+
+    def _owner(self, tensor: Tensor, length: int) -> object:
+        """The type of its vertices. A table that would fit several is taken for one of its own."""
+        types = [type for type, count in enumerate(self.uses.vertices) if count == length]
+        if len(types) < 2:
+            return types[0] if types else None
+        symbol = self._symbol_of(tensor)
+        return symbol if isinstance(symbol, Table) else self._type_of(symbol)
 
     def _has_a_width_that_grows(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
         """Whether rows are shaped by a count that is not a number of vertices or arcs at hand."""

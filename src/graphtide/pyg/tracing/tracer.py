@@ -117,7 +117,7 @@ class Tracer(TorchFunctionMode):
         watches_threads: bool = False,
     ) -> None:
         super().__init__()
-        self.sizes = Sizes(Uses(counts.values(), flipped), self._symbol_of)
+        self.sizes = Sizes(Uses(counts.values(), flipped), self._symbol_of, self._type_of)
         self.has_asked_for_device, self._is_on_a_gpu = False, is_on_a_gpu
         self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
         self._dtype = torch.promote_types(dtype, torch.float32)
@@ -210,6 +210,13 @@ class Tracer(TorchFunctionMode):
     def _symbol_of(self, tensor: Tensor) -> Symbol | None:
         note = self._notes.get(tensor)
         return note.symbol if note else None
+
+    def _type_of(self, symbol: Symbol | None) -> int | None:
+        """That of its vertices, if it says."""
+        if isinstance(symbol, Ids):
+            return symbol.type
+        domain = self.builder.domains[symbol.value] if isinstance(symbol, Rows) else None
+        return domain if isinstance(domain, int) else None
 
     def _intercepted(self) -> AbstractContextManager[None]:
         def by_name(function: Function, /, *args: Any, **kwargs: Any) -> Any:
