@@ -167,6 +167,9 @@ FROZEN = [
     (masks_the_later_columns, "in place|" + SIZE),
     (lambda m, x, e: m.conv(x, e) / len(torch.arange(0, len(x), HUB)), SIZE),
     (lambda m, x, e: m.conv(x, e) / torch.ones(2).repeat(len(x) // HUB + 1).sum(), SIZE),
+    (lambda m, x, e: m.conv(x, e) / len(functional.pad(torch.ones(len(x) // HUB), (0, 1))), SIZE),
+    (lambda m, x, e: m.conv(x, e) / len(torch.ones(len(x) // HUB + 1, 2).view(-1)), SIZE),
+    (lambda m, x, e: m.conv(x, e) / len(x.unfold(0, 1, HUB)), SIZE),
     (lambda m, x, e: m.conv(x, e) / (1 if len(x) in range(HUB) else 2), BRANCH),
     (lambda m, x, e: m.conv(x, e) * (torch.tensor(range(len(x))) < HUB)[:, None], SIZE),
     (lambda m, x, e: m.conv(x, e) / torch.tensor([1, 1] * (len(x) // HUB + 1)).sum(), SIZE),
@@ -253,6 +256,11 @@ def test_the_numbers_of_two_types_of_vertex_are_not_taken_for_one(weight, items,
     with pytest.raises(graphtide.InvalidInput, match=reason):
         export_users_and_items(weight, items, tmp_path / "model")
     export_users_and_items(lambda _, x, h: 1 if h.shape == x.shape else 2, items, tmp_path / "same")
+
+
+def test_a_row_may_be_repeated_for_a_type_with_one_vertex(tmp_path):
+    row = torch.arange(WIDTH).float()
+    export_users_and_items(lambda _, x, h: row.repeat(len(x), 1), 1, tmp_path / "model")
 
 
 def checks_its_inputs(m, x, e):

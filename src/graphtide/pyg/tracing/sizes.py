@@ -297,9 +297,20 @@ def _growing_lengths(step: Step, result: Tensor) -> set[int]:
     is_masked = any(isinstance(each, Tensor) and each.dtype == torch.bool for each in keys)
     if is_masked or step.name.startswith(_SELECTING):  # so that its length may be anything
         return {*result.shape[:1], *others}
-    is_repeated_once = step.name in _REPEATING and any(each.value == 1 for each in step.counts)
-    if step.name == "arange" or is_repeated_once:  # even if that does not show in a trial
+    is_hidden = step.is_of_constants and growing & {0, 1} and not growing & {*result.shape}
+    if step.name in ("arange", "unfold") or is_hidden:  # even if that does not show in a trial
         return {*result.shape}
+    if step.name in _REPEATING and any(each.value == 1 for each in step.counts):
+        return growing & {*result.shape} | _repeated_lengths(step, result)
     if _cuts_rows(step):
         return others
     return growing & {*result.shape} or (others - {1} if growing else set())
+
+
+def _repeated_lengths(step: Step, result: Tensor) -> set[int]:
+    """Those that a count may have multiplied."""
+    if step.name == "repeat_interleave":
+        return {*result.shape}
+    times = leaves([step.args[1:], step.kwargs])
+    last_first = zip(result.shape[::-1], times[::-1], strict=False)
+    return {length for length, each in last_first if type(each) is Count}
