@@ -263,6 +263,32 @@ def test_a_row_may_be_repeated_for_a_type_with_one_vertex(tmp_path):
     export_users_and_items(lambda _, x, h: row.repeat(len(x), 1), 1, tmp_path / "model")
 
 
+def in_another_thread(work, path):
+    """Have it done while the model is being traced."""
+
+    def forward(m, x, e):
+        pool.submit(work).result()
+        return m.conv(x, e)
+
+    with ThreadPoolExecutor(1) as pool:
+        graphtide.export(model_with(forward), path, graph())
+
+
+def test_another_thread_has_the_real_torch_during_an_export(tmp_path):
+    in_another_thread(lambda: torch.ones(2).type(torch.LongTensor), tmp_path / "model")
+
+
+def knows_a_float():
+    assert (1 / HUB).__class__ is float
+
+
+@pytest.mark.xfail(
+    reason="journal/bug-export_hides_builtin_classes.md", raises=graphtide.InvalidInput, strict=True
+)
+def test_another_thread_has_the_real_builtins_during_an_export(tmp_path):
+    in_another_thread(knows_a_float, tmp_path / "model")
+
+
 def checks_its_inputs(m, x, e):
     assert 0 < len(x) < 10**9 and x.shape[1:] == (WIDTH,) and e.size(0) == 2
     if e.numel() == 0:
@@ -373,6 +399,11 @@ def test_a_table_may_be_looked_up_by_a_range_of_pythons_or_numpys(numbering):
     model, data = model_with(forward, table=torch.nn.Embedding(COUNT, WIDTH)), graph()
     own = in_float64(model, data.x, data.edge_index)
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def test_a_model_may_ask_for_the_limits_of_pythons_float(tmp_path):
+    model = model_with(lambda m, x, e: m.conv(x, e) + torch.finfo(float).eps)
+    graphtide.export(model, tmp_path / "model", graph())
 
 
 def test_a_model_may_ask_what_its_graph_is_like():

@@ -20,6 +20,12 @@ from graphtide.pyg.tracing.symbols import is_library
 Function = Callable[..., Any]
 
 _one_at_a_time = threading.Lock()
+_heard: set[int] = set()  # the thread that holds that lock
+
+
+def is_heard() -> bool:
+    """Whether this thread is tracing a model."""
+    return threading.get_ident() in _heard
 
 
 @contextmanager
@@ -47,6 +53,8 @@ def intercepted(
     wrappers = {id(each): wrapped(each, listener) for each, listener in functions.items()}
     with _one_at_a_time, ExitStack() as undo:
         undo.callback(threads.clear)
+        undo.callback(_heard.clear)
+        _heard.update(threads)
         for (owner, name), listener in methods.items():
             original = getattr(owner, name)
             if name in vars(owner):

@@ -18,7 +18,7 @@ from graphtide.pyg.tracing.counts import (
     counts_in,
     plain,
 )
-from graphtide.pyg.tracing.interception import Function
+from graphtide.pyg.tracing.interception import Function, is_heard
 from graphtide.pyg.tracing.symbols import leaves, mapped
 
 
@@ -87,10 +87,14 @@ class _Module(ModuleType):
 
     def __init__(self, original: ModuleType, listeners: dict[str, Function], **more: Any) -> None:
         heard = {name: partial(each, getattr(original, name)) for name, each in listeners.items()}
-        vars(self).update(heard, original=original, **more)
+        vars(self).update(stand_ins=heard | more, original=original)
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self.original, name)
+        is_replaced = name in self.stand_ins and is_heard()  # other threads see this module too
+        return self.stand_ins[name] if is_replaced else getattr(self.original, name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        setattr(self.original, name, value)
 
 
 def _numbered(function: Function, *bounds: Any, **kwargs: Any) -> Any:

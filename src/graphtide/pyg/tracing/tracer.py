@@ -250,7 +250,7 @@ class Tracer(TorchFunctionMode):
 
     def _limits(self, function: Function, dtype: Any = torch.float32) -> Any:
         """The copy's dtype is not the model's."""
-        return function(self._dtype if dtype == torch.float64 else dtype)
+        return function(self._dtype if dtype == torch.float64 else plain(dtype))
 
     def _refuse_another_thread(self) -> None:
         self._revealed = self.refusal(Refused(ELSEWHERE))
