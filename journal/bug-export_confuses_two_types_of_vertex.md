@@ -9,6 +9,7 @@
 
 **Fix.** A size knows the type that it counts. A comparison of two types' sizes is a branch, whose other side is traced too.
 
-**Test.** `test_the_numbers_of_two_types_of_vertex_are_not_taken_for_one` in `tests/pyg/test_decisions.py`.
+**Test.** `test_the_numbers_of_two_types_of_vertex_are_not_taken_for_one` and the test after it, in `tests/pyg/test_decisions.py`.
 
-**Cost.** Where types are equally large, a branch that compares a table's own length with that of any other rows is refused. An `assert` is not.
+**Cost.** Where types are equally large, a branch that compares a table's length with its own type's, before the table has been used as rows, is refused.
+An `assert` is not.

@@ -258,6 +258,18 @@ def test_the_numbers_of_two_types_of_vertex_are_not_taken_for_one(weight, items,
     export_users_and_items(lambda _, x, h: 1 if h.shape == x.shape else 2, items, tmp_path / "same")
 
 
+def test_a_table_is_as_long_as_its_own_type_though_another_is_as_large(tmp_path):
+    def forward(m, x_dict, edge_index_dict):
+        users, (e,) = m.table.weight, edge_index_dict.values()
+        h = m.conv((x_dict["item"], users), e)
+        return {"user": h + users if h.shape == users.shape else h}
+
+    data = HeteroData({"user": {"num_nodes": COUNT}, "item": {"x": graph().x}})
+    data["item", "suits", "user"].edge_index = graph().edge_index
+    model = model_with(forward, table=torch.nn.Embedding(COUNT, WIDTH))
+    graphtide.export(model, tmp_path / "model", data)
+
+
 def test_a_row_may_be_repeated_for_a_type_with_one_vertex(tmp_path):
     row = torch.arange(WIDTH).float()
     export_users_and_items(lambda _, x, h: row.repeat(len(x), 1), 1, tmp_path / "model")

@@ -165,12 +165,13 @@ class Sizes:
         return 0
 
     def _owner(self, tensor: Tensor, length: int) -> object:
-        """The type of its vertices. A table that would fit several is taken for one of its own."""
+        """The type of its vertices. A table that may yet be that of several stands for itself."""
         types = [type for type, count in enumerate(self.uses.vertices) if count == length]
         if len(types) < 2:
             return types[0] if types else None
         symbol = self._symbol_of(tensor)
-        return symbol if isinstance(symbol, Table) else self._type_of(symbol)
+        type = self._type_of(symbol)
+        return symbol if type is None and isinstance(symbol, Table) else type
 
     def _has_a_width_that_grows(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
         """Whether rows are shaped by a count that is not a number of vertices or arcs at hand."""

@@ -215,6 +215,9 @@ class Tracer(TorchFunctionMode):
         """That of its vertices, if it says."""
         if isinstance(symbol, Ids):
             return symbol.type
+        if isinstance(symbol, Table):
+            taken_for = [type for type, name in self.tables if name == symbol.name]
+            return taken_for[0] if len(taken_for) == 1 else None
         domain = self.builder.domains[symbol.value] if isinstance(symbol, Rows) else None
         return domain if isinstance(domain, int) else None
 
