@@ -95,3 +95,13 @@ def test_an_operator_can_start_without_a_node_that_is_gone(tmp_path):
         cluster.start(NODES[1])
 
     run(tmp_path, scenario)
+
+
+@pytest.mark.xfail(reason="journal/bug-node_restarts_while_another_is_away.md", strict=True)
+def test_a_node_starts_by_itself_without_one_that_is_gone(tmp_path):
+    async def scenario(cluster, history):
+        cluster.kill(*NODES[1:])
+        cluster.start(NODES[1])
+        await asyncio.wait_for(history.write(1), 15)
+
+    run(tmp_path, scenario)
