@@ -9,4 +9,4 @@ saved as with 16 in flight, and a refusal took up to 8.2 s. At `4293658` it was 
 
 **Cause.** Not known. [A thousand writers](starved-writers.md) on many machines fared similarly.
 
-**Test.** `tests/e2e/test_many_writes.py` is expected to fail, though not every time.
+**Test.** `tests/e2e/test_many_writes.py` is expected to fail, though not every time. It uses two cores: on six it passed.

@@ -1,7 +1,9 @@
 """Far more writes in flight than the cluster can take."""
 
 import asyncio
+import os
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -36,7 +38,17 @@ async def offer(folder: Path, clients: int, tasks: int) -> tuple[int, float]:
     return sum(0 < end_s - each < SECONDS * 2 / 3 for each in saved_s), max(held_s)
 
 
+@pytest.fixture
+def two_cores() -> Iterator[None]:
+    """For the clients and the cluster together. With six, the test passed."""
+    cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cpus)[:2])
+    yield
+    os.sched_setaffinity(0, cpus)
+
+
 @pytest.mark.alone
+@pytest.mark.usefixtures("two_cores")
 @pytest.mark.xfail(reason="journal/bug-many_writes_in_flight_slow_the_log.md")
 def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused(tmp_path: Path) -> None:
     with open_rig(tmp_path) as rig:
