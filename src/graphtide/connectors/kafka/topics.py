@@ -6,7 +6,14 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from confluent_kafka import IsolationLevel, KafkaException, TopicCollection, TopicPartition, Uuid
+from confluent_kafka import (
+    OFFSET_INVALID,
+    IsolationLevel,
+    KafkaException,
+    TopicCollection,
+    TopicPartition,
+    Uuid,
+)
 from confluent_kafka.admin import (  # type: ignore[attr-defined]
     AdminClient,
     ConfigResource,
@@ -111,7 +118,11 @@ class Topics:
             [answer] = self._admin.list_offsets(asked, request_timeout=REQUEST_S).values()
             return answer
 
-        return self._insist(ask)
+        # If a connection breaks, the library may give no offset, and no error either.
+        while (found := self._insist(ask)).offset == OFFSET_INVALID:
+            logger.warning("waiting for Kafka: it gave no offset for %s[%d]", *key)
+            time.sleep(_RETRY_PAUSE_S)
+        return found
 
     def _insist(self, ask: Callable[[], Future[T]]) -> T:
         while True:
