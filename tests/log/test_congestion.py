@@ -22,6 +22,8 @@ from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import PATIENCE_S
 from graphtide.log.record_batches import FULL_RECORD_BATCH_BYTES, Uploader, unpack
+from graphtide.protocol.errors import Overloaded
+from tests.log.crowd import JumpingLoop
 from tests.log.helpers import record
 
 
@@ -171,3 +173,48 @@ def test_a_slow_answer_does_not_make_all_writes_wait_long_for_a_lost_enquiry(mon
     monkeypatch.setattr(writer_module, "ask", ask)
     asyncio.run(scenario())
     assert timeouts_s == {Enquiry: PATIENCE_S, Mark: 3.0}
+
+
+def flood(monkeypatch, closed_s: list[tuple[float, float]]) -> tuple[SlowingLog, int, list[float]]:
+    """Thirty large writes at once, to a sequencer that says to wait at those times.
+
+    Returns the log, how many were saved, and when each of the others was refused.
+    """
+    log, saved, refused_s = SlowingLog(), [], []
+    log.latency_s = 0.4
+
+    async def ask(*_):
+        await asyncio.sleep(0.01)
+        now_s = asyncio.get_running_loop().time()
+        is_closed = any(start_s <= now_s < end_s for start_s, end_s in closed_s)
+        return Answer([Outcome(Verdict.WAIT if is_closed else Verdict.DONE, 1)], 1, "s", 0.0)
+
+    async def write(writer: writer_module.LogWriter) -> None:
+        try:
+            saved.append(await writer.write(bytes(LEAST_BYTES), None, None, 60))
+        except Overloaded:
+            refused_s.append(asyncio.get_running_loop().time())
+
+    async def scenario() -> None:
+        writer = writer_module.LogWriter(log)
+        await asyncio.gather(*(write(writer) for _ in range(30)))
+
+    monkeypatch.setattr(writer_module, "ask", ask)
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        runner.run(scenario())
+    return log, len(saved), refused_s
+
+
+def test_queued_writes_are_not_stored_in_vain_while_the_sequencer_says_to_wait(monkeypatch):
+    log, saved, refused_s = flood(monkeypatch, [(1, 60)])
+    assert saved and len(log.records) <= saved + 2
+    assert max(refused_s) < 4
+
+
+def test_queued_writes_go_on_after_a_short_wait(monkeypatch):
+    assert flood(monkeypatch, [(1, 2)])[1] >= 9
+
+
+@pytest.mark.parametrize("closed_s", [[(0, 1.9)], [(4.5, 60)], [(0, 1.9), (4, 60)]])
+def test_a_write_waits_5_s_in_all_for_its_turn_and_for_the_workers(monkeypatch, closed_s):
+    assert 4 < max(flood(monkeypatch, closed_s)[2]) < 5.6

@@ -7,9 +7,12 @@ it finds a sound copy.
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
 import random
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Annotated
 
 import msgspec
@@ -26,11 +29,10 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import count_additions, decode
 
 RECORD_BATCH_KEY = "parcel"
-MAX_QUEUED_S = 5.0
+MAX_WAIT_S = 5.0  # of one write, in the queue and held back, together
 FULL_RECORD_BATCH_BYTES = 256 << 10  # beyond this, sharing saves next to nothing
 
 _LEAST_FULL_BYTES = 32 << 10  # of a record batch, however small the window
-_MOST_GATHERING_S = 1.0  # a batch that joined later would be refused after hardly any wait
 _OVERHEAD_BYTES = 16 << 10  # what a request counts as besides its body, to limit their number
 _SLOW_BYTES_PER_S = 20e6
 _SHUN_S = 2.0
@@ -94,6 +96,32 @@ class _Pacer:
             self._since_s = self._now()
 
 
+@dataclass
+class Wait:
+    """How much longer a write may wait for its turn, and whether it is being held back."""
+
+    left_s: float = MAX_WAIT_S
+    is_held: Callable[[], bool] = lambda: False
+
+
+@dataclass
+class _Queued:
+    batch: bytes
+    wait: Wait
+    since_s: float
+    timeout: asyncio.Timeout | None  # until it leaves the queue
+
+    def leave(self) -> None:
+        if self.timeout:
+            self.wait.left_s -= asyncio.get_running_loop().time() - self.since_s
+            if not self.timeout.expired():
+                self.timeout.reschedule(None)
+        self.timeout = None
+
+
+_RecordBatch = Group[_Queued, Location | None]
+
+
 class Uploader:
     """Packs record batches, and spreads them over the shards that have lately answered.
 
@@ -106,18 +134,34 @@ class Uploader:
         self._window = window or CongestionWindow()
         self._budget = ByteBudget(self._window.limit_bytes)
         self._pacer = _Pacer()
-        self._record_batch: Group[bytes, Location | None] | None = None
+        self._record_batch: _RecordBatch | None = None
         self._record_batch_bytes = 0
         self._patience = Patience(PATIENCE_S)
         self._shunned_until = [0.0] * len(SHARDS)
 
-    async def store(self, batch: bytes, hold_s: float = 0.0) -> tuple[Location, int] | None:
+    async def store(
+        self, batch: bytes, hold_s: float = 0.0, wait: Wait | None = None
+    ) -> tuple[Location, int] | None:
         """Try until some shard confirms an encoded batch, and return its record batch and slot.
 
-        It waits at most `hold_s` for others to join it. None if its record batch's turn does not
-        come in `MAX_QUEUED_S`. Copies left by other attempts are never committed. Raises
-        `InvalidInput` or `Overloaded` if a proxy refuses the record batch.
+        It waits at most `hold_s` for others to join it. None if `wait` runs out before its record
+        batch's turn, or if all of that is being held back by then, and would be stored in vain.
+        Copies left by other attempts are never committed. Raises `InvalidInput` or `Overloaded` if
+        a proxy refuses the record batch.
         """
+        wait = wait or Wait()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait.left_s) as timeout:
+                queued = _Queued(batch, wait, asyncio.get_running_loop().time(), timeout)
+                try:
+                    location, slot = await self._record_batch_for(batch, hold_s).join(queued)
+                finally:
+                    queued.leave()
+                return (location, slot) if location else None
+        wait.left_s = 0.0
+        return None
+
+    def _record_batch_for(self, batch: bytes, hold_s: float) -> _RecordBatch:
         record_batch = self._record_batch
         full_bytes = min(max(_LEAST_FULL_BYTES, self._window.limit_bytes), FULL_RECORD_BATCH_BYTES)
         if record_batch and self._record_batch_bytes + len(batch) > 2 * full_bytes:
@@ -136,30 +180,26 @@ class Uploader:
             or len(record_batch.items) + 1 == MAX_BATCHES_PER_RECORD
         ):
             record_batch.close()
-        location, slot = await record_batch.join(batch)
-        return (location, slot) if location else None
+        return record_batch
 
-    async def _store_in_turn(
-        self, record_batch: Group[bytes, Location | None], in_crowd: bool
-    ) -> Location | None:
-        wanted_bytes, taken_bytes = sum(map(len, record_batch.items)) + _OVERHEAD_BYTES, 0
+    async def _store_in_turn(self, record_batch: _RecordBatch, in_crowd: bool) -> Location | None:
+        wanted_bytes = sum(len(each.batch) for each in record_batch.items) + _OVERHEAD_BYTES
         if in_crowd and record_batch.is_open:  # Nagle's rule: it fills up until all are answered
             wanted_bytes = MOST_BYTES
-        closing = asyncio.get_running_loop().call_later(_MOST_GATHERING_S, record_batch.close)
+        taken_bytes = 0
         try:
-            async with asyncio.timeout(MAX_QUEUED_S) as queueing:
-                await self._budget.acquire(wanted_bytes)
-                taken_bytes = wanted_bytes
-                await self._pacer.take_turn()
-                queueing.reschedule(None)
-                record = msgspec.msgpack.encode(record_batch.close())
-                taken_bytes = len(record) + _OVERHEAD_BYTES
-                self._budget.release(wanted_bytes - taken_bytes)  # negative if many have joined
-                return await self._store(record)
-        except TimeoutError:
-            return None
+            await self._budget.acquire(wanted_bytes)
+            taken_bytes = wanted_bytes
+            if all(each.wait.is_held() for each in record_batch.items):
+                return None
+            await self._pacer.take_turn()
+            for each in record_batch.close():
+                each.leave()
+            record = msgspec.msgpack.encode([each.batch for each in record_batch.items])
+            taken_bytes = len(record) + _OVERHEAD_BYTES
+            self._budget.release(wanted_bytes - taken_bytes)  # negative if many have joined
+            return await self._store(record)
         finally:
-            closing.cancel()
             record_batch.close()
             self._budget.release(taken_bytes)
 

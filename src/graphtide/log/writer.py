@@ -36,7 +36,7 @@ from graphtide.log.messages import (
 from graphtide.log.nats.connection import Log, NoAnswer, Patience, happens_within
 from graphtide.log.nats.streams import PATIENCE_S
 from graphtide.log.open_writes import OpenWrites, Turns
-from graphtide.log.record_batches import Uploader
+from graphtide.log.record_batches import Uploader, Wait
 from graphtide.log.sequencer.state import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.sequencer_client import ask
 from graphtide.log.shared_requests import Group
@@ -124,24 +124,30 @@ class _Gate:
         answer, place = await group.join(claim)
         return answer.outcomes[place] if answer else None
 
-    async def opens(self, write: "_Write") -> bool:
+    async def opens(self, write: "_Write", wait: Wait) -> bool:
         """Wait until writes are accepted. False if `write` has been held back for too long."""
         loop = asyncio.get_running_loop()
         if not self.knows_the_time:
             self._open.clear()
         while not self._open.is_set() or self._lacks_room(write):
+            since_s = loop.time()
             if not self._is_enquiring:
                 await self._enquire()
             elif self._open.is_set():
                 await asyncio.sleep(_ENQUIRY_INTERVAL_S)
             else:
                 await happens_within(self._open, 2 * _ENQUIRY_INTERVAL_S)
-            if self._told_to_wait or self._lacks_room(write):
+            if self.holds_back(write):
+                wait.left_s -= loop.time() - since_s
+                write.reason = self._why_held(write)
                 write.refuse_at_s = min(write.refuse_at_s, loop.time() + MAX_HELD_S)
-                if loop.time() >= write.refuse_at_s:
-                    write.reason = self._why_held(write)
+                if loop.time() >= write.refuse_at_s or wait.left_s <= 0:
                     return False
         return True
+
+    def holds_back(self, write: "_Write") -> bool:
+        """Whether the sequencer's last answer says that it would not be accepted."""
+        return self._told_to_wait or self._lacks_room(write)
 
     def _lacks_room(self, write: "_Write") -> bool:
         return self._open.is_set() and write.additions > self._room
@@ -296,15 +302,17 @@ class LogWriter:
 
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
-        while await self._gate.opens(write):
+        wait = Wait(is_held=lambda: self._gate.holds_back(write))
+        while await self._gate.opens(write, wait):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
             try:
-                stored = stored or await self._uploader.store(write.record, hold_s)
+                stored = stored or await self._uploader.store(write.record, hold_s, wait)
             except Overloaded as refusal:
                 write.reason = str(refusal)
-            if stored is None:
                 break
-            if not self._gate.knows_the_time:  # storing it took that long
+            if stored is None and wait.left_s <= 0:
+                break
+            if stored is None or not self._gate.knows_the_time:  # held back, or storing took long
                 continue
             location, slot = stored
             claim = self._claim(write, slot)
