@@ -9,7 +9,7 @@ model's class. A model that called `torch.finfo(float)` was refused. `4293658` h
 
 **Fix.** The stand-ins for `torch`, `np`, `math` and `json` give other threads the real functions and classes, and `finfo` gets the real `float`.
 
-**Still open.** `int`, `float`, `list`, `range` and `type` are stand-ins there for every thread, until the trace ends. Calls, `isinstance` and
+**Still open.** `int`, `float`, `list`, `range`, `min` and `type` are stand-ins there for every thread, until the trace ends. Calls, `isinstance` and
 `type(x) is float` work. But `x.__class__ is float` is false, `type(x).__name__` differs, a subclass that is defined meanwhile makes plain
 lists, and a pickle of `defaultdict(list)` names our class. A model that depends on one of the first three is refused.
 

@@ -7,16 +7,17 @@ cannot be followed. No answer is wrong.
 
 **Served again.** `np.zeros`, `np.ones`, `np.full`, `np.arange`, `range` and `[row] * len(x)`, where a tensor is made of them at once;
 `torch.FloatTensor(len(x), 4)` and `x.new(len(x), 4)`; `float`, `math.sqrt`, logarithms and `json.dumps` of a size, on the side;
-`x.numel() // len(x)`; `has_self_loops()`; a constant's softmax without `dim`; and `view(len(h), -1)` on the pieces of a `split`.
+`x.numel() // len(x)`; `has_self_loops()`; a constant's softmax without `dim`; `view(len(h), -1)` on the pieces of a `split`;
+`h[np.arange(len(x))]`; and a loop over `range(0, len(x), 4096)` that takes `h[start : start + 4096]`, with or without `min`.
 
 **Fix.** In the modules of the model's classes, those names have stand-ins. A list, range or array that a size has made is a
-`Listing`. Its tensor is made again in torch, where sizes are followed, and any other use of it is refused.
+`Listing`. Its tensor is made again in torch, where sizes are followed, and any other use of it is refused. A loop over slices is traced as a `split`.
 
 **Still refused.**
 
 | what | instead |
 |---|---|
-| a loop over `range(len(x))`, or over slices by `range(0, len(x), 4096)` | `split(4096)` |
+| any other loop over a size, or over slices of edges | `split(4096)` |
 | any other work of NumPy's: `np.ones(len(x)) / 2`, `permutation(len(x))`, `np.int64(len(x))` | torch's functions |
 | `torch.Tensor(len(x), 4)` | `torch.empty` |
 | a size in a set, or as a key | `==` |
@@ -28,7 +29,7 @@ cannot be followed. No answer is wrong.
 Accepting them after trials of a few sizes would let `len(range(0, len(x), 10**6))` through, and that is a wrong answer. A stand-in
 for `torch.Tensor` would change what `type(x) is Tensor` means.
 
-**Test.** In `tests/pyg/test_decisions.py`: the first six cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
+**Test.** In `tests/pyg/test_decisions.py`: the first ten cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
 and the two tests after it. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
 
 **Cost.** None.

@@ -72,6 +72,14 @@ def caps_through_a_view(m, x, e):
     return m.conv(x, e) * counts
 
 
+def in_slices(work):
+    def forward(m, x, e):
+        h = m.conv(x, e)
+        return torch.cat([work(h, start, len(h)) for start in range(0, len(h), HUB)])
+
+    return forward
+
+
 def damps_in_a_thread(m, x, e):
     with ThreadPoolExecutor(1) as pool:
         return m.conv(x, e) * pool.submit(damping, degrees(x, e)).result()
@@ -148,6 +156,13 @@ FROZEN = [
     (lambda m, x, e: m.conv(x.half().to(x.dtype) if x.is_cuda else x, e), "rounds to fewer"),
     (with_autocast, "autocast"),
     (lambda m, x, e: m.conv(x, e) / len(x.split(HUB)), SIZE),
+    (in_slices(lambda h, start, n: h[start : start + HUB - 1]), "as a number"),
+    (in_slices(lambda h, start, n: h[start:n]), "as a number"),
+    (in_slices(lambda h, start, n: h[start : start + HUB] * (1 + (start > 0))), "as a number"),
+    (in_slices(lambda h, start, n: h[start : min(start + HUB, 9 * HUB)]), "as a number"),
+    (in_slices(lambda h, start, n: h[start : start + HUB] / len(h[start : start + HUB])), SIZE),
+    (lambda m, x, e: m.conv(x, e) / max(HUB, sum(1 for _ in range(0, len(x), 2))), "as a number"),
+    (lambda m, x, e: m.conv(x, e)[np.arange(1, len(x) + 1) - 1], "as a number"),
     (lambda m, x, e: m.conv(x, e) / (2 if len(x.split(HUB)) > HUB else 1), BRANCH),
     (lambda m, x, e: torch.cat([h + n for n, h in enumerate(m.conv(x, e).split(HUB))]), "split"),
     (lambda m, x, e: m.conv(x, e) / max(HUB, len(e.unbind(1))), "as a number"),
@@ -370,7 +385,16 @@ def reports_outside_torch(m, x, e):
     return m.conv(x, e) * (2 if type(sorted("")) is list and type(1 / HUB) is float else 1)
 
 
+def works_in_slices(m, x, e):
+    h = m.conv(x, e)
+    return torch.cat([m.head(h[start : start + HUB]) for start in range(0, len(h), HUB)])
+
+
 HARMLESS = [
+    works_in_slices,
+    in_slices(lambda h, start, n: h[start : min(start + HUB, n), :].relu()),
+    lambda m, x, e: m.conv(x, e)[np.arange(len(x))],
+    lambda m, x, e: m.conv(x, e)[list(range(len(x))), :2],
     makes_constants_outside_torch,
     makes_constants_the_old_way,
     reports_outside_torch,
@@ -428,18 +452,12 @@ def test_a_model_may_ask_what_its_graph_is_like():
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
 
 
-def works_in_slices(m, x, e):
-    h = m.conv(x, e)
-    return torch.cat([m.head(h[start : start + HUB]) for start in range(0, len(h), HUB)])
-
-
 def shuffles_on_the_side(m, x, e):
     m.shuffled = x[np.random.default_rng(0).permutation(len(x))]
     return m.conv(x, e)
 
 
 STILL_REFUSED = [
-    works_in_slices,
     shuffles_on_the_side,
     lambda m, x, e: m.conv(x, e) + torch.tensor([[1.0] for _ in range(len(x))]),
     lambda m, x, e: m.conv(x, e) + torch.from_numpy(np.ones((len(x), 1)) / 2),

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 import torch
 
-from graphtide.pyg.tracing.symbols import is_library, leaves
+from graphtide.pyg.tracing.symbols import is_library, leaves, mapped
 
 _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
 _MOST_FLIPS = 1000
@@ -174,6 +174,9 @@ class Count:
         is_alike = self._grows_with(rows) and self.value == rows.value * self.row_numbers
         return is_alike and rows.row_numbers == 1 < self.row_numbers
 
+    def equals_at_any_size(self, other: Any) -> bool:
+        return self._grows_with(other) and bool(self.value == other.value)
+
     def _grows_with(self, other: Any) -> bool:
         """Whether what a trial shows of the two holds for every graph."""
         are_whole = type(other) is Count and self.is_whole and other.is_whole
@@ -184,7 +187,7 @@ class Count:
             return NotImplemented
         outcome, is_for_none = function(self.value, plain(other)), False
         if others := counts_in(other):
-            is_settled = self._grows_with(others[0]) and self.value == others[0].value
+            is_settled = self.equals_at_any_size(others[0])
         else:
             is_of_vertices = self.value in self.uses.vertices
             fewest = _FEWEST_VERTICES if is_of_vertices else 1
@@ -231,6 +234,12 @@ class Listing:
     def __class__(self) -> type:  # for isinstance
         return type(self.value)
 
+    @classmethod
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        """With this, torch does not read it until the tracer has seen the call."""
+        args, kwargs = mapped((args, kwargs or {}), _read_listing)
+        return func(*args, **kwargs)
+
     def astype(self, dtype: Any) -> "Listing":
         return self.converted(lambda each: each.astype(dtype))
 
@@ -246,8 +255,11 @@ class Listing:
         times[axis : axis + len(self.lengths)] = self.lengths
         return unit.repeat(*times)
 
-    def __getattr__(self, name: str) -> Any:
+    def note_a_read(self) -> None:
         counts_in(self.lengths)[0].uses.reads.add(self.site)
+
+    def __getattr__(self, name: str) -> Any:
+        self.note_a_read()
         return getattr(self.value, name)
 
     def _use(self, name: str, *args: Any) -> Any:
@@ -256,6 +268,15 @@ class Listing:
 
 for _name in ("len", "iter", "getitem", "setitem", "repr", "eq", "ne", "add", "mul", "rmul"):
     setattr(Listing, f"__{_name}__", partialmethod(Listing._use, f"__{_name}__"))
+for _name in ("sub", "truediv", "floordiv", "mod"):  # of an array
+    setattr(Listing, f"__{_name}__", partialmethod(Listing._use, f"__{_name}__"))
+
+
+def _read_listing(argument: Any) -> Any:
+    if not isinstance(argument, Listing):
+        return argument
+    argument.note_a_read()
+    return argument.value
 
 
 class Shape(tuple[Any, ...]):

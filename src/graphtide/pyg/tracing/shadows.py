@@ -19,6 +19,7 @@ from graphtide.pyg.tracing.counts import (
     plain,
 )
 from graphtide.pyg.tracing.interception import Function, is_heard
+from graphtide.pyg.tracing.slices import Starts, are_starts, is_a_range, least
 from graphtide.pyg.tracing.symbols import leaves, mapped
 
 
@@ -59,7 +60,14 @@ class _Range(metaclass=LookAlike):
 
     @staticmethod
     def make(*bounds: Any) -> Any:
+        if are_starts(bounds) and (site := asking_site()):
+            return Starts(range(*plain(bounds)), range(1), bounds, site, True)
         return _numbered(range, *bounds)
+
+
+class _Min:
+    original = min
+    __call__ = staticmethod(least)
 
 
 class _List(list[Any], metaclass=LookAlike):
@@ -67,7 +75,7 @@ class _List(list[Any], metaclass=LookAlike):
 
     @staticmethod
     def make(items: Any = ()) -> Any:
-        return items.converted(list) if type(items) is Listing and items.is_range else list(items)
+        return items.converted(list) if is_a_range(items) else list(items)
 
 
 class _Type(type, metaclass=LookAlike):
@@ -78,7 +86,7 @@ class _Type(type, metaclass=LookAlike):
     @staticmethod
     def make(*args: Any, **kwargs: Any) -> Any:
         found = type(*args, **kwargs)
-        found = type(args[0].value) if found in (Count, Listing) else found
+        found = type(args[0].value) if found in (Count, Listing, Starts) else found
         return _Size if found is Shape else _CLASSES.get(found, found)
 
 
@@ -115,7 +123,7 @@ def _filled(function: Function, shape: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 def _converted(function: Function, *args: Any, **kwargs: Any) -> Any:
-    if not args or type(args[0]) is not Listing:
+    if not args or not isinstance(args[0], Listing):
         return function(*args, **kwargs)
     return args[0].as_tensor(function(args[0].unit, *args[1:], **kwargs))
 
@@ -164,6 +172,6 @@ _TORCH = _Module(
     **{name: _tensor_class(name) for name in ("FloatTensor", "DoubleTensor", "LongTensor")},
 )
 SHADOWS: dict[str, Any] = {original.__name__: each for original, each in _CLASSES.items()}
-SHADOWS |= {"torch": _TORCH, "np": _NUMPY, "numpy": _NUMPY}
+SHADOWS |= {"min": _Min(), "torch": _TORCH, "np": _NUMPY, "numpy": _NUMPY}
 SHADOWS["math"] = _Module(math, dict.fromkeys(("sqrt", "log", "log2", "log10"), _computed))
 SHADOWS["json"] = _Module(json, dict.fromkeys(("dump", "dumps"), _printed))

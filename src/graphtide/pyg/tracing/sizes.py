@@ -143,7 +143,7 @@ class Sizes:
             self.uses.note_a_read()
         if step.name == "unbind" or any(isinstance(x, list | tuple) for x in step.args[1:]):
             return result
-        if step.name == "split" and self.uses.decide(shared_branch(Sizes.split), False):
+        if step.name == "split" and empty_pieces(self.uses):
             shape, like = list(plain(step.shapes[0])), step.args[0]
             shape[_axis_in(step)] = 0
             empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(_MANY_PIECES))
@@ -225,6 +225,11 @@ class Sizes:
         is_known = type(count) is Count and count.is_whole
         is_guessed = count is None or (self.has_counted_by_edges and not is_known)
         return _UP_TO_AN_EDGE if is_guessed and not edges.arcs.is_matrix else ""
+
+
+def empty_pieces(uses: Uses) -> int:
+    """How many more pieces a `split` of vertices or arcs is given in this call."""
+    return _MANY_PIECES if uses.decide(shared_branch(Sizes.split), False) else 0
 
 
 def takes_every_row(key: object) -> bool:

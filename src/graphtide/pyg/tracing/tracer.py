@@ -24,7 +24,7 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg.tracing import devices, sizes, threads
+from graphtide.pyg.tracing import devices, sizes, slices, threads
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.counts import Branch, Count, Pieces, Uses, asking_site, counts_in, plain
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
@@ -205,6 +205,9 @@ class Tracer(TorchFunctionMode):
     def __torch_function__(
         self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
+        if _name(func) == "getitem" and not self._is_inside:
+            with self:  # which torch has switched off
+                args = slices.in_torch(*args)
         return self._follow(HANDLERS.get(_name(func)), func, *args, **(kwargs or {}))
 
     def _symbol_of(self, tensor: Tensor) -> Symbol | None:
