@@ -22,6 +22,7 @@ class Member(msgspec.Struct, frozen=True):
     read_index_port: int = msgspec.field(default=0, name="proof_port")
     cores: int = 1
     replaced_for: str = ""  # what was wrong with the last holder, if that was a straggler
+    replaced_node: str = ""  # and that straggler's node
 
     @property
     def host(self) -> str:

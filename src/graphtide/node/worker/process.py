@@ -137,9 +137,10 @@ class WorkerProcess:
         rendezvous, tree_node = self._rendezvous, ReadIndexNode(config.token)
         read_index_port = await tree_node.listen(config.host, config.exchange_port)
         addresses = (config.host, rendezvous.port), read_address
-        cause = self._requests.last_cause(seen.members.get(assignment.key))
+        last = seen.members.get(assignment.key)
+        replaced = (cause, last.node) if last and (cause := self._requests.last_cause(last)) else ()
         member = Member(
-            config.node, self._incarnation, *addresses, read_index_port, config.cores, cause
+            config.node, self._incarnation, *addresses, read_index_port, config.cores, *replaced
         )
         ownership = Ownership(self._registry, assignment, member, workers)
         await ownership.begin(seen)

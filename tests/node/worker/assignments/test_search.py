@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock
@@ -206,9 +206,6 @@ def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_p
     with_two_replicas(tmp_path, 1, test)
 
 
-@pytest.mark.xfail(
-    reason="journal/bug-evicted_straggler_takes_a_dead_workers_place.md", strict=True
-)
 def test_a_spare_that_would_do_badly_leaves_a_dead_workers_place_to_others_at_first(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -232,8 +229,44 @@ def test_a_spare_that_would_do_badly_leaves_a_dead_workers_place_to_others_at_fi
         waiting = asyncio.create_task(has_had_its_chance.wait())
         await asyncio.wait([seeking, waiting], return_when=asyncio.FIRST_COMPLETED)
         assert not seeking.done()
+        assert (await seeking)[0] == Assignment(0, 0)  # a bad worker is better than none
 
     with_two_replicas(tmp_path, 1, test)
+
+
+@pytest.mark.parametrize(
+    ("living", "evicted", "is_fit"), [("", "", True), ("c0", "", False), ("", "a0", False)]
+)
+def test_a_spare_is_held_back_by_living_peers_and_by_its_old_fault_but_not_by_dead_peers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, living: str, evicted: str, is_fit: bool
+) -> None:
+    """It reaches no peer and gets half a core. It may once have been replaced for a lack of CPU."""
+    findings = asyncio.Queue[bool]()
+
+    async def noted(*given: Any) -> bool:
+        findings.put_nowait(await fitness.would_do_well(*given))
+        return False
+
+    async def probe(addresses: Iterable[tuple[str, int]], *_: object) -> dict[str, str]:
+        return {host: "cut off" for host, _ in addresses}
+
+    monkeypatch.setattr(search, "would_do_well", noted)
+    monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={living}))
+    monkeypatch.setattr(rules, "MISSED_HEARTBEATS", NEVER)
+    monkeypatch.setattr(fitness, "cpu_on_offer", AsyncMock(return_value=0.5))
+    monkeypatch.setattr(links, "SLOW_ROUND_TRIP_S", NEVER)
+    monkeypatch.setattr(links, "probe", probe)
+
+    async def test(log: Log) -> None:
+        successor = Member("b0", "x", ("b", 1), ("b", 2), 0, 1, "starved", evicted)
+        await set_member(Registry(log), 0, 0, successor, 0)
+        await assign(log, "c0", Assignment(0, 1))
+        config = msgspec.structs.replace(config_of("a0"), replica=0)
+        seeking = asyncio.create_task(find_assignment(Registry(log), config))
+        assert await findings.get() == is_fit
+        seeking.cancel()
+
+    with_two_replicas(tmp_path, 2, test)
 
 
 def test_a_worker_whose_answers_the_log_delays_is_not_taken_for_silent(tmp_path: Path) -> None:

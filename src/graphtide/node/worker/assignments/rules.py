@@ -138,6 +138,10 @@ class Heartbeats:
         """Those whose holders have missed the last call, and may soon prove to be dead."""
         return self._silent_for(1)
 
+    def doubtful_assignments(self) -> list[Assignment]:
+        """Those whose holders have been silent for more than a moment."""
+        return self._silent_for(2)
+
     def neglected_assignments(self) -> list[Assignment]:
         """Abandoned assignments that other spares have had time to take.
 

@@ -3,6 +3,7 @@ way.
 
 A holder gives way if it is silent, if it is a straggler, or if its machine is in two replicas.
 The silent go first: a living holder still answers reads, and its replica is stale without them.
+A spare tests itself first. If it fails, it takes only a silent holder's place that is neglected.
 
 The decisions are in `rules`. Another's assignment, or one that nobody has had, is first reserved,
 so that of many nodes that want it, those who lose the race need only choose again.
@@ -37,7 +38,7 @@ from graphtide.node.worker.assignments.rules import (
     replicas_at,
 )
 from graphtide.node.worker.config import Assignment, WorkerConfig
-from graphtide.node.worker.stragglers.fitness import LogTrouble, would_do_well
+from graphtide.node.worker.stragglers.fitness import LogTrouble, former_fault, would_do_well
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, gather_vitals
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.protocol.access import is_loopback
@@ -72,16 +73,16 @@ async def find_assignment(
         search.poller.listening(),
     ):
         async with asyncio.TaskGroup() as tasks:
-            following = tasks.create_task(search.follow())
-            watching = tasks.create_task(search.log_trouble.watch(registry.log))
+            duties = search.follow(), search.log_trouble.watch(registry.log), search.test_itself()
+            running = list(map(tasks.create_task, duties))
             while not (
                 assignment := await search.abandoned_assignment()
                 or await search.free_assignment()
                 or await search.badly_held_assignment(requests)
             ):
                 continue
-            following.cancel()
-            watching.cancel()
+            for task in running:
+                task.cancel()
     return assignment, search.membership
 
 
@@ -106,11 +107,33 @@ class _Search:
         self._planned: dict[int, int | None] = {}  # this machine's replica, by the first new one
         self._joining: set[int] = set()  # where its other spares were found to be taking over
         self._declined_s = -math.inf
+        self._has_called = asyncio.Event()
+        self._fit_for: set[int] = set()  # replicas with silent holders, in which it would do well
 
     async def follow(self) -> None:
         async for membership in watch_membership(self._registry):
             if membership.revision > self._newest.revision:
                 self._newest = membership
+
+    async def test_itself(self) -> None:
+        """It does so while the calls are counted, so that a sound spare loses no time."""
+        while True:
+            await self._has_called.wait()
+            self._has_called.clear()
+            held = replicas_at(self._config.host, self._topology.assignments(), self.membership)
+            doubtful = {each.replica: each for each in self._heartbeats.doubtful_assignments()}
+            self._fit_for &= doubtful.keys()
+            for replica in doubtful.keys() - self._fit_for:
+                if self._suits(doubtful[replica], held) and await self._is_fit(doubtful[replica]):
+                    self._fit_for.add(replica)
+
+    async def _is_fit(self, assignment: Assignment) -> bool:
+        """Dead peers are out of every spare's reach, so they are left out of the test."""
+        silent = {each.key for each in [assignment, *self._heartbeats.silent_assignments()]}
+        members = {key: m for key, m in self.membership.members.items() if key not in silent}
+        log, config, living = self._registry.log, self._config, Membership(members, {})
+        fault = former_fault(config.node, self.membership)
+        return await would_do_well(log, config, assignment, living, fault, self.log_trouble)
 
     async def free_assignment(self) -> Assignment | None:
         """Waits for the log's majority, so no roll is called while that is out of reach."""
@@ -139,7 +162,11 @@ class _Search:
         if answered is None:
             return None
         abandoned = self._heartbeats.abandoned_assignments(self.membership, answered)
-        if assignment := await self._suitable_assignment(abandoned) or await self._last_resort():
+        self._has_called.set()
+        neglected = self._heartbeats.neglected_assignments()
+        wanted = [each for each in abandoned if each.replica in self._fit_for or each in neglected]
+        assignment = await self._suitable_assignment(wanted) or await self._last_resort(neglected)
+        if assignment:
             logger.warning(
                 "taking over %s from %s", assignment, self.membership.members.get(assignment.key)
             )
@@ -246,9 +273,9 @@ class _Search:
                 joined.add(assignment.replica)
         return joined
 
-    async def _last_resort(self) -> Assignment | None:
+    async def _last_resort(self, neglected: list[Assignment]) -> Assignment | None:
         """A second replica on one machine is worth it only if that replica can be made whole."""
-        if not (neglected := self._heartbeats.neglected_assignments()):
+        if not neglected:
             return None
         spares = await _replicas_of_spares(self._registry.log)
         lacking = Counter(assignment.replica for assignment in neglected)

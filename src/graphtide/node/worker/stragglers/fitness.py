@@ -1,18 +1,19 @@
-"""A spare's test of itself, before it takes the assignment of a worker that is alive.
+"""A spare's test of itself, before it takes another worker's assignment.
 
-The spare may be the last straggler, or share its trouble. Then a takeover would only cost time.
+The spare may be the last straggler, or share its trouble. Then it leaves a living worker in its
+place, since a takeover would only cost time, and gives other spares the first go at a dead one's.
 """
 
 import asyncio
 import math
 import time
-from typing import NoReturn
+from typing import NoReturn, get_args
 
 from graphtide.log.nats.connection import Log
 from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import links
-from graphtide.node.worker.stragglers.diagnosis import Fault, are_most
+from graphtide.node.worker.stragglers.diagnosis import Cause, Fault, are_most
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S, gather_vitals
 from graphtide.node.worker.stragglers.usage import SPAN_S, cpu_on_offer
 from graphtide.node.worker.stragglers.watch import LOOK_EVERY_S, OUTSIDER_PROBES, some_of
@@ -40,6 +41,12 @@ class LogTrouble:
             await asyncio.sleep(LOOK_EVERY_S)
 
 
+def former_fault(node: str, membership: Membership) -> Fault | None:
+    """What this node was replaced for, if its successor's record still says so."""
+    causes = {m.replaced_for for m in membership.members.values() if m.replaced_node == node}
+    return next((Fault(cause, True) for cause in get_args(Cause) if cause in causes), None)
+
+
 async def would_do_well(
     log: Log,
     config: WorkerConfig,
@@ -48,21 +55,24 @@ async def would_do_well(
     fault: Fault | None,
     log_trouble: LogTrouble,
 ) -> bool:
-    """Whether this spare should take `assignment`, whose holder has `fault` or none."""
-    holder = membership.members[assignment.key]
+    """Whether this spare should take `assignment`, and would be free of `fault` in it.
+
+    If the holder is silent, leave it out of `membership`, and all others that are.
+    """
+    holder = membership.members.get(assignment.key)
     may_be_local = fault and fault.cause in ("starved", "hung")  # as with a quota, or one disk
-    if holder.host == config.host and not may_be_local:
+    if holder and holder.host == config.host and not may_be_local:
         return False
     needed = LEAST_CPU_SHARE
     if fault and fault.cause in ("starved", "overworked"):
         needed = min(max(needed, CPU_ADVANTAGE * fault.cpu_share), ENOUGH_CPU_SHARE)
     if await cpu_on_offer() < needed:
         return False
-    peers = some_of(assignment.replica, membership.members, but=holder.host)
+    peers = some_of(assignment.replica, membership.members, but=(holder or config).host)
     is_network = fault and fault.cause in ("delayed", "lossy")
-    if is_network and not peers and log_trouble.is_recent:
+    if is_network and not (holder and peers) and log_trouble.is_recent:
         return False  # the holder had no witness, and it may be the log's own network that is bad
-    if await _is_farther_from_log(log, peers or ([] if is_network else [holder])):
+    if await _is_farther_from_log(log, peers or ([holder] if holder and not is_network else [])):
         return False
     addresses = (each.exchange_address for each in peers)
     troubles = await links.probe(addresses, OUTSIDER_PROBES, config.token)
