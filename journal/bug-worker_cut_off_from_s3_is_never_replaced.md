@@ -1,18 +1,17 @@
-# A worker that alone cannot reach S3 never loads, and is never replaced
+# A worker that alone could not reach S3 never loaded, and was never replaced
 
-**Open.**
-
-**How it shows.** One machine loses its route to the bucket, and its worker restarts. It keeps its assignment and retries for ever, so its
-partition is unavailable while a spare that reaches the bucket stands idle. `status` says only that the partition lacks fresh rows, and the
-worker's `output.log` says `cannot load partition`. Mend the route, or stop that node, and a spare takes over.
+**How it showed.** One machine loses its route to the bucket, and its worker restarts. It kept its assignment and retried for ever, so its
+partition was unavailable while a spare that reached the bucket stood idle. `status` said only that the partition lacked fresh rows.
 
 **Found by.** A tester of the fixes for stragglers, from a lead of their author.
 
-**Cause.** After a failed download, a worker [tests only its links to its peers](bug-worker_that_cannot_load_is_never_replaced.md).
+**Cause.** After a failed download, a worker [tested only its links to its peers](bug-worker_that_cannot_load_is_never_replaced.md).
 
-**What is left to try.** Nothing was tried. A worker whose downloads keep failing could ask to be replaced, for a cause of its own. A spare
-would first have to find that snapshot in the bucket. Otherwise an outage of S3 would pass the assignment from one to the other for as long
-as it lasted.
+**Fix.** A worker whose downloads fail is named, as `cannot load`. It asks to be replaced if it cannot list the bucket and read 64 KiB. Every
+spare makes the same test before any takeover, so an outage of S3 or a corrupt snapshot replaces nobody. The holder must also fail again after the
+spare has passed, or the end of an outage would evict it. If the successor cannot load either, it does not ask for 5 minutes.
 
-**Test.** `test_a_worker_that_reaches_its_peers_and_never_its_snapshot_is_named` in `tests/node/worker/stragglers/test_watch.py` is expected
-to fail.
+**Test.** `tests/node/worker/stragglers/test_bucket.py`, and `test_a_worker_that_reaches_its_peers_and_never_its_snapshot_is_named` in
+`test_watch.py` beside it.
+
+**Cost.** Two requests to S3 for each test, and one test for each load. While a spare cannot read from S3 within 3 s, it replaces no straggler. log-5 gains the cause.

@@ -30,6 +30,7 @@ class Loading:
 
     position: int | None = None  # after which it will need the log
     failures: int = 0  # in a row
+    is_fetched: bool = False
 
     @property
     def keeps_failing(self) -> bool:
@@ -54,7 +55,7 @@ async def fetch_start(
             logger.warning("cannot load partition %d yet: %s", partition, error)
             await asyncio.sleep(_RETRY_PAUSE_S)
         else:
-            loading.failures = 0
+            loading.failures, loading.is_fetched = 0, True
             return start
 
 

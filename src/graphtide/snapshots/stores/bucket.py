@@ -24,6 +24,7 @@ from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError, check
 
 _PART_BYTES = 8 << 20
 _PARTS_IN_FLIGHT = 4
+_SAMPLE_BYTES = 64 << 10  # which takes packets of full size
 _PATIENCE = timedelta(seconds=20)  # with silence
 _LONGEST_REQUEST = timedelta(hours=1)  # a slow link is no reason to begin again
 
@@ -98,6 +99,14 @@ def open_objects(bucket: Bucket) -> S3Store:
         client_options={"allow_http": True, "timeout": _LONGEST_REQUEST, "read_timeout": _PATIENCE},
         retry_config={"max_retries": 3, "retry_timeout": _PATIENCE},
     )
+
+
+async def read_sample(bucket: Bucket, layout: int) -> None:
+    """Do what a download does, with little data. Raises `StorageError`."""
+    with talking_to_bucket():
+        objects = open_objects(bucket)
+        for part in (await objects.list_async(f"{layout}/0").collect_async())[:1]:
+            await objects.get_range_async(part["path"], start=0, length=_SAMPLE_BYTES)
 
 
 def _prefix(blob: Blob) -> str:

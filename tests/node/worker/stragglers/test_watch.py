@@ -1,7 +1,6 @@
 """Workers' watches on a real log. Each host is another address of the loopback network."""
 
 import asyncio
-import contextlib
 import socket
 import threading
 from types import SimpleNamespace
@@ -143,7 +142,6 @@ def test_a_worker_whose_thread_hangs_before_it_has_loaded_asks_to_be_replaced(cl
         is_thawed.set()
 
 
-@pytest.mark.xfail(reason="journal/bug-worker_cut_off_from_s3_is_never_replaced.md", strict=True)
 def test_a_worker_that_reaches_its_peers_and_never_its_snapshot_is_named(cluster, monkeypatch):
     monkeypatch.setattr(links, "probe", AsyncMock(return_value={"127.0.0.3": None}))
     own, failing, verdict = ownership_of(0), Loading(failures=100), Verdict(3, 0.0)
@@ -152,8 +150,11 @@ def test_a_worker_that_reaches_its_peers_and_never_its_snapshot_is_named(cluster
         async with cluster.connected() as log:
             with answering_with_vitals(log, "w1", lambda: Vitals(node="w1")):
                 watching = loading.watch_loading(log, own, failing, DataflowThread(), verdict, "")
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(watching, 3)
+                running = asyncio.create_task(watching)
+                async with asyncio.timeout(60):
+                    while not verdict.fault:  # noqa: ASYNC110
+                        await asyncio.sleep(0.05)
+                running.cancel()
 
     asyncio.run(watch_beside_a_living_peer())
-    assert verdict.fault and verdict.fault.cause != "hung"
+    assert verdict.fault == Fault("cannot load", False)

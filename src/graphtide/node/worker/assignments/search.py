@@ -199,6 +199,8 @@ class _Search:
         assignment, fault = wanted[0], requests.fault_of(members[wanted[0].key])
         log, config, trouble = self._registry.log, self._config, self.log_trouble
         is_wise = await would_do_well(log, config, assignment, self.membership, fault, trouble)
+        if is_wise and fault and fault.cause == "cannot load":  # S3 may just have come back for all
+            is_wise = requests.has_insisted(members[assignment.key])
         if is_wise and (fault or await self._are_others_fresh(assignment.replica)):
             alike = [
                 each for each in wanted if members[each.key].host == members[assignment.key].host

@@ -39,7 +39,7 @@ _WORKS_LONGER = 1.5
 _MOSTLY_IDLE = 0.33
 
 LinkTrouble = Literal["cut off", "lossy", "delayed"]
-Cause = Literal["cut off", "lossy", "delayed", "starved", "overworked", "hung"]
+Cause = Literal["cut off", "lossy", "delayed", "starved", "overworked", "hung", "cannot load"]
 
 _STATES: dict[Cause, str] = {
     "cut off": "is cut off from its peers",
@@ -48,6 +48,7 @@ _STATES: dict[Cause, str] = {
     "starved": "is starved of CPU",
     "overworked": "has more work than its peers, or a slower processor",
     "hung": "has hung",
+    "cannot load": "cannot load its snapshot",
 }
 _LINK_STATES: dict[Cause, str] = {"cut off": "is cut", "lossy": "is lossy", "delayed": "is slow"}
 

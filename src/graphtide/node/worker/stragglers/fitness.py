@@ -13,6 +13,7 @@ from graphtide.log.nats.connection import Log
 from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import links
+from graphtide.node.worker.stragglers.bucket import is_cut_off_from_bucket
 from graphtide.node.worker.stragglers.diagnosis import Cause, Fault, are_most
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S, gather_vitals
 from graphtide.node.worker.stragglers.usage import SPAN_S, cpu_on_offer
@@ -66,7 +67,7 @@ async def would_do_well(
     needed = LEAST_CPU_SHARE
     if fault and fault.cause in ("starved", "overworked"):
         needed = min(max(needed, CPU_ADVANTAGE * fault.cpu_share), ENOUGH_CPU_SHARE)
-    if await cpu_on_offer() < needed:
+    if await cpu_on_offer() < needed or await is_cut_off_from_bucket(log):
         return False
     peers = some_of(assignment.replica, membership.members, but=(holder or config).host)
     is_network = fault and fault.cause in ("delayed", "lossy")

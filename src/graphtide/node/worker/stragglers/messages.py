@@ -96,6 +96,7 @@ class ReplacementRequests:
 
     def __init__(self) -> None:
         self._heard: dict[str, tuple[Fault, float]] = {}  # by incarnation
+        self._repeats: dict[str, int] = {}  # likewise, since `has_insisted` was first called
 
     def listening(self, log: Log) -> AbstractContextManager[None]:
         return log.subscription(_REQUESTS_SUBJECT, self._note)
@@ -104,6 +105,13 @@ class ReplacementRequests:
         """Why that worker is asking to be replaced, if it is."""
         fault, at_s = self._heard.get(member.incarnation if member else "", (None, -math.inf))
         return fault if time.monotonic() - at_s <= REQUEST_LIFE_S else None
+
+    def has_insisted(self, member: Member) -> bool:
+        """Whether that worker has looked again since the first such call, and has still asked.
+
+        That takes two requests, since the first may come of a look that had begun already.
+        """
+        return self._repeats.setdefault(member.incarnation, 0) >= 2
 
     def last_cause(self, member: Member | None) -> str:
         """Why it last asked, or nothing if it never did."""
@@ -115,3 +123,8 @@ class ReplacementRequests:
         now_s = time.monotonic()
         self._heard = {key: e for key, e in self._heard.items() if now_s - e[1] < _KEPT_S}
         self._heard[incarnation] = fault, now_s
+        self._repeats = {
+            key: count + (key == incarnation)
+            for key, count in self._repeats.items()
+            if key in self._heard
+        }
