@@ -44,6 +44,9 @@ def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name
             return {each["path"] for each in objects_of(bucket).list("0").collect()}
         return {str(path) for path in folder.glob("nodes/*/snapshots/p*")}
 
+    def blobs(paths: set[str]) -> set[Path]:
+        return {Path(path).parent for path in paths}
+
     with tarfile.open(RECORDED / f"{name}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     folder, objects, bucket = tmp_path / "cluster", tmp_path / "objects", None
@@ -66,7 +69,15 @@ def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name
             expected.write(client)
             expected.check(client)
         eventually(lambda: trimmed_position(folder) >= expected.position)
-        eventually(lambda: not recorded & snapshots())
+        if bucket:  # this is a copy of the folder, and the original needs what was recorded
+            eventually(lambda: len(blobs(snapshots() - recorded)) == len(blobs(recorded)))
+            replaced = snapshots() - recorded
+            with graphtide.connect(folder) as client:
+                expected.write(client)
+            eventually(lambda: not replaced & snapshots())
+            assert recorded < snapshots()
+        else:
+            eventually(lambda: not recorded & snapshots())
 
 
 def test_init_may_be_repeated_after_a_resize_though_the_first_size_was_not_recorded() -> None:

@@ -1,5 +1,6 @@
 """A cluster on NATS servers and an S3 bucket that someone else runs."""
 
+import asyncio
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -7,9 +8,12 @@ from pathlib import Path
 import pytest
 
 import graphtide
+from graphtide.log.nats.connection import connected
 from graphtide.log.nats.setup import server_binary
+from graphtide.log.places import ask_places
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol import tls
+from graphtide.protocol.access import Access
 from graphtide.protocol.certificates import host_identity, new_admin_token
 from tests.cluster.test_commands import Expected, write_graph
 from tests.cluster.test_fleet import LOG_HOSTS, Fleet
@@ -68,6 +72,11 @@ def servers(fleet: Fleet, monkeypatch: pytest.MonkeyPatch) -> Iterator[list[subp
         server.wait()
 
 
+async def places_of(fleet: Fleet) -> frozenset[str]:
+    async with connected(Access(tuple(fleet.urls), fleet.token)) as log:
+        return await ask_places(log, 3.0)
+
+
 def test_it_serves_and_outlives_a_server_and_a_worker(
     fleet: Fleet, servers: list[subprocess.Popen], bucket: Bucket
 ) -> None:
@@ -80,6 +89,7 @@ def test_it_serves_and_outlives_a_server_and_a_worker(
     with graphtide.connect(fleet.urls, token=writer) as client:
         expected.write(client)
         eventually(lambda: fleet.status()["amiss"] is None)
+        assert len(asyncio.run(places_of(fleet))) == 1  # the sequencer's
         servers[0].kill()
         fleet.machines["127.0.78.2"].kill()
         fleet.start("127.0.78.3")

@@ -54,7 +54,7 @@ from graphtide.protocol import formats, reads, tokens, updates
 from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
-from graphtide.snapshots import catalogue, codec, copies, holds, manifest
+from graphtide.snapshots import catalogue, codec, copies, holds, manifest, ownership
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
 
@@ -153,6 +153,7 @@ def _log() -> Format:
         "member": membership.Member,
         "topology": topology.Topology,
         "manifest": manifest.Manifest,
+        "uploads": ownership.Uploads,
         "store": stores.Store,
         "skipped": skipped.Skipped,
         "applicant": rules.Applicant,
@@ -201,6 +202,7 @@ def _registry_keys() -> list[str]:
         *(search._RESERVATIONS_PREFIX, search._TAKEOVERS_PREFIX),
         *sorted(garbage._OF_REPLICAS),
         skipped.SKIPPED_KEY,
+        ownership.uploads_key(1, 2),
     ]
 
 

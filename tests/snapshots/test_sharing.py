@@ -50,19 +50,6 @@ def test_a_sweep_of_a_bucket_spares_another_cluster(bucket, ours, theirs, within
     asyncio.run(scenario())
 
 
-@pytest.mark.xfail(reason="journal/bug-twins_delete_each_others_snapshots.md", strict=True)
-@pytest.mark.parametrize("identity", ["", OURS], ids=["both are older", "a copy of a disk"])
-def test_a_sweep_of_a_bucket_spares_a_cluster_with_the_same_identity(bucket, identity):
-    async def scenario():
-        shared = Bucket(f"{bucket.url}/twins", bucket.options)
-        own, other = BucketClient(shared, identity), BucketClient(shared, identity)
-        await other.put(blob_of(identity), CONTENT, Delivery(1e9, "", 1))
-        await own.sweep(lambda _: True)
-        assert await other.is_safe(blob_of(identity), ())
-
-    asyncio.run(scenario())
-
-
 def test_a_store_keeps_the_snapshots_of_the_cluster_that_it_was_in_before(tmp_path):
     async def save_twice():
         async with asyncio.timeout(60), log.connected() as connection:

@@ -553,7 +553,7 @@ def test_a_snapshot_in_s3_counts_only_while_a_worker_sees_it_there(s3_rig, bucke
 def test_a_snapshot_in_s3_is_kept_until_its_reader_has_it(s3_rig, bucket, partition):
     async def scenario(snapshots, _):
         get_part, has_begun, may_go_on = (
-            snapshots._storage._get_part,
+            snapshots._storage._bucket._get_part,
             asyncio.Event(),
             asyncio.Event(),
         )
@@ -563,7 +563,7 @@ def test_a_snapshot_in_s3_is_kept_until_its_reader_has_it(s3_rig, bucket, partit
             await may_go_on.wait()
             await get_part(*arguments)
 
-        snapshots._storage._get_part = get_part_late
+        snapshots._storage._bucket._get_part = get_part_late
         fetching = asyncio.create_task(snapshots.load(partition))
         await has_begun.wait()
         for position in (2, 3):

@@ -80,7 +80,7 @@ def _programs(node: NodeSettings, data: Path) -> dict[str, msgspec.Struct]:
     if node.role is NodeRole.WORKER:
         programs["worker"] = _worker(node)
     else:
-        programs["sequencer"] = _sequencer(node)
+        programs["sequencer"] = _sequencer(node, data)
         programs["proxy"] = _proxy(node)
     if node.role is NodeRole.LOG:
         programs["logserver"] = _log_server(node, data)
@@ -125,12 +125,13 @@ def _proxy(node: NodeSettings) -> ProxyConfig:
     )
 
 
-def _sequencer(node: NodeSettings) -> SequencerConfig:
+def _sequencer(node: NodeSettings, data: Path) -> SequencerConfig:
     config = SequencerConfig(
         node=node.name,
         log_urls=tuple(node.access.urls),
         token=node.access.token,
         has_disk_reports=node.role is NodeRole.LOG,
+        folder=str(data),
         trim_interval_s=min(node.snapshot_interval_s or math.inf, LONGEST_TRIM_INTERVAL_S),
     )
     if is_loopback(node.host):

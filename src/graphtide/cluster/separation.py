@@ -35,7 +35,7 @@ async def separate_from_original(access: Access) -> None:
 
 
 async def _copy(storage: Storage, snapshot: Snapshot, identity: str) -> Snapshot:
-    blob = replace(snapshot.blob, cluster=identity)
+    blob = storage.marked(replace(snapshot.blob, cluster=identity))
     try:
         content = await storage.get(snapshot.blob, snapshot.stores)
         await storage.put(blob, [content], Delivery(math.inf, near="", workers=1))

@@ -23,6 +23,7 @@ from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.holds import held_blob_names, holding_blob
 from graphtide.snapshots.manifest import Manifest, Snapshot
+from graphtide.snapshots.ownership import OwnBlobs
 from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError, checksum
 from graphtide.snapshots.stores.client import StoreClient
 
@@ -156,6 +157,7 @@ class Snapshots:
         upload_id = begun.open_uploads[-1].number
         size_bytes = sum(map(len, pieces))
         blob = Blob(layout.number, partition, upload_id, size_bytes, digest, self._log.identity)
+        blob = self._storage.marked(blob)
         delivery = Delivery(bytes_per_s, self._node, layout.workers)
         stores = await self._storage.put(blob, pieces, delivery)
         self._sightings.append((blob, time.monotonic()))
@@ -178,4 +180,4 @@ def open_storage(registry: Registry, config: StorageConfig, token: str) -> Stora
         return StoreClient(StoreDirectory(registry), token)
     from graphtide.snapshots.stores.bucket import BucketClient  # most workers never need obstore
 
-    return BucketClient(config, registry.log.identity)
+    return OwnBlobs(BucketClient(config, registry.log.identity), registry)

@@ -15,6 +15,7 @@ import logging
 import math
 import random
 from collections.abc import Iterator
+from pathlib import Path
 
 import uvloop
 
@@ -44,6 +45,7 @@ from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, connect,
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import ORDER, SHARDS, Conflict
 from graphtide.log.nats.syncing import SyncCheck
+from graphtide.log.places import answering_place
 from graphtide.log.record_batches import additions_in, announced_location
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import ALARM_LIFE_S, RolledBack, hearing_alarms, raise_alarm
@@ -56,6 +58,7 @@ from graphtide.metadata.description import end_with_cluster, upgrade_format
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import read_topology, watch_topology
+from graphtide.node.linux import boot_id
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
@@ -305,7 +308,9 @@ class Sequencer:
 async def _run(config: SequencerConfig) -> None:
     log = await connect(config.log_urls, config.token)
     await upgrade_format(Registry(log))
-    async with asyncio.TaskGroup() as tasks:
+    async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+        if not config.has_disk_reports:
+            stack.enter_context(answering_place(log, boot_id(), Path(config.folder)))
         tasks.create_task(end_with_cluster(log))
         sequencer = Sequencer(log, config, await load_state(log))
         if not config.has_disk_reports:

@@ -12,7 +12,9 @@ from typing import Annotated, NamedTuple, Protocol, Self
 import msgspec
 import xxhash
 
-_NAME = re.compile(r"p(\d+)-l(\d+)-t(\d+)-b(\d+)-([0-9a-f]{16})(?:-c([0-9a-f]{16}))?")
+_HEX = "([0-9a-f]{16})"
+_NAME = re.compile(rf"p(\d+)-l(\d+)-t(\d+)-b(\d+)-{_HEX}(?:-m{_HEX})?(?:-c{_HEX})?")
+_HexOrEmpty = Annotated[str, msgspec.Meta(pattern=rf"^{_HEX}?\Z")]
 Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 
@@ -29,13 +31,15 @@ class Blob(msgspec.Struct, frozen=True):
     upload_id: Natural = msgspec.field(name="ticket")
     size_bytes: Natural
     checksum: Natural
-    cluster: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""  # its identity
+    cluster: _HexOrEmpty = ""  # its identity
+    mark: _HexOrEmpty = ""  # in a bucket: see `graphtide.snapshots.ownership`
 
     @property
     def name(self) -> str:
         manifest = f"p{self.partition}-l{self.layout}"
+        mark = f"-m{self.mark}" if self.mark else ""
         owner = f"-c{self.cluster}" if self.cluster else ""
-        return f"{manifest}-t{self.upload_id}-b{self.size_bytes}-{self.checksum:016x}{owner}"
+        return f"{manifest}-t{self.upload_id}-b{self.size_bytes}-{self.checksum:016x}{mark}{owner}"
 
     @classmethod
     def parse(cls, name: str) -> Self | None:
@@ -44,7 +48,8 @@ class Blob(msgspec.Struct, frozen=True):
         if match is None:
             return None
         partition, layout, upload_id, size_bytes = map(int, match.groups()[:4])
-        return cls(layout, partition, upload_id, size_bytes, int(match[5], 16), match[6] or "")
+        digest, mark, cluster = match.groups("")[4:]
+        return cls(layout, partition, upload_id, size_bytes, int(digest, 16), cluster, mark)
 
 
 class Delivery(NamedTuple):
@@ -57,6 +62,9 @@ class Delivery(NamedTuple):
 
 class Storage(Protocol):
     """Safe keeping for blobs. The work is done in threads, and mostly without the GIL."""
+
+    def marked(self, blob: Blob) -> Blob:
+        """The blob as a new upload is to be named, so that no other cluster's has that name."""
 
     async def put(
         self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery

@@ -8,6 +8,7 @@ Other clusters may keep objects under the same prefix, or under one within it. T
 """
 
 import asyncio
+import secrets
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
@@ -16,6 +17,7 @@ from pathlib import PurePosixPath
 from typing import Any, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
@@ -37,6 +39,9 @@ class BucketClient:
     def __init__(self, bucket: Bucket, cluster: str) -> None:
         self._objects = open_objects(bucket)
         self._cluster = cluster
+
+    def marked(self, blob: Blob) -> Blob:
+        return replace(blob, mark=secrets.token_hex(8))
 
     async def put(
         self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery

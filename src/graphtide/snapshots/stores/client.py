@@ -46,6 +46,10 @@ class StoreClient:
         self._directory = directory
         self._token = token
 
+    def marked(self, blob: Blob) -> Blob:
+        """A store serves one cluster at a time."""
+        return blob
+
     async def put(
         self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery
     ) -> tuple[str, ...]:

@@ -1,0 +1,34 @@
+"""Where the log is running, which tells it from a copy of its disks.
+
+A *place* is one folder under one boot of one kernel, so a copy never runs in a place of the
+original's. A reboot gives a node another place too: the same place proves something, and another
+proves nothing. Where someone else runs the servers, the sequencers' nodes stand in for theirs.
+"""
+
+from contextlib import AbstractContextManager
+from pathlib import Path
+
+from graphtide.log.nats.connection import Log
+from graphtide.log.nats.streams import COPIES
+from graphtide.log.rpc import answering, canvass
+
+_SUBJECT = "log.place"
+_REPEAT_AFTER_S = 0.35
+
+
+def answering_place(log: Log, boot_id: str, folder: Path) -> AbstractContextManager[None]:
+    """Answer for a node, for as long as the block runs."""
+    status = folder.stat()
+    return answering(log, _SUBJECT, f"{boot_id}/{status.st_dev}/{status.st_ino}".encode)
+
+
+async def ask_places(log: Log, timeout_s: float) -> frozenset[str]:
+    """Those of the nodes that answer in time."""
+    places = set[str]()
+
+    def take(answer: bytes) -> bool:
+        places.add(answer.decode())
+        return len(places) == COPIES
+
+    await canvass(log, [_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
+    return frozenset(places)

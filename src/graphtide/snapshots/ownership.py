@@ -1,0 +1,143 @@
+"""Which blobs in a bucket are this cluster's to delete.
+
+Its identity does not say: clusters of older releases all have the same, and so has an image of its
+disks. So each upload has a random mark in its name, the name is recorded in the registry before
+the first byte is sent, and only recorded names are ever deleted.
+
+An image of the disks has the record too. So that also says where the log was running, and is
+believed only if one of its nodes still runs there. Otherwise its blobs may be all that the original
+has. They are left for good, and do not count as safe, so workers at once save others.
+"""
+
+import math
+import time
+from collections.abc import Callable, Collection, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from graphtide.log.places import ask_places
+from graphtide.log.registry import Entry, Registry, change_record
+from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError
+
+_PREFIX = "uploads."
+_LATEST_KEPT = 4  # even once deleted: a worker that was overtaken may still be sending parts
+_ASKING_S, _ASKING_AGAIN_S = 1.0, 5.0
+_PLACES_LIFE_S = 30.0
+
+
+class Uploads(msgspec.Struct, frozen=True):
+    """A partition's blobs that may be in the bucket, oldest first."""
+
+    places: frozenset[str] = frozenset()  # of the log, when the last was begun
+    blobs: tuple[Blob, ...] = ()
+
+
+class OwnBlobs:
+    """A `Storage` in a bucket that others may use too. It waits as long as the registry does."""
+
+    def __init__(self, bucket: Storage, registry: Registry) -> None:
+        self._bucket = bucket
+        self._registry = registry
+        self._places = frozenset[str]()  # as last heard
+        self._asked_s = -math.inf
+        self._all_places = set[str]()  # a process stays with one log, through any reboots of that
+        self._missed = frozenset[str]()  # that were last waited for
+        self._last_own: Blob | None = None
+
+    def marked(self, blob: Blob) -> Blob:
+        return self._bucket.marked(blob)
+
+    async def put(
+        self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery
+    ) -> tuple[str, ...]:
+        await self._record(blob)
+        stores = await self._bucket.put(blob, pieces, delivery)
+        await self._record(blob)  # after a long pause, it has been swept and forgotten
+        return stores
+
+    async def get(self, blob: Blob, stores: Sequence[str]) -> memoryview:
+        return await self._bucket.get(blob, stores)
+
+    async def is_safe(self, blob: Blob, stores: Sequence[str]) -> bool:
+        if blob != self._last_own:
+            if blob not in await self._own_blobs(await self._read(blob.layout, blob.partition)):
+                return False
+            self._last_own = blob
+        return await self._bucket.is_safe(blob, stores)
+
+    async def sweep(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
+        if under:
+            await self._sweep_partition(is_garbage, *under)
+        else:
+            await self._sweep_layouts(is_garbage)
+
+    async def _sweep_partition(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
+        own = await self._own_blobs(await self._read(*under))
+        garbage = set(filter(is_garbage, own))
+        await self._bucket.sweep(garbage.__contains__, *under)
+        if forgotten := garbage.difference(own[-_LATEST_KEPT:]):
+            await self._change(
+                lambda old: replace(old, blobs=_without(old.blobs, forgotten)), *under
+            )
+
+    async def _sweep_layouts(self, is_garbage: Callable[[Blob], bool]) -> None:
+        entries = await self._registry.entries(_PREFIX)
+        records = [_as_uploads(entry) for entry in entries.values()]
+        garbage = {b for each in records for b in await self._own_blobs(each) if is_garbage(b)}
+        await self._bucket.sweep(garbage.__contains__)
+        blobs = [blob for each in records for blob in each.blobs]
+        in_use = {blob.layout for blob in blobs if not is_garbage(blob)}
+        if done := {blob.layout for blob in blobs} - in_use:
+            revision = max(entry.revision for entry in entries.values())
+            await self._registry.delete([f"{_PREFIX}{layout}." for layout in done], revision)
+
+    async def _record(self, blob: Blob) -> None:
+        def with_blob(old: Uploads) -> Uploads:
+            own = old.blobs if self._was_made_here(old) else ()
+            return Uploads(self._places, (*_without(own, [blob]), blob))
+
+        await self._find_places(await self._read(blob.layout, blob.partition))
+        await self._change(with_blob, blob.layout, blob.partition)
+
+    async def _own_blobs(self, uploads: Uploads) -> tuple[Blob, ...]:
+        if uploads.blobs:
+            await self._find_places(uploads)
+        return uploads.blobs if self._was_made_here(uploads) else ()
+
+    async def _find_places(self, uploads: Uploads) -> None:
+        """A node that is only slow to answer must not make the cluster give up its blobs."""
+        if time.monotonic() - self._asked_s > _PLACES_LIFE_S:
+            await self._ask(_ASKING_S)
+        if uploads.places and uploads.places != self._missed and not self._was_made_here(uploads):
+            await self._ask(_ASKING_AGAIN_S)
+            if not self._all_places:
+                raise StorageError("no node says where the log runs, and so whose the blobs are")
+            self._missed = uploads.places
+
+    async def _ask(self, timeout_s: float) -> None:
+        self._places = await ask_places(self._registry.log, timeout_s) or self._places
+        self._all_places |= self._places
+        self._asked_s = time.monotonic()
+
+    def _was_made_here(self, uploads: Uploads) -> bool:
+        """Both are empty while a graph is loaded beside servers that have no sequencer yet."""
+        return bool(uploads.places & self._all_places) or uploads.places == self._all_places
+
+    async def _read(self, *under: int) -> Uploads:
+        return _as_uploads(await self._registry.get(uploads_key(*under)))
+
+    async def _change(self, change: Callable[[Uploads], Uploads], *under: int) -> None:
+        await change_record(self._registry, uploads_key(*under), _as_uploads, change)
+
+
+def uploads_key(layout: int, partition: int) -> str:
+    return f"{_PREFIX}{layout}.{partition}"
+
+
+def _as_uploads(entry: Entry | None) -> Uploads:
+    return msgspec.json.decode(entry.value, type=Uploads) if entry else Uploads()
+
+
+def _without(blobs: Sequence[Blob], others: Collection[Blob]) -> tuple[Blob, ...]:
+    return tuple(blob for blob in blobs if blob not in others)
