@@ -13,9 +13,9 @@ from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.model import aggregation
 from graphtide.model.files import load_model, read_program, save_program, stand_in
 from graphtide.model.lanes import LANES
-from graphtide.model.program import Constant, Linear, Relation, Select
+from graphtide.model.program import Attend, Constant, Linear, Program, Relation, Select, Source
 from graphtide.model.update import Code, Instruction, Routine, empty_group
-from graphtide.protocol.schema import TYPE_SHIFT, EdgeType
+from graphtide.protocol.schema import TYPE_SHIFT, EdgeType, VertexType
 from graphtide.protocol.updates import Batch, Op, check
 from graphtide.pyg import reference
 from tests import programs
@@ -341,3 +341,15 @@ def test_hundreds_of_relations_are_not_compared_pair_by_pair(monkeypatch):
     model = load_model(save_program(s.plain(s.linear(s.concatenate(*means), 4))))
     assert model.layers[0].aggregation.relations == 200
     assert len(calls) < 2000
+
+
+def test_a_self_loop_may_have_more_attributes_than_attention_uses():
+    s, width = Sketch(), LANES + 1
+    x = s.linear(s.features(), 4)
+    plain = Source(Relation((0,), "forward"), x, x)
+    weighted = Source(Relation((1,), "forward"), x, x, s.matrix(4, 1))
+    attend = Attend(x, (plain, weighted), 2, "dot", self_loop=True, loop_attributes=np.ones(width))
+    types = (VertexType("user", s.widths[0], 4),)
+    kinds = (EdgeType("user", "knows", "user", width), EdgeType("user", "pays", "user", 1))
+    program = Program((*s.operations, attend), (x + 1,), vertex_types=types, edge_types=kinds)
+    assert load_model(save_program(program)).output_width == 4

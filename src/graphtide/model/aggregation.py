@@ -292,7 +292,8 @@ class AggregationPlan:
             if source.has_loop:
                 loop_sources[source.receiver, source.relation] = number
             if (given := source.loop_attributes) is not None and attributes:
-                loop_attributes[number, : len(given)] = given
+                used = given[:attributes]
+                loop_attributes[number, : len(used)] = used
             elif source.has_loop:
                 loop_attributes[number] = np.nan
         return Functions(
