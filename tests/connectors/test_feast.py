@@ -147,6 +147,32 @@ def test_a_process_that_is_forked_while_connecting_connects_by_itself(tmp_path: 
         assert subprocess.check_output(command, cwd=folder) == b"[]\n"
 
 
+# One store reads a vertex. Another, which reads none, must then be unwilling to go back.
+TWO_STORES = """
+import sys, types, graphtide
+from feast.protos.feast.types.EntityKey_pb2 import EntityKey
+from graphtide.connectors.feast_store import GraphtideOnlineStore
+settings = types.SimpleNamespace(target=sys.argv[1], token_file=None, timeout_s=60)
+config, view = types.SimpleNamespace(online_store=settings), types.SimpleNamespace(tags={})
+first, second = GraphtideOnlineStore(), GraphtideOnlineStore()
+second.online_read(config, view, [], ["position"])
+key = EntityKey(entity_values=[{"int64_val": 7}])
+while not first.online_read(config, view, [key], ["position"])[0][1]["position"].int64_val:
+    pass
+second.online_read(config, view, [], ["position"])
+print(*(each._connected(settings).seen() for each in (first, second)))
+"""
+
+
+def test_no_store_goes_below_what_another_in_its_process_has_read(tmp_path: Path) -> None:
+    folder = tmp_path / "shop"
+    with local.running(folder, local.Options(cores=1, compact=True)):
+        with graphtide.connect(folder) as client:
+            client.add_edges([7], [8])
+        first, second = subprocess.check_output([PYTHON, "-c", TWO_STORES, folder]).split()
+    assert first == second
+
+
 # Exit handlers run last to first, so this waits for the threads once the client has been stopped.
 WAITING_AT_EXIT = """
 import atexit, threading

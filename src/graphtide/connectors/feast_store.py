@@ -7,8 +7,9 @@ In a graph with types, the vertex's type is the view's tag `TYPE_TAG`, or else t
 import asyncio
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal, NoReturn, cast
@@ -39,6 +40,8 @@ _LEAST_S = 0.001  # a timeout must be positive
 
 Row = tuple[datetime, dict[str, Value]]
 
+_seen_in: dict[str, set[str]] = {}  # what this process's stores have read, by cluster
+
 
 class GraphtideOnlineStoreConfig(FeastConfigBaseModel):  # type: ignore[misc]
     """The `online_store` section of feature_store.yaml."""
@@ -50,7 +53,7 @@ class GraphtideOnlineStoreConfig(FeastConfigBaseModel):  # type: ignore[misc]
 
 
 class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
-    """It has one client, so its rows never go back in time."""
+    """Its rows never go back in time, nor behind those of another store in the same process."""
 
     def __init__(self) -> None:
         self._connection: Future[Client] | None = None
@@ -71,7 +74,8 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         asked_at, deadline_s = datetime.now(UTC), time.monotonic() + settings.timeout_s
         client = self._connected(settings)
         left_s = max(deadline_s - time.monotonic(), _LEAST_S)
-        rows = client.read(ids, type=_vertex_type(table, client), timeout=left_s)
+        with _sharing_positions(client, settings.target):
+            rows = client.read(ids, type=_vertex_type(table, client), timeout=left_s)
         columns = [FEATURES[name](rows) for name in names]
         return [
             (asked_at, dict(zip(names, row, strict=True))) for row in zip(*columns, strict=True)
@@ -113,6 +117,18 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         if connection.done():
             return connection.exception() is not None
         return self._connecting_process != this_process()
+
+
+@contextmanager
+def _sharing_positions(client: Client, target: str) -> Iterator[None]:
+    """There is no lock for a fork to inherit: a token is dropped only once a newer one is there."""
+    _, _, cluster = client.seen().partition(".")  # which the oldest clusters do not name
+    tokens = _seen_in.setdefault(cluster or target, set())
+    for seen in (adopted := tokens.copy()):
+        client.adopt(seen)
+    yield
+    tokens.add(newest := client.seen())
+    tokens -= adopted - {newest}
 
 
 def _connect(settings: GraphtideOnlineStoreConfig, connection: Future[Client]) -> None:
