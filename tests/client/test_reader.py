@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import numpy as np
 import pytest
@@ -101,6 +102,21 @@ async def test_a_cancelled_read_does_not_disturb_its_bundle(relays):
         reads[0].cancel()
         cluster[0, 0].publish(1)
         assert (await reads[1]).positions == [1]
+
+
+@on_both_routes
+@on_loop
+async def test_nothing_is_kept_of_reads_that_were_cancelled_as_they_waited(relays):
+    async with fake_cluster(1, relays=relays) as cluster:
+        reader = cluster.readers[0]
+        cluster[0, 0].flowing.clear()
+        reads = [reader.read(np.array([1]), 1, time.monotonic() + 3600) for _ in range(2)]
+        await until(lambda: reader._bundles)
+        for read in reads:
+            assert reader._bundles
+            read.cancel()
+            await asyncio.sleep(0)
+        assert not reader._bundles
 
 
 @on_loop

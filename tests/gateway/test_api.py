@@ -282,6 +282,17 @@ def test_reads_that_wait_hold_up_no_other_request(curl: Curl, is_chunked: bool) 
     eventually(lambda: waiting() == 0)  # since their callers have hung up
 
 
+def test_a_look_at_one_vertex_ends_when_its_caller_hangs_up(curl: Curl) -> None:
+    def waiting() -> float:
+        return series(curl.get("/metrics").body)["gateway_reads",]
+
+    with closing(HTTPConnection(urlsplit(curl.url).netloc)) as caller:
+        headers = {"Authorization": f"Bearer {curl.tokens[Role.READ]}"}
+        caller.request("GET", f"/v1/vertices/1?at_least={2**62}&timeout=300", headers=headers)
+        eventually(lambda: waiting() == 1)
+    eventually(lambda: waiting() == 0)
+
+
 def withdraw(rig: Rig, writer: str) -> Verdict:
     """What a gateway does before it answers 429. `WITHDRAWN` if sequence 1 has not been applied."""
 

@@ -77,7 +77,8 @@ class DataEndpoints:
             ids = id_column([msgspec.convert(request.path_params["id"], Decimal)])
         except msgspec.ValidationError as error:
             raise InvalidInput("an id is a whole number from 0 to 2^63 - 1") from error
-        found, _ = await self._read(ids, None, query, Deadline.of(request, query.timeout))
+        deadline = Deadline.of(request, query.timeout)
+        found, _ = await requests.while_connected(request, self._read(ids, None, query, deadline))
         position, stale = str(found.positions[0]), bool(found.stale[0])
         embedding = found.embeddings[0].tolist()
         return json_response(Vertex(str(ids[0]), position, stale, embedding, found.model))

@@ -111,8 +111,8 @@ def json(body: bytes, kind: type[T], max_values: int) -> T:
 
 
 async def while_connected(request: Request, call: Coroutine[None, None, T]) -> T:
-    """Cancel the call if the caller hangs up. The request's body must have been read."""
-    calling, hanging_up = asyncio.create_task(call), asyncio.ensure_future(request.receive())
+    """Cancel the call if the caller hangs up. Whatever is left of the request's body is dropped."""
+    calling, hanging_up = asyncio.create_task(call), asyncio.create_task(_hang_up_of(request))
     try:
         await asyncio.wait([calling, hanging_up], return_when=asyncio.FIRST_COMPLETED)
     finally:
@@ -121,6 +121,11 @@ async def while_connected(request: Request, call: Coroutine[None, None, T]) -> T
     if was_running:
         raise HTTPException(499, "the caller has hung up")  # which nobody is left to be told
     return calling.result()
+
+
+async def _hang_up_of(request: Request) -> None:
+    while (await request.receive())["type"] != "http.disconnect":
+        pass
 
 
 class Bodies:

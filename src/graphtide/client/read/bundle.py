@@ -7,6 +7,7 @@ its own rows have come, so a partition that is held up does not delay those that
 import asyncio
 import time
 from collections.abc import Callable
+from functools import partial
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -55,12 +56,20 @@ class Bundle:
         self._starts = [0, *accumulate(len(read.ids) for read in reads[:-1])]  # in `wanted`
         self._reads = dict(enumerate(reads))  # those that have not ended
         self._timer = self._next_expiry()
+        for index, read in self._reads.items():
+            read.result.add_done_callback(partial(self._forget, index))
 
     def fail(self, error: Callable[[], Exception]) -> None:
         """End every read that remains with such an error."""
         for read in self._reads.values():
             fail(read, error())
+        self._reads.clear()
         self._end()
+
+    def _forget(self, index: int, _: object) -> None:
+        """Or a read that was cancelled as it waited would take room until its deadline."""
+        if self._reads.pop(index, None) and not self._reads:
+            self._end()
 
     def _progress(self) -> None:
         self._end_answered_reads()
