@@ -5,6 +5,11 @@ server refuses a greeting that names an assignment which is not its own.
 """
 
 import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+import msgspec
 
 from graphtide.client.read.direct import Addresses
 from graphtide.client.read.lookup import ReplicaSet
@@ -18,6 +23,10 @@ from graphtide.protocol.partition import Partitioner
 
 CLIENTS_PER_RELAY = 8  # as advised. Nothing else tells how many clients there are.
 MOST_WATCHERS = 800  # so that a lost announcement delays a handover by less than its 5 s
+
+_RETRY_PAUSE_S = 0.5
+
+logger = logging.getLogger(__name__)
 
 
 class Directory:
@@ -33,8 +42,8 @@ class Directory:
         self._partitioner = partitioner
         self._unheard = {"topology", "members", "relays"}
         self._changed = asyncio.Event()
-        watches = (self._watch_topology(), self._watch_members(), self._watch_relays())
-        self._watches = [asyncio.create_task(watch) for watch in watches]
+        watches = (self._watch_topology, self._watch_members, self._watch_relays)
+        self._watches = [asyncio.create_task(_keep_running(watch)) for watch in watches]
         for watch in self._watches:
             watch.add_done_callback(self._note_end)
 
@@ -73,9 +82,14 @@ class Directory:
             self._registry.watchers = min(CLIENTS_PER_RELAY * len(relays), MOST_WATCHERS)
             self._heard("relays")
             if self.relays:  # afterwards, so that a slow name server holds up no read
-                host = await asyncio.to_thread(own_host, self.relays)
-                self.placement = self.placement._replace(own_host=host)
-                self._heard("relays")
+                await self._find_own_host()
+
+    async def _find_own_host(self) -> None:
+        """It only saves a hop. Python refuses the thread once the main one has returned."""
+        with suppress(RuntimeError):
+            host = await asyncio.to_thread(own_host, self.relays)
+            self.placement = self.placement._replace(own_host=host)
+            self._heard("relays")
 
     def _note_end(self, watch: asyncio.Task[None]) -> None:
         if not watch.cancelled():
@@ -86,6 +100,16 @@ class Directory:
         self._unheard.discard(topic)
         if not self._unheard:
             self._changed.set()
+
+
+async def _keep_running(watch: Callable[[], Awaitable[None]]) -> None:
+    """A watch keeps the records that it has read, so only a new one is rid of a garbled record."""
+    while True:
+        try:
+            await watch()
+        except (msgspec.DecodeError, ValueError) as error:
+            logger.warning("reading the registry again, since a record is garbled: %s", error)
+        await asyncio.sleep(_RETRY_PAUSE_S)
 
 
 def _replica_set(replicas: list[Replica], partitioner: Partitioner) -> ReplicaSet:
