@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -141,3 +142,24 @@ def test_a_connection_may_be_idle_for_as_long_as_a_comparison_takes(shop: Shop) 
     shop.run("ALTER DATABASE SLOT SET idle_session_timeout = '10min'")
     with connect(read_url(shop.server.url), replication="database") as replication:
         assert replication.execute("SHOW idle_session_timeout").fetchall() == [("0",)]
+
+
+def test_a_connection_that_is_idle_during_the_copy_is_kept(shop: Shop) -> None:
+    """The limit comes once the connector has connected, and spares those who connect later."""
+    shop.run(views(1, 200))
+    try:
+        with shop.server.connect() as blocker, blocker.transaction():
+            blocker.execute("SELECT txid_current()")  # a new slot waits for this
+            connector = shop.start("--rate", 100)
+            eventually(shop.has_slot)
+            shop.run("ALTER DATABASE SLOT SET idle_session_timeout = 0")
+            shop.run("ALTER SYSTEM SET idle_session_timeout = '1s'")
+            shop.run("SELECT pg_reload_conf()")
+        paused_in_the_copy(shop, connector)
+        time.sleep(1.5)
+    finally:
+        shop.run("ALTER SYSTEM RESET idle_session_timeout")
+        shop.run("SELECT pg_reload_conf()")
+    connector.process.send_signal(signal.SIGCONT)
+    shop.assert_in_step(connector)
+    assert "connecting to PostgreSQL again" not in connector.output()
