@@ -163,3 +163,12 @@ def test_a_connection_that_is_idle_during_the_copy_is_kept(shop: Shop) -> None:
     connector.process.send_signal(signal.SIGCONT)
     shop.assert_in_step(connector)
     assert "connecting to PostgreSQL again" not in connector.output()
+
+
+def test_a_statement_that_is_cancelled_does_not_stop_it(shop: Shop) -> None:
+    connector = shop.follow()
+    shop.run("""SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+        WHERE datname = 'SLOT' AND backend_type = 'walsender'""")
+    eventually(lambda: connector.check_running() or "PostgreSQL again" in connector.output())
+    shop.run(views(1))
+    shop.assert_in_step(connector)

@@ -12,8 +12,8 @@ from graphtide.protocol.errors import InvalidInput
 Database = psycopg.Connection[tuple[Any, ...]]
 
 _DEFAULTS = {"application_name": "graphtide", "connect_timeout": 10, "tcp_user_timeout": 60_000}
-# connection, shutdown, too many clients, slot in use, lock timeout, deadlock, idle in a transaction
-_PASSING = ("08", "57P", "53300", "55006", "55P03", "40P01", "25P03")
+# connection, shutdown or cancel, too many clients, slot in use, lock timeout, deadlock, idleness
+_PASSING = ("08", "57", "53300", "55006", "55P03", "40P01", "25P03")
 # The connection for replication is idle throughout a comparison. The setting came with version 14.
 _NEVER_IDLE = """
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'idle_session_timeout'
