@@ -44,7 +44,7 @@ from graphtide.log.nats.connection import Log, NoAnswer, connect, connected
 from graphtide.log.nats.setup import create_streams, stream_health
 from graphtide.log.nats.streams import COPIES, ORDER
 from graphtide.log.registry import Registry
-from graphtide.log.sequencer_client import newest_position, probe, sequencer_status
+from graphtide.log.sequencer_client import dated_probe, newest_position, probe, sequencer_status
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import Layout, TopologyConflict, current_topology
 from graphtide.node.worker.freshness import BUSY_PROBE_INTERVAL_S, boot_time_s
@@ -118,7 +118,7 @@ async def prove(log: Log, index: int, workers: int, port: int, ages_s: list[floa
     await tree_node.listen(*address(index))
     upwards = None if parent is None else address(parent)
     await tree_node.run(
-        Duties(functools.partial(probe, log), lambda: upwards, lambda: None, record)
+        Duties(functools.partial(dated_probe, log), lambda: upwards, lambda: None, record)
     )
 
 

@@ -54,7 +54,13 @@ async def probe(log: Log, progress: Progress | None = None) -> int:
 
     A worker that is serving passes its progress, by which writers are held back.
     """
-    return (await ask(log, Probe(progress), 2 * PATIENCE_S)).outcomes[0].position
+    return (await dated_probe(log, progress))[0]
+
+
+async def dated_probe(log: Log, progress: Progress | None) -> tuple[int, int]:
+    """`probe`, and what the log's clock showed at that moment."""
+    answer = await ask(log, Probe(progress), 2 * PATIENCE_S)
+    return answer.outcomes[0].position, answer.clock_ms
 
 
 async def newest_position(log: Log) -> int:

@@ -26,6 +26,18 @@ def test_a_read_index_ages_from_when_it_was_asked_for_and_ends_early() -> None:
     assert freshness.is_stale(10, now_s=100.0 + PROMISE_S - 0.005)
 
 
+def test_expired_read_indexes_make_no_row_fresh_even_if_they_are_reached_later() -> None:
+    freshness = Freshness()
+    freshness.record(asked_s=100.0, position=10)
+    freshness.record(asked_s=100.1, position=20)
+    assert not freshness.is_stale(10, now_s=100.2)
+    freshness.expire()
+    assert freshness.fresh_until_s[0] < 100.2
+    freshness.record(asked_s=100.2, position=30)
+    assert freshness.is_stale(20, now_s=100.2) and freshness.has_caught_up(20)
+    assert not freshness.is_stale(30, now_s=100.3)
+
+
 def test_a_worker_far_behind_still_catches_up() -> None:
     freshness = Freshness()
     last = 3 * MAX_PENDING_READ_INDEXES

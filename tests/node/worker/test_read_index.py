@@ -24,6 +24,8 @@ class Tree:
         self.read_indexes = {index: [] for index in parents}  # of (asked, position)
         self.probes = Counter()
         self.reports = []
+        self.lost_ms = 0  # by the workers' clock, against the log's
+        self.expiries = Counter()
 
     async def start(self, index):
         tree_node = ReadIndexNode("token")
@@ -34,7 +36,7 @@ class Tree:
             self.probes[index] += 1
             self.reports.append(progress)
             await asyncio.sleep(0.03)  # so that questions arrive while this one is out
-            return position
+            return position, position // 1000 + self.lost_ms
 
         def record(asked_s, position):
             self.read_indexes[index].append((asked_s * 1e6, position))
@@ -46,6 +48,7 @@ class Tree:
             lambda: None if parent is None else (HOST, self.ports[parent]),
             lambda: Progress(0, index, 100 - index),
             record,
+            lambda: self.expiries.update([index]),
         )
         self.running[index] = asyncio.create_task(tree_node.run(duties))
 
@@ -88,6 +91,20 @@ def test_read_indexes_come_down_never_older_than_their_questions_and_progress_go
             lambda: {Progress(0, 0, 98, workers=2), Progress(0, 3, 97)} <= set(tree.reports)
         )
         tree.check()
+        assert not tree.expiries
+
+    asyncio.run(scenario())
+
+
+def test_every_worker_whose_clock_has_stood_still_gives_up_its_read_indexes():
+    async def scenario():
+        tree = Tree({0: None, 1: 0, 2: 1})
+        for index in tree.parents:
+            await tree.start(index)
+        await until(lambda: all(tree.read_indexes.values()))
+        tree.lost_ms = 600_000
+        await until(lambda: len(tree.expiries) == 3)
+        assert tree.expiries == {0: 1, 1: 1, 2: 1}
 
     asyncio.run(scenario())
 

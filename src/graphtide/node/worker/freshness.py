@@ -71,6 +71,12 @@ class Freshness:
             self._pending.pop()  # forgetting a read index can only make rows seem older
         self._pending.append(_ReadIndex(asked_s, position))
 
+    def expire(self) -> None:
+        """The read indexes so far may be of any age, so rows are stale until a later one."""
+        self._complete_as_of_s -= PROMISE_S
+        self._pending = deque(_ReadIndex(at_s - PROMISE_S, at) for at_s, at in self._pending)
+        self.withhold(self._is_withheld)
+
     def lag_s(self, position: int, now_s: float) -> float:
         """How long ago a view at `position` provably lacked nothing; infinite if never."""
         while self._pending and self._pending[0].position <= position:

@@ -26,7 +26,7 @@ from graphtide.log.nats.connection import Log, connect
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.rpc import answering
-from graphtide.log.sequencer_client import probe
+from graphtide.log.sequencer_client import dated_probe
 from graphtide.metadata.description import Description, join_cluster, read_description
 from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.skipped import record_skipped
@@ -195,10 +195,11 @@ class WorkerProcess:
         gauge = MemoryGauge(config.memory_limit_bytes)
         tasks.create_task(keep_measuring(capacity, gauge, driver, self._view))
         duties = Duties(
-            probe=partial(probe, self._log),
+            probe=partial(dated_probe, self._log),
             parent=partial(ownership.read_index_address, parent_of(assignment.partition, workers)),
             progress=lambda: epochs.progress(assignment.replica, self._view.lag_s(), capacity.room),
             record=self._view.record_read_index,
+            expire=self._view.expire_read_indexes,
         )
         await tree_node.run(duties)
 

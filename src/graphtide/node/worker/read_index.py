@@ -6,6 +6,10 @@ that was committed after the worker asked, and nobody's clock matters but that w
 
 An answer says when to ask again, which is just before the parent will. A worker whose parent is
 silent asks the sequencer itself. Progress goes up with the questions, summed over each subtree.
+
+The log's clock comes down with the answers. It never runs faster than a worker's, unless that has
+stood still, as a hypervisor's pause can make it. The worker's read indexes are then older than it
+thinks.
 """
 
 import asyncio
@@ -17,6 +21,7 @@ from typing import Any, NamedTuple, NoReturn
 
 import msgspec
 
+from graphtide.log.clock import LogClock
 from graphtide.log.messages import Progress, least_room
 from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.sequencer.admission import REPORT_LIFE_S
@@ -30,6 +35,7 @@ LEAD_S = 0.02  # by which a child asks before its parent
 PARENT_PATIENCE_S = 0.3
 
 _LEVELS = 2  # that have time to ask between a root's answer and its next question
+_ROUNDING_MS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +55,7 @@ class _ReadIndex(msgspec.Struct, frozen=True, array_like=True, tag=1):
     nonce: int
     position: int
     ask_again_s: float
+    clock_ms: int = 0  # the log's
 
 
 class _Child(NamedTuple):
@@ -59,10 +66,11 @@ class _Child(NamedTuple):
 class Duties(NamedTuple):
     """How a `ReadIndexNode` reaches the rest of its worker."""
 
-    probe: Callable[[Progress | None], Awaitable[int]]  # the sequencer; raises `NoAnswer`
+    probe: Callable[[Progress | None], Awaitable[tuple[int, int]]]  # as `dated_probe`
     parent: Callable[[], Address | None]
     progress: Callable[[], Progress | None]
     record: Callable[[float, int], float]  # a read index, as asked at a time; returns the interval
+    expire: Callable[[], None] = lambda: None  # all read indexes that have been recorded
 
 
 class ReadIndexNode:
@@ -76,6 +84,7 @@ class ReadIndexNode:
         self._awaited: dict[int, asyncio.Future[_ReadIndex]] = {}  # by nonce
         self._resolved: dict[Address, Any] = {}
         self._parent_answered_s = 0.0
+        self._log_clock = LogClock()
 
     async def listen(self, host: str, port: int) -> int:
         """Bind a UDP port, and return its number."""
@@ -91,8 +100,10 @@ class ReadIndexNode:
                 except NoAnswer as error:
                     logger.debug("a probe went unanswered: %s", error)
                     continue
+                clock_ms = self._log_clock.heard_ms
                 for child, question in questions.items():
-                    self._socket.send(_ReadIndex(question.nonce, position, pause_s - LEAD_S), child)
+                    answer = _ReadIndex(question.nonce, position, pause_s - LEAD_S, clock_ms)
+                    self._socket.send(answer, child)
                 await asyncio.sleep(max(0.0, pause_s))
 
     async def _prove(self, duties: Duties, questions: list[_Question]) -> tuple[int, float]:
@@ -101,16 +112,24 @@ class ReadIndexNode:
         if parent := duties.parent():
             if read_index := await self._ask(parent, progress):
                 self._parent_answered_s = asked_s
+                self._compare_clocks(duties, read_index.clock_ms, asked_s)
                 duties.record(asked_s, read_index.position)
                 return read_index.position, read_index.ask_again_s
             if asked_s - self._parent_answered_s < REPORT_LIFE_S:
                 progress = None  # the parent still counts it
             asked_s = boot_time_s()
-        position = await duties.probe(progress)
+        position, clock_ms = await duties.probe(progress)
+        self._compare_clocks(duties, clock_ms, asked_s)
         pause_s = asked_s + duties.record(asked_s, position) - boot_time_s()
         if parent:  # it has lost time already, and is out of step with its parent
             return position, 0.0
         return position, max(pause_s, _LEVELS * LEAD_S) if self._children else pause_s
+
+    def _compare_clocks(self, duties: Duties, clock_ms: int, asked_s: float) -> None:
+        if clock_ms > self._log_clock.latest_ms(boot_time_s()) + _ROUNDING_MS:
+            logger.warning("this machine's clock has stood still, so its rows are marked")
+            duties.expire()
+        self._log_clock.note(clock_ms, asked_s, boot_time_s())
 
     def _summed(self, own: Progress | None, questions: list[_Question]) -> Progress | None:
         """A child that is late for one question is still counted, though not its old position."""

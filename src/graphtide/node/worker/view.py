@@ -48,6 +48,10 @@ class ServedView:
         read_index_age_s = boot_time_s() - self._freshness.last_asked_s
         return Lags(lag_s, read_index_age_s, lag_s if has_nothing_to_do else 0.0)
 
+    def expire_read_indexes(self) -> None:
+        """This machine's clock has stood still since the last was asked for."""
+        self._freshness.expire()
+
     def record_read_index(self, asked_s: float, position: int) -> float:
         """Take in the answer to a probe, and return how long after it to ask the next.
 
