@@ -10,7 +10,7 @@ import contextlib
 import logging
 import math
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import replace
 
 from graphtide.node.exchange.secure_socket import receive_exactly
@@ -85,9 +85,7 @@ class ReadServer:
         partitioner: Partitioner,
         width: int,
         cores: int = 1,
-        check_clock: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        self._check_clock = check_clock
         self.pause_ms = 0
         self._published = published
         self._digests = reads.accepted_digests(token, partitioner)
@@ -142,8 +140,6 @@ class ReadServer:
         connection = _Connection(caller, self._tls_context)
         try:
             greeting = await receive_exactly(connection.stream, GREETING.size)
-            if self._check_clock and not reads.objection_to(greeting, self._digests):
-                await self._check_clock()
             if objection := self._objection(greeting, connection):
                 self._refuse(connection, objection)
             else:

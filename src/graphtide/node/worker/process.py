@@ -124,7 +124,6 @@ class WorkerProcess:
         self._description = await read_description(self._registry)
         self._storage = open_storage(self._registry, self._description.storage, self._config.token)
         config, workers, partitioner = self._config, replica.workers, self._description.partitioner
-        rendezvous, tree_node = self._rendezvous, ReadIndexNode(config.token)
         server = ReadServer(
             lambda: self._view.published,
             config.token,
@@ -133,9 +132,9 @@ class WorkerProcess:
             partitioner,
             replica.output_width,
             config.cores,
-            tree_node.check_clock,
         )
         read_address = config.host, await server.start(config.host, config.read_port)
+        rendezvous, tree_node = self._rendezvous, ReadIndexNode(config.token)
         read_index_port = await tree_node.listen(config.host, config.exchange_port)
         addresses = (config.host, rendezvous.port), read_address
         last = seen.members.get(assignment.key)

@@ -15,7 +15,6 @@ thinks.
 import asyncio
 import contextlib
 import logging
-import math
 import secrets
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, NoReturn
@@ -24,10 +23,10 @@ import msgspec
 
 from graphtide.log.clock import LogClock
 from graphtide.log.messages import Progress, least_room
-from graphtide.log.nats.connection import NoAnswer, happens_within
+from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.sequencer.admission import REPORT_LIFE_S
 from graphtide.node.datagrams import SignedDatagrams
-from graphtide.node.worker.freshness import FRESH_FOR_S, boot_time_s
+from graphtide.node.worker.freshness import boot_time_s
 from graphtide.protocol.access import Address
 
 ROOTS = 32
@@ -86,8 +85,6 @@ class ReadIndexNode:
         self._resolved: dict[Address, Any] = {}
         self._parent_answered_s = 0.0
         self._log_clock = LogClock()
-        self._compared_s = -math.inf  # when the last answered question was asked
-        self._hurried, self._answered = asyncio.Event(), asyncio.Event()
 
     async def listen(self, host: str, port: int) -> int:
         """Bind a UDP port, and return its number."""
@@ -98,7 +95,6 @@ class ReadIndexNode:
         with contextlib.closing(self._socket.transport):
             while True:
                 questions, self._unanswered = self._unanswered, {}
-                self._hurried.clear()
                 try:
                     position, pause_s = await self._prove(duties, list(questions.values()))
                 except NoAnswer as error:
@@ -108,17 +104,7 @@ class ReadIndexNode:
                 for child, question in questions.items():
                     answer = _ReadIndex(question.nonce, position, pause_s - LEAD_S, clock_ms)
                     self._socket.send(answer, child)
-                await happens_within(self._hurried, max(0.0, pause_s))
-
-    async def check_clock(self) -> None:
-        """Wait until no read index that is older than it seems can make a row fresh."""
-        now_s = boot_time_s()
-        self._hurried.set()
-        while (
-            self._compared_s < now_s
-            and (left_s := self._compared_s + FRESH_FOR_S - boot_time_s()) > 0
-        ):
-            await happens_within(self._answered, left_s)
+                await asyncio.sleep(max(0.0, pause_s))
 
     async def _prove(self, duties: Duties, questions: list[_Question]) -> tuple[int, float]:
         """The newest position, and how long to wait before asking again. Raises `NoAnswer`."""
@@ -144,8 +130,6 @@ class ReadIndexNode:
             logger.warning("this machine's clock has stood still, so its rows are marked")
             duties.expire()
         self._log_clock.note(clock_ms, asked_s, boot_time_s())
-        self._answered.set()
-        self._compared_s, self._answered = asked_s, asyncio.Event()
 
     def _summed(self, own: Progress | None, questions: list[_Question]) -> Progress | None:
         """A child that is late for one question is still counted, though not its old position."""
