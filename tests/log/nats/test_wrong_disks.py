@@ -23,6 +23,7 @@ from tests.log.failures import run
 from tests.log.helpers import all_copies_current, record
 from tests.log.nats.test_holes import stop_cleanly, until_all_verified
 from tests.log.rig import NODES
+from tests.snapshots.stores.servers import eventually
 
 INTACT, WRONG, LAGGING = NODES
 
@@ -185,6 +186,18 @@ def test_a_server_restarts_without_a_node_that_is_gone_but_only_on_the_same_disk
         cluster.signal(signal.SIGCONT, WRONG)
         await until_status_says(cluster, f"both other log nodes to answer {WRONG}")
         cluster.start(LAGGING)
+
+    run(tmp_path, scenario)
+
+
+def test_trust_that_comes_when_no_node_is_missing_is_not_kept_for_a_later_start(tmp_path):
+    async def scenario(cluster, _history):
+        (mark := tmp_path / WRONG / TRUST_FILE).touch()
+        await asyncio.to_thread(eventually, lambda: not mark.exists(), 30)
+        cluster.kill(*NODES)
+        cluster.start(WRONG)
+        await until_status_says(cluster, f"both other log nodes to answer {WRONG}")
+        cluster.start(*NODES)
 
     run(tmp_path, scenario)
 

@@ -127,8 +127,8 @@ class LogDisk:
     def take_trust(self) -> bool:
         """Whether an operator has declared this disk current. It holds for one start."""
         mark = self.folder / TRUST_FILE
-        found = mark.exists()
-        mark.unlink(missing_ok=True)
+        if found := mark.exists():
+            mark.unlink(missing_ok=True)
         return found
 
     def force_check(self) -> None:

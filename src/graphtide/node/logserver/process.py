@@ -16,7 +16,7 @@ from pathlib import Path
 
 from graphtide.log.health import HealthReport, publish_report, watching_reports
 from graphtide.log.nats.connection import SYSTEM_USER, Log, NoAnswer
-from graphtide.log.nats.disk import LogDisk, is_out_of_room
+from graphtide.log.nats.disk import TRUST_FILE, LogDisk, is_out_of_room
 from graphtide.log.nats.inspection import Inspector, may_discard, may_step_out, would_fit_afresh
 from graphtide.log.nats.leadership import SyncTimer
 from graphtide.log.nats.link import Message
@@ -71,6 +71,7 @@ _SHORT_LIFE_S = 20.0
 _SUSPECT_AFTER_FAILURES = 3
 _STUCK_AFTER_QUESTIONS = 4
 _ROOM_INTERVAL_S = 0.5
+_TRUST_INTERVAL_S = 0.5
 _COVER_PATIENCE_S = 10.0
 
 logger = logging.getLogger(__name__)
@@ -118,6 +119,7 @@ class LogServer:
             tasks.create_task(self._neighbours.keep_resolving())
             tasks.create_task(self._keep_in_touch())
             tasks.create_task(self._watch_space())
+            tasks.create_task(self._drop_needless_trust())
             tasks.create_task(self._keeper.run(self._presence))
             failures = unexplained = 0
             while True:
@@ -212,6 +214,14 @@ class LogServer:
             if self._space.is_low and not was_low:
                 logger.warning("the disk is running out of room: %s", self._space)
             await asyncio.sleep(TICK_S)
+
+    async def _drop_needless_trust(self) -> None:
+        """It would vouch for the disk at some later start, when that may be an old copy."""
+        while True:
+            is_needless = self._hears_all() and self._keeper.question(self._groups) is None
+            if is_needless and await asyncio.to_thread(self._disk.take_trust):
+                logger.warning("deleted %s, since no log node is missing", TRUST_FILE)
+            await asyncio.sleep(_TRUST_INTERVAL_S)
 
     def _note_answer(self) -> None:
         self._answered_s = self._now()
