@@ -21,13 +21,16 @@ from graphtide.metadata.description import (
     new_identity,
 )
 from graphtide.metadata.storage import Stores
+from graphtide.metadata.stores import StoreDirectory
 from graphtide.protocol.schema import Schema
+from graphtide_lab.faults import disks
 from tests.log import rig
 from tests.log.failures import run
+from tests.log.nats.test_full_disks import MIB, small_disk
 from tests.log.nats.test_holes import until_all_verified
-from tests.log.nats.test_wrong_disks import LAGGING, WRONG, until_status_says
+from tests.log.nats.test_wrong_disks import LAGGING, WRONG, server_of, until_status_says
 from tests.log.rig import NODES, LogCluster
-from tests.snapshots.stores.servers import StoreCluster
+from tests.snapshots.stores.servers import StoreCluster, eventually
 
 
 @pytest.fixture(scope="module")
@@ -63,6 +66,25 @@ def test_it_is_set_aside_if_both_other_nodes_hold_one_log(tmp_path, other_disk):
 
     run(tmp_path, scenario)
     assert list((tmp_path / WRONG).glob("another-log-*/*/streams/order"))
+
+
+def test_it_is_not_deleted_to_make_room_on_a_full_disk(tmp_path, other_disk):
+    async def scenario(cluster, _history):
+        await until_all_verified(cluster)
+        cluster.kill(WRONG)
+        shutil.rmtree(tmp_path / WRONG)
+        (tmp_path / WRONG).symlink_to(disk)
+        shutil.copytree(other_disk, disk, ignore=lambda *_: ["reserve"], dirs_exist_ok=True)
+        disks.fill(disk / "jetstream" / "records")
+        cluster.start(WRONG)
+        await asyncio.to_thread(eventually, lambda: not (disk / "jetstream" / "records").exists())
+        assert list(disk.glob("another-log-*/*/streams/order"))
+        shutil.rmtree(*disk.glob("another-log-*"))
+        await until_all_verified(cluster)
+
+    (tmp_path / "disk").mkdir()
+    with small_disk(tmp_path / "disk", 128 * MIB) as disk:
+        run(tmp_path, scenario)
 
 
 def test_one_without_streams_does_not_have_the_others_delete_theirs(tmp_path, other_disk):

@@ -269,9 +269,10 @@ class LogServer:
         cover = Cover(len(self._config.peers), self._ask())
         while not await asyncio.to_thread(self._disk.has_room_to_start):
             own, peers = self._presence(), self._neighbours.present()
-            is_covered = cover.is_complete(own, peers)
+            is_covered = cover.is_complete(own, peers) and self._keeper.gate.may_start
             if is_covered and log_bytes and would_fit_afresh(own, log_bytes, peers):
-                await self._discard()
+                is_foreign = await self._keeper.holds_another_log()
+                await (self._set_aside() if is_foreign else self._discard())
                 log_bytes = 0
             await asyncio.sleep(_ROOM_INTERVAL_S)
 
