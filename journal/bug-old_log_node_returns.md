@@ -20,11 +20,10 @@ the same name. And the sequencer and the store beside it were bound to no identi
 A login from the list of hosts would have broken fleets that spell the list differently. With one for each node, only one end could dial after
 a restart. One that is kept on disk could be lost, damaged or old.
 
-**Test.** The last five in `tests/log/nats/test_other_logs.py`, and the last in `tests/node/logserver/test_presence.py`.
+**Test.** Those on routes, logins and clusters in `tests/log/nats/test_other_logs.py`, and the last in `tests/node/logserver/test_presence.py`.
 
 **Cost.** A log node that starts is heard only after one exchange of pings, which go out every 0.1 s. Each connection makes one more request of each server, once.
 Presences and echoes have one more field. After a start by `trust-this-disk`, a server may restart once: with the third node dead, writes then returned after a median
 of 5.5 s instead of 4.2. A restart of all three took 5.8 to 7.2 s instead of 4.8 to 6.0, in a few runs.
 
-A sequencer or store that restarts on the old node may join the new cluster, as any node does, under the name that it shares with `d`. Such a store
-may be given copies that are meant for `d`, so the old node should still be switched off.
+That left the old node's server running, and let its store take the name of `d`'s. [Both were fixed later](bug-old_log_node_captures_nodes.md).

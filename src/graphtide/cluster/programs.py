@@ -142,6 +142,7 @@ def _sequencer(node: NodeSettings, data: Path) -> SequencerConfig:
 
 
 def _store(node: NodeSettings, data: Path) -> StoreConfig:
+    has_server = node.role is NodeRole.LOG
     return StoreConfig(
         node=node.name,
         log_urls=tuple(node.access.urls),
@@ -151,6 +152,7 @@ def _store(node: NodeSettings, data: Path) -> StoreConfig:
         machine=node.machine,
         port=node.port_at(STORE_OFFSET),
         is_beside_log=node.role is not NodeRole.WORKER,
+        server_url=f"{node.host}:{node.port_at(SERVER_OFFSET)}" if has_server else None,
     )
 
 

@@ -1,9 +1,13 @@
 """A disk from before a restore holds another cluster's log, with the same addresses and token."""
 
 import asyncio
+import contextlib
 import shutil
 import signal
+import threading
+from pathlib import Path
 
+import psutil
 import pytest
 
 from graphtide.log.nats.connection import address_of, connect, happens_within
@@ -116,10 +120,23 @@ def test_its_node_waits_for_an_operator_if_it_is_one_against_one(tmp_path, other
     run(tmp_path, scenario)
 
 
+@contextlib.contextmanager
+def restored_while_the_last_hangs(folder, monkeypatch):
+    """The old log, and a new one that has the addresses of its first two nodes."""
+    with LogCluster(folder / "old", sequencers=False) as old:
+        old.signal(signal.SIGSTOP, NODES[2])
+        old.kill(*NODES[:2])
+        ports = [*(address_of(url)[1] for url in old.urls[:2]), *rig.free_ports(1)]
+        monkeypatch.setattr(rig, "free_ports", lambda _: ports)
+        with LogCluster(folder / "new", sequencers=False) as new:
+            yield old, new
+
+
 def test_a_server_that_outlived_its_cluster_gets_no_route_to_the_next(tmp_path, monkeypatch):
     async def is_heard() -> bool:
         heard = asyncio.Event()
-        survivor, restored = await connect(old.urls[2:], old.token), await connect(kept, old.token)
+        survivor = await connect(old.urls[2:], old.token)
+        restored = await connect(new.urls[:2], old.token)
         with restored.subscription("greeting", lambda _: heard.set()):
             for _ in range(50):
                 survivor.publish("greeting", b"")
@@ -128,15 +145,43 @@ def test_a_server_that_outlived_its_cluster_gets_no_route_to_the_next(tmp_path, 
         await asyncio.gather(survivor.close(), restored.close())
         return heard.is_set()
 
-    with LogCluster(tmp_path / "old", sequencers=False) as old:
-        old.signal(signal.SIGSTOP, NODES[2])
-        old.kill(*NODES[:2])
-        kept = old.urls[:2]
-        ports = [*(address_of(url)[1] for url in kept), *rig.free_ports(1)]
-        monkeypatch.setattr(rig, "free_ports", lambda _: ports)
-        with LogCluster(tmp_path / "new", sequencers=False):
-            old.signal(signal.SIGCONT, NODES[2])
-            assert not asyncio.run(asyncio.wait_for(is_heard(), 60))
+    with restored_while_the_last_hangs(tmp_path, monkeypatch) as (old, new):
+        # The process that would stop the server stays hung, so another must take its output.
+        server = server_of(old, NODES[2])
+        output = Path(f"/proc/{server.pid}/fd/2")
+        threading.Thread(target=output.read_bytes, daemon=True).start()
+        server.resume()
+        old.processes[NODES[2], "proxy"].send_signal(signal.SIGCONT)
+        assert not asyncio.run(asyncio.wait_for(is_heard(), 60))
+
+
+def test_a_node_that_outlived_its_cluster_stops_its_server_for_good(tmp_path, monkeypatch):
+    output = tmp_path / "old" / f"{NODES[2]}-logserver.log"
+    with restored_while_the_last_hangs(tmp_path, monkeypatch) as (old, new):
+        node = psutil.Process(old.processes[NODES[2], "logserver"].pid)
+        old.signal(signal.SIGCONT, NODES[2])
+        eventually(lambda: not node.children())
+        new.kill(*NODES)  # their silence is no reason to start it again
+        eventually(lambda: f"an operator to switch this {NODES[2]} off" in output.read_text())
+        assert not node.children()
+
+
+def test_a_store_takes_its_name_from_another_only_beside_a_running_server(tmp_path):
+    async def registered():
+        async with cluster.connected() as log:
+            return await StoreDirectory(Registry(log)).find(["store-0"])
+
+    def is_at(address):
+        return [store.address for store in asyncio.run(registered())] == [address]
+
+    with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
+        first, nowhere = stores.addresses[0], f"127.0.0.1:{rig.free_ports(1)[0]}"
+        stores.addresses[0] = second = ("127.0.0.1", *rig.free_ports(1))
+        stores.start(0, server_url=nowhere)
+        eventually(lambda: "leaving the name" in (tmp_path / "store-0.log").read_text())
+        assert is_at(first)
+        stores.start(0, server_url=cluster.urls[0])
+        eventually(lambda: is_at(second))
 
 
 def test_a_login_in_use_beats_any_proposal_and_two_servers_beat_one():

@@ -9,6 +9,8 @@ from typing import Literal
 
 import msgspec
 
+from graphtide.log.nats.route_login import RouteLogin
+
 BURST_PINGS = 6  # of which a loss of 20% takes at least one, three times in four
 SLOW_ROUND_TRIP_S = 0.15
 
@@ -30,6 +32,7 @@ class Echo(msgspec.Struct, frozen=True, tag=True):
     sent_s: float
     node: str  # that returns it
     heartbeat: int = 0  # the last that it has sent, which tells its process from any other
+    login: RouteLogin = RouteLogin()  # by which a node that has been replaced finds that out
 
 
 class LinkMeter:

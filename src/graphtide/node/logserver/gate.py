@@ -144,6 +144,11 @@ class Gatekeeper:
                 f"{applied}). Start a missing node, with an empty disk if its own is lost. If it "
                 f"is gone for good, and the disk of {own.node} is not an old copy, {trust}"
             )
+        if self._neighbours.is_left_out:
+            return (
+                f"an operator to switch this {own.node} off, since the other log nodes have gone "
+                "on without it, as after a restore on other hosts"
+            )
         if self._rivals:
             return _dispute([own.node, *self._rivals])
         if not own.groups or self.gate.is_reached([own, *peers]):

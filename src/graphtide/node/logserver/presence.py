@@ -4,7 +4,8 @@ They use the UDP port with the same number as the servers' route port. The same 
 pings that measure each link, and the inquiries of `status` while no server runs.
 
 A node that has been replaced, as in a restore, may still send under its successor's name. So only a
-process that returns this node's pings, which go to its own peers alone, is listened to.
+process that returns this node's pings, which go to its own peers alone, is listened to. The
+replaced node still has its pings returned, and learns from them that it has been left out.
 """
 
 import asyncio
@@ -58,7 +59,7 @@ class Neighbours:
         self._now = asyncio.get_running_loop().time
         self._heard: dict[str, tuple[Presence, float]] = {}
         self._echoed: dict[str, int] = {}  # by node, the heartbeat in its last echo
-        self._node = config.node
+        self._has_heard_another_login = False  # in an echo, since it last heard a peer
         self._told: Presence | None = None
         self._meters = defaultdict[str, LinkMeter](LinkMeter)
         decoder = msgspec.msgpack.Decoder(Presence | Ping | Echo | Inquiry)
@@ -91,6 +92,11 @@ class Neighbours:
         now_s = self._now()
         return [presence for presence, at_s in self._heard.values() if now_s - at_s < SILENCE_S]
 
+    @property
+    def is_left_out(self) -> bool:
+        """Whether no peer speaks to this node, and one was found to run with another login."""
+        return self._has_heard_another_login and not self.present()
+
     def heartbeats(self) -> frozenset[int]:
         """The last that was heard of each peer. What is found out from now on is newer."""
         return frozenset(presence.heartbeat for presence, _ in self._heard.values())
@@ -121,13 +127,19 @@ class Neighbours:
 
     def _hear(self, message: Presence | Ping | Echo | Inquiry, sender: Any) -> None:
         if isinstance(message, Ping):
-            if self._told:
-                self._socket.send(Echo(message.sent_s, self._node, self._told.heartbeat), sender)
+            if own := self._told:
+                self._socket.send(Echo(message.sent_s, own.node, own.heartbeat, own.login), sender)
         elif isinstance(message, Echo):
-            self._meters[message.node].note(message, self._now())
-            self._echoed[message.node] = message.heartbeat
+            self._note_echo(message)
         elif isinstance(message, Inquiry):
             if self._told:
                 self._socket.send(self._told, sender)
         elif self._is_of_a_peer(message) and not self._is_overtaken(message):
             self._heard[message.node] = message, self._now()
+            self._has_heard_another_login = False
+
+    def _note_echo(self, echo: Echo) -> None:
+        self._meters[echo.node].note(echo, self._now())
+        self._echoed[echo.node] = echo.heartbeat
+        if self._told and echo.login.is_used and echo.login != self._told.login:
+            self._has_heard_another_login = True

@@ -230,7 +230,7 @@ class LogServer:
         """Wait until the server may start, and get its disk ready."""
         await self._wait_for_room()
         await self._wait_at_gate()
-        if self._login.is_used and self._login != self._keeper.login:
+        if self._login.is_used and self._is_login_outdated():
             await self._keeper.wait_for_answers()  # with another login may come another log
         self._login = self._keeper.login
         if await self._keeper.holds_another_log():
@@ -332,9 +332,13 @@ class LogServer:
                 tasks.create_task(self._keep_saving_progress())
                 tasks.create_task(self._watch_login())
 
+    def _is_login_outdated(self) -> bool:
+        """If it is left out, its server could only lead newcomers to a log that is over."""
+        return self._keeper.login != self._login or self._neighbours.is_left_out
+
     async def _watch_login(self) -> None:
         """A server that is ended before it has been sampled would lose the trust in its disk."""
-        while self._keeper.login == self._login or not self._groups:  # noqa: ASYNC110
+        while not (self._is_login_outdated() and self._groups):  # noqa: ASYNC110
             await asyncio.sleep(TICK_S)
         raise _ServerFailed("the other servers use another login for their routes")
 

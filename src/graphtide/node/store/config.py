@@ -16,6 +16,7 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     machine: str = ""  # a name that it shares with the stores that would be lost with it
     port: int = 0  # 0: any free port, which is then advertised in the registry
     is_beside_log: bool = True  # and not beside a worker
+    server_url: str | None = None  # of its own node's log server, if that runs one
     lost_after_s: float = 30.0  # of failing to keep a copy, before another store takes its place
     reserve_bytes: int = LEFT_FOR_LOG_BYTES  # of the disk, that snapshots leave free
     scrub_bytes_per_s: int = 4 << 20

@@ -13,7 +13,9 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn
 
+from graphtide.log.nats.connection import connect
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import if_answered
 from graphtide.metadata.description import DESCRIPTION_KEY, identity_in
 from graphtide.metadata.stores import (
     COPIES,
@@ -58,6 +60,7 @@ class Upkeep:
         self._directory = StoreDirectory(registry)
         self._failing_since_s: dict[str, float] = {}  # by store
         self._failed: set[str] = set()  # in this round, so that a silent one costs one timeout
+        self._has_yielded = False
         # As of the last sweep:
         self._held: list[Snapshot] = []
         self._layouts: dict[int, Layout] = {}
@@ -81,7 +84,7 @@ class Upkeep:
         names = {self._store.name, *(name for each in held for name in each.stores)}
         named = await self._directory.find(names)
         if self._store not in named:  # it is new, has moved, or was taken for lost
-            await self._directory.register(self._store)
+            await self._register(named)
         self._failed = set()
         for snapshot in held:
             if snapshot in self._held:
@@ -92,6 +95,17 @@ class Upkeep:
         self._failing_since_s = {
             name: self._failing_since_s.get(name, now_s) for name in self._failed
         }
+
+    async def _register(self, named: list[Store]) -> None:
+        """A log node that was replaced in a restore has its successor's name, but no server."""
+        own, url = self._store, self._config.server_url
+        is_taken = any(each.name == own.name and each.address != own.address for each in named)
+        if is_taken and url and not await _is_running(url, self._config.token):
+            if not self._has_yielded:
+                logger.warning("leaving the name %s to another, until %s runs", own.name, url)
+            self._has_yielded = True
+        else:
+            await self._directory.register(own)
 
     async def _sweep(self) -> None:
         """Delete garbage, and note the snapshots that count."""
@@ -178,6 +192,13 @@ class Upkeep:
 
     def _ask(self, verb: Verb, blob: Blob) -> Request:
         return Request(self._config.token, verb, blob)
+
+
+async def _is_running(server_url: str, token: str) -> bool:
+    log = await if_answered(connect([server_url], token))
+    if log:
+        await log.close()
+    return log is not None
 
 
 def scrub(folder: Folder, bytes_per_s: int) -> NoReturn:
