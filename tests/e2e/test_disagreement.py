@@ -4,9 +4,13 @@ import asyncio
 from pathlib import Path
 
 import msgspec
+import pytest
 
 import graphtide
+from graphtide.cli.display import print_status
 from graphtide.client.target import resolve
+from graphtide.cluster.local import commands as local
+from graphtide.cluster.status import is_ready
 from graphtide.log.nats.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
@@ -51,6 +55,24 @@ def test_rows_in_dispute_are_withheld_until_most_replicas_uphold_them(tmp_path: 
         assert refuses_reads(rig)
         asyncio.run(announce(rig.folder, replica=9, position=own.position, digest=own.digest))
         rig.check_all_is_there()
+
+
+def test_a_worker_that_withholds_its_rows_is_neither_fresh_nor_ready(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    with open_rig(tmp_path, workers=1) as rig:
+        access = resolve(rig.folder, None)
+        [own] = rig.audit().reports.values()
+        eventually(lambda: is_ready(access, "worker-0"))
+        asyncio.run(announce(rig.folder, replica=8, position=own.position, digest=own.digest ^ 1))
+        eventually(lambda: refuses_reads(rig))
+        assert not is_ready(access, "worker-0")
+
+        def shown() -> str:
+            print_status(local.status(rig.folder))
+            return capsys.readouterr().out
+
+        eventually(lambda: "withheld" in shown())
 
 
 def test_a_dispute_over_one_stripe_ends_when_verify_finds_all_rows_equal(tmp_path: Path) -> None:

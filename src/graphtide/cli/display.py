@@ -140,8 +140,9 @@ def _busy(status: ClusterStatus, rates: dict[str, Rates]) -> Table:
 
 
 def _is_well(node: NodeStatus) -> bool:
-    is_stale = node.worker and node.worker.assignment and node.worker.stale
-    return node.state == "running" and not is_stale
+    worker = node.worker
+    lacks_fresh_rows = worker and worker.assignment and (worker.stale or worker.withheld)
+    return node.state == "running" and not lacks_fresh_rows
 
 
 def _state(node: NodeStatus) -> str:
@@ -167,6 +168,12 @@ def _doing(node: NodeStatus, status: ClusterStatus) -> str:
     assignment = f"replica {worker.assignment.replica}, partition {worker.assignment.partition}"
     if worker.fault:
         return f"{assignment}: [red]{worker.fault.cause}[/]"
+    return f"{assignment}: {_rows(worker)}"
+
+
+def _rows(worker: WorkerStatus) -> str:
     if not worker.serving:
-        return f"{assignment}: [yellow]catching up[/]"
-    return f"{assignment}: {'[yellow]stale[/]' if worker.stale else 'fresh'} at {worker.published}"
+        return "[yellow]catching up[/]"
+    if worker.withheld:
+        return "[red]rows withheld[/]"
+    return f"{'[yellow]stale[/]' if worker.stale else 'fresh'} at {worker.published}"

@@ -298,7 +298,7 @@ class _Running(NamedTuple):
         status.published = view.published
         status.serving = status.published is not None
         status.recovering = worker.recovering
-        status.stale = lag_s > FRESH_FOR_S
+        status.stale, status.withheld = lag_s > FRESH_FOR_S, view.is_withheld
         status.lag_s = lag_s if math.isfinite(lag_s) else None
         status.fault = self.watch.verdict.fault
         status.counters = worker.counters

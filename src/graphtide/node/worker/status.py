@@ -53,6 +53,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     serving: bool = False
     recovering: bool = False
     stale: bool = True
+    withheld: bool = False  # it gives no rows, since another replica disagrees with it
     fault: Fault | None = None  # why it holds up its replica, if it does
     lag_s: float | None = None  # how long ago the published rows provably lacked nothing
     counters: Counters = msgspec.field(default_factory=Counters)

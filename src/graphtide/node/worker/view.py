@@ -16,6 +16,7 @@ class ServedView:
 
     def __init__(self) -> None:
         self.worker: Worker | None = None  # set once its snapshot is loaded
+        self.is_withheld = False
         self._seen = 0  # the newest position that it knew of before it last asked
         self._freshness = Freshness()
         self.fresh_until_s = self._freshness.fresh_until_s  # follows each call here
@@ -26,6 +27,7 @@ class ServedView:
 
     def withhold(self, is_withheld: bool) -> None:
         """Whether its rows may be wrong, and must not be read. It keeps up all the same."""
+        self.is_withheld = is_withheld
         self._freshness.withhold(is_withheld)
 
     @property
