@@ -7,14 +7,15 @@ so the log had two copies and showed three until that server's next start.
 
 **Cause.** The server verifies records only as it starts, or when they are read.
 
-**Fix.** Its parent hashes each block's bytes within about 0.2 s of their being written, and reads
-all blocks again from the disk at 8 MiB/s. A block that has changed makes the copy suspect, and it
-is replaced. Bytes that go wrong before they are first hashed are still found only at the next
-start, or when they are read.
+**Fix.** Its parent reads the streams' blocks, the Raft logs and their snapshots again from the disk, at 8 MiB/s, and checks them against the
+server's own checksums. A file that fails makes the copy suspect, and it is replaced. The server cuts back and rewrites files meanwhile, so one is
+judged only if it reads the same twice, and may end within a record unless a sound one follows.
 
-**Test.** `tests/log/nats/test_rot.py`.
+Those checksums do not show a lost end, nor cover the lengths of a subject and of headers. So a stream's bytes are also hashed within about 0.2 s of
+their being written. In that moment alone, nothing guards those two lengths. Readers have checksums of their own.
 
-**Cost.** Each log node reads what it stores once more from memory, and up to 8 MiB/s from its disk.
+**Test.** `tests/log/nats/test_rot.py`. Besides, 40 GB were checked without pause beside three servers that were written to, trimmed,
+paused and killed for 150 s, and no file was called rotten.
 
-**Still open.** That first 0.2 s, and the Raft log's own files. The other two copies are unharmed. Checking the server's own checksums
-would close it, and needs HighwayHash. `test_a_block_that_rots_before_it_is_first_hashed_is_found` is expected to fail.
+**Cost.** Each log node reads what it stores once more from memory, and up to 8 MiB/s from its disk. The checksums are HighwayHash, compiled by LLVM in 0.13 s
+at each start. With them the parent took 0.087 of a core instead of 0.083 at 48 MB/s of writes, 0.073 instead of 0.065 at 380 small batches a second, and 17 to 42 MB more.

@@ -2,13 +2,17 @@
 
 import asyncio
 import os
+import shutil
 import struct
 
 import pytest
 
+from graphtide.log.nats import scrub
+from graphtide.log.nats.disk import LogDisk
 from graphtide.log.nats.scrub import Scrubber
 from graphtide.log.registry import Registry
 from tests.log.failures import run
+from tests.log.helpers import all_copies_current
 from tests.log.nats.test_holes import stop_cleanly, until_all_verified
 from tests.log.rig import NODES
 
@@ -63,19 +67,87 @@ def test_a_block_that_rots_under_a_running_server_is_replaced(tmp_path):
     run(tmp_path, scenario)
 
 
-@pytest.mark.xfail(reason="journal/bug-block_rots_in_a_running_server.md", strict=True)
-def test_a_block_that_rots_before_it_is_first_hashed_is_found(tmp_path):
+@pytest.fixture(scope="module")
+def stored(tmp_path_factory):
+    """The folder of a real server, with Raft logs that hold the last writes, and Raft snapshots."""
+
+    async def scenario(cluster, history):
+        await stop_cleanly(cluster, NODE)
+        cluster.start(NODE)
+        await until_all_verified(cluster)
+        for size in range(32):  # each length of the hash's last packet
+            await Registry(history.log).put(f"key.{size:02}", bytes(size))
+        for _ in range(20):  # each is an entry of its own
+            await history.write(1)
+        await all_copies_current(history.log)
+
+    run(folder := tmp_path_factory.mktemp("log"), scenario)
+    return folder / NODE
+
+
+@pytest.fixture
+def disk(stored, tmp_path):
+    return LogDisk(shutil.copytree(stored, tmp_path / NODE, ignore=lambda *_: ["reserve"]))
+
+
+def largest(disk, pattern):
+    return max(disk.folder.rglob(pattern), key=os.path.getsize)
+
+
+def first_found(disk):
+    scrubber = disk.scrubber()
+    scrubber.follow()
+    return scrubber.find_rot(ALL_BYTES)[0]
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    ["streams/shard*/msgs/*.blk", "_js_/S-*/msgs/*.blk", "_js_/_meta_/msgs/*.blk", "snap.*"],
+)
+def test_a_block_that_rots_before_it_is_first_hashed_is_found(disk, pattern):
+    assert first_found(disk) is None
+    size = (path := largest(disk, pattern)).stat().st_size
+    for offset in 0, 1, 2, 3, 4, 12, size - 9, size - 1:
+        flip(path, offset)
+        assert first_found(disk) == path
+        flip(path, offset)
+
+
+def test_a_raft_log_may_be_cut_back_and_written_again_but_not_rot(disk):
+    scrubber, block = disk.scrubber(), largest(disk, "_js_/S-*/msgs/*.blk")
+    whole = block.read_bytes()
+    first, second, *later = records_in(whole).values()
+    rewritten = b"".join([first, *later])
+    broken_off = (first + second[:length] for length in (0, 3, 30, len(second) - 1))
+    for content in whole, *broken_off, rewritten, b"", whole:
+        block.write_bytes(content)
+        assert scrubber.find_rot(ALL_BYTES)[0] is None
+    for offset in len(first) - 9, len(first) + 20:  # no checksum covers the subject's length
+        block.write_bytes(whole)
+        flip(block, offset)
+        assert block in [scrubber.find_rot(ALL_BYTES)[0] for _ in range(2)]
+
+
+def test_a_block_that_is_rewritten_while_it_is_read_is_not_taken_for_rotten(disk, monkeypatch):
+    def read_torn(path):
+        inode, data = read(path)
+        return inode, data[:40] + data[41:] if path == block else data
+
+    read, block = scrub._read_from_disk, largest(disk, "_js_/S-*/msgs/*.blk")
+    monkeypatch.setattr(scrub, "_read_from_disk", read_torn)
+    assert first_found(disk) is None
+
+
+def test_a_raft_log_that_rots_under_a_running_server_is_replaced(tmp_path):
     async def scenario(cluster, history):
         await until_all_verified(cluster)
-        block = max((tmp_path / NODE).rglob("streams/shard*/msgs/*.blk"), key=os.path.getsize)
-        copy.write_bytes(block.read_bytes())
+        output, offset = tmp_path / f"{NODE}-logserver.log", 3
+        while "is damaged" not in output.read_text():  # the block may just have been replaced
+            flip(largest(LogDisk(tmp_path / NODE), "_js_/S-*/msgs/*.blk"), offset := offset + 1)
+            await asyncio.sleep(3)
+        await until_refilled(cluster)
 
-    (copy := tmp_path / "streams" / "shard0" / "msgs" / "1.blk").parent.mkdir(parents=True)
     run(tmp_path, scenario)
-    flip(copy, 100)
-    scrubber = Scrubber(tmp_path / "streams")
-    scrubber.follow()
-    assert scrubber.find_rot(ALL_BYTES)[0] == copy
 
 
 def test_a_server_that_cuts_its_streams_back_as_it_starts_is_not_taken_for_rotten(tmp_path):

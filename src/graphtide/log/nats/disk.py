@@ -39,7 +39,7 @@ class LogDisk:
         self._snapshots = snapshots
         self._reserve = folder / "reserve"
         self._streams = folder / "jetstream"
-        self._groups = self._streams / SYSTEM_ACCOUNT / "_js_"
+        self._groups = self._streams / SYSTEM_ACCOUNT / files.GROUPS_FOLDER
         self._note = folder / "progress"
 
     def read_progress(self) -> int:
@@ -69,7 +69,7 @@ class LogDisk:
         files.raise_terms(self._groups, terms)
 
     def scrubber(self) -> Scrubber:
-        return Scrubber(self._streams / ACCOUNT / "streams")
+        return Scrubber(self._streams / ACCOUNT / "streams", self._groups)
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[Callable[[], bool]]:

@@ -1,8 +1,8 @@
 """Reading JetStream's own files, and setting a Raft group's term.
 
 The layouts are those of the release of nats-server that Graphtide pins, and a test compares what is
-read here with what a real server says. Checksums are not verified: the server does that as it
-starts. Files may be read while the server runs, and so may end early, or vanish.
+read here with what a real server says. Checksums are not verified here, but in `damage`.
+Files may be read while the server runs, and so may end early, or vanish.
 """
 
 import errno
@@ -14,9 +14,10 @@ from typing import NamedTuple
 
 from graphtide.log.nats.quorum import NO_ENTRY, NOBODY, EntryId, StoredGroup
 
-_RECORD = struct.Struct("<IQQH")  # length, sequence, time, length of the subject
-_CHECKSUM_BYTES = 8
-_HAS_HEADERS = 1 << 31  # in the length
+GROUPS_FOLDER = "_js_"
+RECORD = struct.Struct("<IQQH")  # length, sequence, time, length of the subject
+CHECKSUM_BYTES = 8
+HAS_HEADERS = 1 << 31  # in the length
 _ENTRY = struct.Struct("<8sQQQQ")  # leader, term, commit, and the term and index before it
 _TERM = struct.Struct("<Q")  # which the vote follows
 _TERM_FILE = "tav.idx"
@@ -40,6 +41,13 @@ class _Entry(NamedTuple):
 def stored_groups(groups: Path) -> dict[str, StoredGroup]:
     """The Raft groups in that folder. A sound log never goes further than this says."""
     return {group.name: _stored_group(group) for group in groups.glob("*/")}
+
+
+def checksummed_files(groups: Path) -> list[Path]:
+    """The blocks and snapshots of all Raft groups."""
+    blocks = [block for group in groups.glob("*/") for block in _blocks(group)]
+    snapshots = groups.glob("*/snapshots/*")
+    return [*blocks, *(path for path in snapshots if _SNAPSHOT_NAME.fullmatch(path.name))]
 
 
 def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
@@ -109,12 +117,12 @@ def _blocks(group: Path) -> list[Path]:
 def _records(block: Path) -> Iterator[_Record]:
     """Up to the first that is cut short, or makes no sense."""
     data, start = memoryview(_read(block)), 0
-    while start + _RECORD.size <= len(data):
-        length, sequence, _, subject_bytes = _RECORD.unpack_from(data, start)
-        body, end = start + _RECORD.size + subject_bytes, start + (length & ~_HAS_HEADERS)
-        if not body + _CHECKSUM_BYTES <= end <= len(data):
+    while start + RECORD.size <= len(data):
+        length, sequence, _, subject_bytes = RECORD.unpack_from(data, start)
+        body, end = start + RECORD.size + subject_bytes, start + (length & ~HAS_HEADERS)
+        if not body + CHECKSUM_BYTES <= end <= len(data):
             return
-        yield _Record(sequence, data[body : end - _CHECKSUM_BYTES])
+        yield _Record(sequence, data[body : end - CHECKSUM_BYTES])
         start = end
 
 

@@ -1,8 +1,10 @@
-"""Finding a block of a stream that rots while its server runs.
+"""Finding a file of the log that rots while its server runs.
 
-The server verifies its records only as it starts, or when they are read. Once started, it only
-appends to a block, or replaces the whole file. So each block's bytes are hashed as they appear,
-and are read again from the disk, slowly and for ever.
+The server verifies its records only as it starts, or when they are read. So the files are read
+again from the disk, slowly and for ever, and checked against the server's own checksums.
+
+Those show neither a lost end, nor a change in some lengths. But once started, the server only
+appends to a stream's block, or replaces the whole file. So those are also hashed as they appear.
 """
 
 import asyncio
@@ -11,9 +13,12 @@ import os
 from collections import deque
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple, Self
 
 import xxhash
+
+from graphtide.log.nats.damage import is_damage, sound_length
+from graphtide.log.nats.files import checksummed_files
 
 _BYTES_PER_S = 8 << 20
 _FOLLOW_INTERVAL_S = 0.2
@@ -28,11 +33,27 @@ class _Block:
     hashed: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
 
 
+class _Beginning(NamedTuple):
+    """Of a file. It is much quicker to recognise than to check again, record by record."""
+
+    length: int
+    digest: bytes
+
+    @classmethod
+    def of(cls, data: bytes, length: int) -> Self:
+        return cls(length, xxhash.xxh3_64_digest(memoryview(data)[:length]))
+
+    def is_in(self, data: bytes) -> bool:
+        return self == self.of(data, self.length)
+
+
 class Scrubber:
     """For one run of one server."""
 
-    def __init__(self, streams: Path) -> None:
+    def __init__(self, streams: Path, groups: Path | None = None) -> None:
         self._streams = streams
+        self._groups = groups
+        self._checked: dict[Path, _Beginning] = {}
         self._blocks: dict[Path, _Block] = {}
         self._due = deque[Path]()
 
@@ -61,18 +82,36 @@ class Scrubber:
                 budget -= self._follow(path, budget)
 
     def find_rot(self, budget: int) -> tuple[Path | None, int]:
-        """Read the next blocks again, until they reach `budget` bytes or the last has had its turn.
+        """Read the next files again, until they reach `budget` bytes or the last has had its turn.
 
         Returns one that has changed, if any, and the bytes that were read.
         """
-        self._due, read = self._due or deque(self._blocks), 0
+        self._due, read = self._due or self._next_round(), 0
         while self._due and read < budget:
             path = self._due.popleft()
-            if block := self._blocks.get(path):
-                read += block.length
-                if _has_rotted(path, block):
+            with contextlib.suppress(FileNotFoundError):
+                inode, data = _read_from_disk(path)
+                read += len(data)
+                if self._has_changed(path, inode, data) or self._fails_checksums(path, data):
                     return path, read
         return None, read
+
+    def _next_round(self) -> deque[Path]:
+        """The Raft logs come first, since their files live least long."""
+        paths = [*(checksummed_files(self._groups) if self._groups else ()), *self._blocks]
+        self._checked = {path: self._checked[path] for path in paths if path in self._checked}
+        return deque(paths)
+
+    def _has_changed(self, path: Path, inode: int, data: bytes) -> bool:
+        if (block := self._blocks.get(path)) is None or block.inode != inode:
+            return False
+        return not _Beginning(block.length, block.hashed.digest()).is_in(data)
+
+    def _fails_checksums(self, path: Path, data: bytes) -> bool:
+        checked = self._checked.get(path)
+        length = sound_length(path, data, checked.length if checked and checked.is_in(data) else 0)
+        self._checked[path] = _Beginning.of(data, length)
+        return length < len(data) and path.read_bytes() == data and is_damage(path, data[length:])
 
     def _follow(self, path: Path, budget: int) -> int:
         block, status = self._blocks.get(path), path.stat()
@@ -88,13 +127,11 @@ class Scrubber:
         return added
 
 
-def _has_rotted(path: Path, block: _Block) -> bool:
-    with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
-        if os.fstat(file.fileno()).st_ino == block.inode:
-            os.posix_fadvise(file.fileno(), 0, block.length, os.POSIX_FADV_DONTNEED)
-            _hash(file, block.length, again := xxhash.xxh3_64())
-            return again.digest() != block.hashed.digest()
-    return False
+def _read_from_disk(path: Path) -> tuple[int, bytes]:
+    """Its inode, and its bytes."""
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        return os.fstat(file.fileno()).st_ino, file.read()
 
 
 def _hash(file: BinaryIO, most_bytes: int, hashed: xxhash.xxh3_64) -> int:
