@@ -14,4 +14,4 @@ and such a topic needs offsets that were set by hand. A connector that outlives 
 **Test.** `test_a_restored_cluster_does_not_copy_the_tables_again` in `tests/connectors/postgres/test_slots.py`, and
 `test_a_restored_cluster_needs_offsets_that_were_set_by_hand` in `tests/connectors/test_kafka.py`.
 
-**Cost.** `backup.json` has a new field. Older backups lack it, and `--loaders` do not read it.
+**Cost.** `backup.json` has a new field. Older backups lack it, and `--loaders` [read it only later](bug-restore_by_loaders_forgets_the_backup.md).

@@ -6,10 +6,11 @@ import sys
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from unittest.mock import patch
 
+import msgspec
 import numpy as np
 import psutil
 import pyarrow as pa
@@ -17,6 +18,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
+from graphtide.cluster import backup
 from graphtide.cluster.loading import loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
@@ -29,9 +31,11 @@ from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.widths import Widths
 from graphtide.log.registry import Registry
-from graphtide.metadata.description import Description
+from graphtide.metadata.description import Description, Founding, read_description
 from graphtide.metadata.topology import Design, Topology, current_topology
+from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access
+from graphtide.protocol.conventions import DIRECTED, EDGES
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch
@@ -248,6 +252,35 @@ def test_loaders_share_a_graph_in_s3(cluster, tmp_path, monkeypatch):
         with loaders(load, [bucket.url] * 3, export_keys(bucket, monkeypatch)):
             load.from_loaders(3, timeout_s=300)
     assert contents(snapshots(log, load)) == expected
+
+
+@pytest.mark.parametrize("is_in_s3", [False, True])
+def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatch, is_in_s3):
+    async def followed():
+        async with asyncio.timeout(60), log.connected() as connection:
+            return (await read_description(Registry(connection))).founding.followed
+
+    def restore(**described):
+        description = msgspec.structs.replace(load.description, **described)
+        with loaders(load, [source] * 2, option):
+            load._replace(description=description).from_loaders(2, timeout_s=300)
+
+    log, _, load = cluster
+    write_graph(source := tmp_path / "backup", seed=4)
+    manifest = backup.BackupManifest(position=1, model="", feature_limit=9, followed=("a/slot",))
+    (source / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    (source / backup.MODEL).write_bytes(stand_in(8))  # which takes edges as undirected
+    with ExitStack() as stack:
+        option = "--shared"
+        if is_in_s3:
+            bucket = stack.enter_context(s3_server(tmp_path))
+            for path in source.rglob("*.*"):
+                objects_of(bucket).put(str(path.relative_to(source)), path.read_bytes())
+            source, option = bucket.url, export_keys(bucket, monkeypatch)
+        with pytest.raises(InvalidInput, match="It is a backup"):
+            restore(schema=SCHEMA._replace(conventions=((EDGES, DIRECTED),)))
+        restore(founding=Founding(WORKERS, 1, loaders=2))
+    assert asyncio.run(followed()) == ("a/slot",)
 
 
 def test_files_in_s3_that_would_be_passed_over_are_refused(cluster, tmp_path, monkeypatch):

@@ -75,6 +75,9 @@ class Standing:
     def has_saved(self) -> bool:
         return sum(each.has_saved for each in self._bulletins.values()) == self._orders.loaders
 
+    def followed(self) -> set[str]:
+        return {source for each in self._bulletins.values() for source in each.followed}
+
     def giants(self) -> Int64s:
         """The vertices that the samples show to be giants, largest first."""
         ids, counts = np.unique(np.concatenate(list(self._samples.values())), return_counts=True)
@@ -106,7 +109,9 @@ class Standing:
         return None
 
 
-async def coordinate(registry: Registry, orders: Orders, watch: Callable[[Standing], None]) -> None:
+async def coordinate(
+    registry: Registry, orders: Orders, watch: Callable[[Standing], None]
+) -> Standing:
     """Return once every partition is saved. `watch` is called often, and may raise to give up."""
     standing, log = Standing(orders), registry.log
 
@@ -129,3 +134,4 @@ async def coordinate(registry: Registry, orders: Orders, watch: Callable[[Standi
         if standing.failure is not None:
             await asyncio.sleep(_FAREWELL_INTERVALS * bulletin_interval_s(orders.loaders))
             raise standing.failure.as_error()
+    return standing

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
+from graphtide.cluster import backup
 from graphtide.cluster.graph_files import TABLES, data_files, listing_of, share_of
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
@@ -20,7 +21,10 @@ def download_share(
     folder: Path,
     stop_if_over: Callable[[], None],
 ) -> int:
-    """Fetch one of `parts` runs of whole files. Returns the `listing_of` the whole graph."""
+    """Fetch one of `parts` runs of whole files. Returns the `listing_of` the whole graph.
+
+    If that is a backup, the first part also gets the files that describe it.
+    """
     objects = open_objects(graph)
     files: list[tuple[str, int]] = []
     with talking_to_bucket():
@@ -33,7 +37,15 @@ def download_share(
             files += [(f"{table}/{name}", sizes[name]) for name in names]
         if not files:
             raise InvalidInput(f"{graph.url}: a graph needs vertices/*.parquet or edges/*.parquet")
-        for path, size in share_of(files, [size for _, size in files], part, parts):
+        wanted = share_of(files, [size for _, size in files], part, parts)
+        if part == 0:
+            beside = {
+                each["path"]: each["size"] for each in objects.list_with_delimiter()["objects"]
+            }
+            wanted += [
+                each for each in beside.items() if each[0] in (backup.MANIFEST, backup.MODEL)
+            ]
+        for path, size in wanted:
             (folder / path).parent.mkdir(exist_ok=True)
             with (folder / path).open("wb") as file:
                 for start in range(0, size, _RANGE_BYTES):

@@ -97,8 +97,11 @@ class Load(NamedTuple):
             check(standing)
             self.progress(min(standing.done(), 1.0))
 
-        def save(registry: Registry, layout: Layout, description: Description) -> Awaitable[None]:
-            return coordinate(registry, Orders(layout, loaders, description), watch)
+        async def save(registry: Registry, layout: Layout, description: Description) -> None:
+            standing = await coordinate(registry, Orders(layout, loaders, description), watch)
+            if description.founding and (followed := standing.followed()):
+                founding = replace(description.founding, followed=tuple(sorted(followed)))
+                await describe(registry, replace(description, founding=founding))
 
         asyncio.run(self._run(save))
 

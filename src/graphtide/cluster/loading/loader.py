@@ -21,6 +21,7 @@ from typing import IO, NamedTuple
 import msgspec
 import numpy as np
 
+from graphtide.cluster import backup
 from graphtide.cluster.graph_files import (
     Piece,
     find_pieces,
@@ -55,8 +56,10 @@ from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
 from graphtide.node.tuning import return_freed_memory
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.conventions import require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
@@ -211,8 +214,10 @@ class _Loader:
                     part.graph, schema, part.number, orders.loaders, folder, self._stop_if_over
                 )
                 self._bulletin.listing = listing
+                self._heed_backup(folder, schema)
                 return self._spill(find_pieces(folder, schema), orders, spill)
         pieces = find_pieces(part.graph, schema)
+        self._heed_backup(part.graph, schema)
         if part.is_shared:
             self._bulletin.listing = listing_of([(each.path.name, each.rows) for each in pieces])
             pieces = share_of(pieces, [each.rows for each in pieces], part.number, orders.loaders)
@@ -220,6 +225,12 @@ class _Loader:
             # A vertex's row may come twice, but an edge's would be two edges.
             self._bulletin.claims = fingerprints([each for each in pieces if each.table == "edges"])
         return self._spill(pieces, orders, spill)
+
+    def _heed_backup(self, folder: Path, schema: Schema) -> None:
+        """Whoever runs `init` need not see the graph, and so cannot know that it is a backup."""
+        remedy = f"It is a backup: give its {backup.MODEL} as --model"
+        require_agreement(schema.conventions, backup.conventions_of(folder), remedy)
+        self._bulletin.followed = backup.followed_in(folder)
 
     def _spill(self, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
         rows, sample = sum(piece.rows for piece in pieces), [np.zeros(0, np.int64)]
