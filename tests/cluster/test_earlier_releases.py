@@ -14,7 +14,7 @@ from graphtide.cluster.config import load_config, save_config
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.options import Options
 from graphtide.metadata.description import Description
-from graphtide.metadata.storage import Stores
+from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.topology import Design, Topology
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
@@ -88,3 +88,12 @@ def test_init_may_be_repeated_after_a_resize_though_the_first_size_was_not_recor
     joined = first.with_successors(Design(2, 3, "model", 4))
     resized = joined.handed_over(joined.in_state("joining"))
     _require_agreement(Options(workers=2, replicas=1), description, resized)
+
+
+def test_init_may_be_repeated_without_its_s3_options_as_it_could_before() -> None:
+    description = Description(schema=Schema(3), storage=Bucket("s3://a/b", {"region": "here"}))
+    topology = Topology().with_load_begun().with_first_replicas(Design(1, 2, "model", 4), 0)
+    _require_agreement(Options(bucket=Bucket("s3://a/b")), description, topology)
+    for other in Bucket("s3://a/c"), Bucket("s3://a/b", {"region": "there"}):
+        with pytest.raises(ClusterError, match="a different --s3"):
+            _require_agreement(Options(bucket=other), description, topology)

@@ -28,7 +28,7 @@ from graphtide.metadata.description import (
     new_identity,
     wait_for_description,
 )
-from graphtide.metadata.storage import Stores
+from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.stores import COPIES, FEW_WORKERS, StoreDirectory
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name, store_model
 from graphtide.node.worker.status import (
@@ -310,6 +310,8 @@ def _require_agreement(options: Options, description: Description, topology: Top
         "feature-limit": (options.feature_limit, [description.schema.feature_limit]),
         "s3": (options.bucket, [description.storage]),
     }
+    if isinstance(description.storage, Bucket):  # --s3-option may be left out too
+        accepted["s3"] = options.bucket, [description.storage, Bucket(description.storage.url)]
     if first or topology.serving[0].number == 0:
         accepted["workers"] = options.workers, [serving.workers, (first or serving).workers]
         accepted["replicas"] = options.replicas, [serving.replicas, (first or serving).replicas]
