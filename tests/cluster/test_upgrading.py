@@ -57,7 +57,7 @@ def test_an_older_cluster_is_refused_until_it_is_restarted_and_that_raises_its_f
         asyncio.run(set_log_format(config.access, 1))
         save_config(msgspec.structs.replace(config, format=1), folder.config_file)
 
-        for refused in graphtide.connect, local.status, local.up:
+        for refused in graphtide.connect, local.status, local.up, local.rotate_tokens:
             with pytest.raises(NotUpgraded):
                 refused(tmp_path)
         result = CliRunner().invoke(app, ["writers", "list", "--dir", str(tmp_path)])

@@ -157,6 +157,7 @@ def rotate_tokens(
     folder = ClusterFolder.at(path)
     load_config(folder.config_file)  # to make no lock where there is no cluster
     with exclusive(folder.lock):
+        _refuse_older_nodes(folder)
         report("stopping the nodes", None)
         _stop_all(folder)
         save_config(load_config(folder.config_file).with_new_token(), folder.config_file)
