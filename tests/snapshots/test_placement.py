@@ -22,7 +22,7 @@ from graphtide.snapshots.copies import survey_snapshots
 from graphtide.snapshots.saving import Snapshots, open_storage
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
-from tests.log.rig import TOKEN, LogCluster
+from tests.log.rig import TOKEN, LogCluster, free_ports
 from tests.snapshots.stores.servers import StoreCluster, eventually, random_image, same
 
 FIRST, OTHERS = (0, 1, 2), (3, 4, 5)
@@ -129,6 +129,18 @@ def test_misplaced_copies_do_not_count_and_are_made_again_elsewhere(rig, workers
     eventually(lambda: all(each.is_whole() for each in rig.survey()))
     rig.stores.kill(*FIRST)
     assert rig.can_load_all()
+
+
+def test_a_store_that_left_before_the_last_boot_is_not_taken_for_a_second_machine(rig):
+    departed = Store("departed", ("127.0.0.2", *free_ports(1)), False, kernel="an earlier boot")
+    rig.load_onto_three_workers(MANY, lost_after_s=1)
+    rig.run(lambda registry: StoreDirectory(registry).register(departed))
+    eventually(lambda: all(each.is_whole() for each in rig.survey()))
+
+
+def test_boot_ids_at_one_address_are_of_one_machine():
+    ring = [Store(f"log-{n}", ("127.0.0.1", n), True, kernel=str(n // 2)) for n in range(3)]
+    assert well_placed(ring, ["log-0", "log-1"]) == ["log-0", "log-1"]
 
 
 def test_a_small_graph_is_not_loaded_until_every_log_node_has_its_store(rig):

@@ -162,6 +162,8 @@ def _real_machines(ring: Sequence[Store]) -> dict[str, str]:
 
 def _leave_a_machine_out(ring: Sequence[Store], names: Iterable[str]) -> bool:
     """Whether they share one, though there is another. Two are left while a third is drained."""
+    if len({store.machine or store.address[0] for store in ring}) == 1:
+        return False  # boot ids that differ at one address are those of one machine's boots
     machines = _real_machines(ring)
     return len({machines.get(name) for name in names}) == 1 < len(set(machines.values()))
 

@@ -34,6 +34,7 @@ from graphtide.snapshots.catalogue import Catalogue, as_manifest, manifest_key
 from graphtide.snapshots.manifest import Snapshot
 from graphtide.snapshots.stores import client
 from graphtide.snapshots.stores.blobs import Blob, StorageError
+from graphtide.snapshots.stores.client import SAFE_COPIES
 from graphtide.snapshots.stores.folder import Folder, read_while_kept
 from graphtide.snapshots.stores.wire import Request, Verb
 
@@ -148,8 +149,17 @@ class Upkeep:
                 snapshot.blob.partition, lambda manifest: manifest.with_stores(snapshot, names)
             )
             logger.info("%s is now kept by %s", snapshot.blob.name, ", ".join(names))
-            for store in lost:
+        if len(chosen) >= SAFE_COPIES:  # or else it may be this store that is cut off
+            for store in lost if len(chosen) >= COPIES else self._departed(ring):
                 await self._directory.report_lost(store)
+
+    def _departed(self, ring: list[Store]) -> list[Store]:
+        """A worker's store may be gone for good, and its old boot id must not pass for a machine.
+
+        One beside the log stays until it is replaced: it may be all that shows a second machine.
+        """
+        failed = (store for store in ring if store.name in self._failed)
+        return [store for store in failed if self._is_lost(store) and not store.is_beside_log]
 
     async def _well_placed(
         self, snapshot: Snapshot, layout: Layout, holders: list[Store]
