@@ -20,6 +20,7 @@ from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.copies import survey_snapshots
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.snapshots.stores.blobs import StorageError
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster, free_ports
@@ -101,6 +102,21 @@ def test_of_two_machines_each_has_a_copy():
         assert {store.machine for store in chosen} == {"0", "1"}
         assert len(well_placed(ring, [store.name for store in chosen])) == 3
     assert well_placed(ring, ["00", "01", "02"]) == ["00"]
+
+
+def test_of_two_machines_each_must_have_taken_a_snapshot_before_it_counts(rig):
+    def save(registry):
+        return rig._snapshots(registry).save(0, random_image(1, 9))
+
+    rig.stores.start(0, 1, machine="one")
+    rig.stores.start(2, machine="other")
+    rig.stores.await_registered(3)
+    rig.stores.kill(2)
+    with pytest.raises(StorageError, match="store-2"):
+        rig.run(save)
+    rig.stores.kill(1)
+    rig.stores.start(2, machine="other")
+    assert rig.run(save)
 
 
 def test_on_one_computer_addresses_stand_for_machines():

@@ -1,9 +1,9 @@
 """Storage on the store processes, as a worker or a loader uses it.
 
-A blob is sent to three stores at once, and is safe when two have fsynced it. Nobody waits long
-for the third: the others will send it what it missed. A blob is read from whichever of its stores
-first says that it has it, and from the next if that copy turns out to be bad. A download that
-breaks off goes on from where it was, if it had got anywhere.
+A blob is sent to three stores at once, and is safe when two that are apart have fsynced it. Nobody
+waits long for the third: the others will send it what it missed. A blob is read from whichever of
+its stores first says that it has it, and from the next if that copy turns out to be bad. A download
+that breaks off goes on from where it was, if it had got anywhere.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from graphtide.metadata.stores import COPIES, Store, StoreDirectory, choose
+from graphtide.metadata.stores import COPIES, Store, StoreDirectory, choose, well_placed
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError, checksum, slices
 from graphtide.snapshots.stores.wire import Refusal, Request
@@ -54,6 +54,7 @@ class StoreClient:
         self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery
     ) -> tuple[str, ...]:
         stores = await self._choose(blob, delivery)
+        ring = await self._directory.ring(delivery.workers, blob.size_bytes)
         request = Request(self._token, "put", blob, urgent=delivery.bytes_per_s == math.inf)
         abandoned = threading.Event()
 
@@ -66,7 +67,7 @@ class StoreClient:
 
         began_s, uploads = time.monotonic(), _on_each(stores, send)
         try:
-            await _await_safe_copies(uploads)
+            await _await_safe_copies(dict(zip(stores, uploads, strict=True)), ring)
             grace_s = max(_LEAST_GRACE_S, _STRAGGLER_GRACE * (time.monotonic() - began_s))
             await asyncio.wait(uploads, timeout=grace_s)
         finally:
@@ -155,16 +156,20 @@ def _on_each(
     return futures
 
 
-async def _await_safe_copies(uploads: list[asyncio.Future[None]]) -> None:
+async def _await_safe_copies(uploads: dict[Store, asyncio.Future[None]], ring: list[Store]) -> None:
     """Return as soon as enough uploads have succeeded, or raise as soon as too many have failed."""
+
+    def suffice(stores: list[Store]) -> bool:
+        return len(well_placed(ring, (store.name for store in stores))) >= SAFE_COPIES
+
     while True:
-        outcomes = [upload.exception() for upload in uploads if upload.done()]
-        failures = [str(outcome) for outcome in outcomes if outcome is not None]
-        if len(outcomes) - len(failures) >= SAFE_COPIES:
+        outcomes = {store: upload.exception() for store, upload in uploads.items() if upload.done()}
+        if suffice([store for store, failure in outcomes.items() if failure is None]):
             return
-        if len(uploads) - len(failures) < SAFE_COPIES:
-            raise StorageError(f"fewer than {SAFE_COPIES} stores took it: {'; '.join(failures)}")
-        running = [upload for upload in uploads if not upload.done()]
+        if not suffice([store for store in uploads if outcomes.get(store) is None]):
+            failures = "; ".join(str(each) for each in outcomes.values() if each is not None)
+            raise StorageError(f"fewer than {SAFE_COPIES} stores took it: {failures}")
+        running = [upload for upload in uploads.values() if not upload.done()]
         await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
 
 
