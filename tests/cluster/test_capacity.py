@@ -88,6 +88,13 @@ def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps():
     assert plan(demand, machine).memory_gib * counted < refusing_at(MEMORY) * machine.memory_gib
 
 
+def test_a_plan_leaves_more_room_where_rows_are_wide():
+    """Loaded onto three workers, a graph of this size counted as 2.59 GiB on each."""
+    demand = Demand(600e3, 6e6, 100, 100, 128)
+    assert plan(demand, Machine(1, 2.59 / refusing_at(MEMORY))).workers > 3
+    assert plan(demand, Machine(1, 3)).workers == 3
+
+
 def test_what_no_fleet_could_carry_is_refused():
     with pytest.raises(InvalidInput, match="not even"):
         plan(shares(1000, load=100), SMALL)

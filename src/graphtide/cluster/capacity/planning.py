@@ -9,6 +9,7 @@ from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
 MOST_MEMORY = 0.6  # a worker with many mirrors counts half as much again, with its reserve
+MOST_COUNTED = 0.9  # with the reserve, which is more for wide rows. Writes are refused at 0.95
 MOST_BUSY = 0.7  # of the cores: runs held up to about this on their busiest machine
 MOST_EXCHANGING = 1 / 3  # of the time. At 0.4, 125 workers gave stale rows to one read in 80
 MOST_WORKERS = 4096
@@ -33,6 +34,7 @@ class Estimate(NamedTuple):
     workers: int
     busy_cores: float
     memory_gib: float
+    reserve_gib: float
     received_mb_s: float
     exchanging: float  # the share of the time that windows take for their rows. At 1 the lag grows
 
@@ -48,7 +50,8 @@ def estimate(demand: Demand, workers: int, machine: Machine) -> Estimate:
     cores += prices.UPKEEP_CORES * machine.cores + received * prices.NETWORK_SECONDS
     busy = max(cores, prices.LEAST_CORES) / machine.speed
     byte_s = 1 / (machine.network_mb_s * 1e6) + prices.WINDOW_SECONDS / machine.speed
-    return Estimate(workers, busy, memory / _GIB, received / 1e6, received * byte_s)
+    reserve = prices.reserved_bytes(*layers[0])
+    return Estimate(workers, busy, memory / _GIB, reserve / _GIB, received / 1e6, received * byte_s)
 
 
 def plan(demand: Demand, machine: Machine) -> Estimate:
@@ -56,7 +59,10 @@ def plan(demand: Demand, machine: Machine) -> Estimate:
     for each in (estimate(demand, workers, machine) for workers in _worker_counts()):
         has_time = each.busy_cores <= machine.cores * MOST_BUSY
         keeps_fresh = each.exchanging <= MOST_EXCHANGING
-        if has_time and keeps_fresh and each.memory_gib <= machine.memory_gib * MOST_MEMORY:
+        needed_gib = max(
+            each.memory_gib / MOST_MEMORY, (each.memory_gib + each.reserve_gib) / MOST_COUNTED
+        )
+        if has_time and keeps_fresh and needed_gib <= machine.memory_gib:
             return each
     raise InvalidInput(f"not even {MOST_WORKERS:,} workers on such machines would keep up")
 

@@ -31,6 +31,10 @@ class Price(NamedTuple):
 
 # By the field of `Work` that counts the items. Hubs' state is in the price of a vertex.
 MEMORY_BYTES = {"vertices": Price(520, 20), "arcs": Price(14), "mirrors": Price(90, 8.7)}
+# What `graphtide.dataflow.reserve` counts for them: rows to undo, a snapshot and a dump.
+RESERVED_BYTES = {"vertices": Price(100, 16), "arcs": Price(8), "mirrors": Price(32, 4)}
+KEPT_BYTES = Price(0, 4)  # for a row that changes while a dump is made
+KEPT_FOR_AN_OWNED = 4  # such rows, at most
 RECEIVED_BYTES = {"rows_per_second": Price(6, 1.55)}  # on the wire, by the workers' counters
 CPU_SECONDS = {
     "records_per_second": Price(3.5e-7),
@@ -45,6 +49,11 @@ def total(work: Work, widths: Work, prices: dict[str, Price]) -> float:
     """What the work costs at these prices."""
     amounts, width_of = work._asdict(), widths._asdict()
     return sum(float(amounts[name] * price.at(width_of[name])) for name, price in prices.items())
+
+
+def reserved_bytes(work: Work, widths: Work) -> float:
+    kept = min(work.vertices + work.mirrors, KEPT_FOR_AN_OWNED * work.vertices)
+    return float(total(work, widths, RESERVED_BYTES) + kept * KEPT_BYTES.at(int(widths.mirrors)))
 
 
 def widths_by_layer(demand: Demand) -> list[Work]:
