@@ -332,6 +332,25 @@ def test_a_file_that_was_moved_or_copied_is_not_applied_again(rig: Rig, tmp_path
         assert "Ingested 299 rows" in ingest(rig, alike)
 
 
+@pytest.mark.parametrize("start", ["a line", "no newline", "a blank"])
+def test_a_small_file_is_recognised_after_it_has_grown(
+    rig: Rig, tmp_path: Path, start: str
+) -> None:
+    updates, path = rig.batch(300), tmp_path / "events.jsonl"
+    lines = as_lines(updates)
+    lines[0] = b"\n" + lines[0]
+    with applying_once(rig, updates):
+        path.write_bytes({"a line": lines[0], "no newline": lines[0][:-1], "a blank": b"\n"}[start])
+        ingest(rig, path)
+        path.write_bytes(b"".join(lines[:2]))
+        ingest(rig, path)
+        for count in 2, 300:
+            (copy := tmp_path / f"{count}.jsonl").write_bytes(b"".join(lines[:count]))
+            assert "begins with the 3 rows" in ingest(rig, copy)
+        path.write_bytes(b"".join(lines))
+        ingest(rig, path)
+
+
 def test_blank_files_are_not_copies_of_each_other(rig: Rig, tmp_path: Path) -> None:
     quiet_hours = [tmp_path / f"{hour}.jsonl" for hour in range(2)]
     for path in quiet_hours:

@@ -5,6 +5,8 @@ bookmark is the name of that writer. An alias only says where to look. It is the
 bookmark that shows whether a file begins with the rows that were applied.
 """
 
+import asyncio
+import re
 from pathlib import Path
 
 import xxhash
@@ -12,10 +14,12 @@ import xxhash
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, writer_name
 from graphtide.log.named_writers import ALIAS_PREFIX, move_bookmark, read_bookmark
+from graphtide.log.nats.connection import Log
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.parquet import MAGIC
 
 _SAMPLE_BYTES = 4096
+_END_OF_A_ROW = re.compile(rb"[}\n]")
 
 
 async def refuse_copy(ingester: Ingester, path: Path, name: str) -> None:
@@ -27,14 +31,32 @@ async def refuse_copy(ingester: Ingester, path: Path, name: str) -> None:
     is_new = not await ingester.has_begun(writer)
     if not sample.strip():  # files without updates are all alike
         return
-    if len(sample) < _SAMPLE_BYTES and not is_new:  # or each growth takes a name
+    is_small = len(sample) < _SAMPLE_BYTES
+    earlier = await _writers_of_beginnings(ingester.log, sample) if is_new or is_small else set()
+    if is_new:
+        for other in sorted(earlier - {writer}):
+            await _require_other_rows(ingester, path, other)
+    if writer in earlier:  # or each growth takes a name
         return
-    alias = ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
+    alias = _alias(sample)
     original = await read_bookmark(ingester.log, alias)
     while original != writer.encode():
         if is_new and original:
             await _require_other_rows(ingester, path, original.decode(errors="replace"))
         original = await move_bookmark(ingester.log, alias, original, writer.encode())
+
+
+async def _writers_of_beginnings(log: Log, sample: bytes) -> set[str]:
+    """A file that was smaller than a sample got its alias from the lines that it had then."""
+    if sample.startswith(MAGIC):
+        return set()
+    aliases = (_alias(sample[: end.end()]) for end in _END_OF_A_ROW.finditer(sample[:-1]))
+    writers = await asyncio.gather(*(read_bookmark(log, alias) for alias in aliases))
+    return {writer.decode(errors="replace") for writer in writers if writer}
+
+
+def _alias(sample: bytes) -> str:
+    return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
 
 
 async def _require_other_rows(ingester: Ingester, path: Path, original: str) -> None:
