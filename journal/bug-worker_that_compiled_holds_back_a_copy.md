@@ -1,11 +1,20 @@
-# A small worker that has just compiled its model can hold back a connector's copy
+# A small worker that had just compiled its model held back a connector's copy
 
-**Open.** No fix has been tried, and it has no test yet.
-
-**How it shows.** One worker of one core had a limit of 1 GiB, a model with 256 attributes on an edge, and an empty cache of kernels. A connector copied 400,000 rows in
-batches of 2,000. One run had 198,000 after 40 s, another only 24,000 after 100 s, and a third had not finished after 150 s. `4293658` had 158,000 after 40 s, and
-394,000 after 100 s. With the kernels cached, this release had 374,000 after 20 s. We saw no worker die.
+**How it showed.** One worker had a limit of 1 GiB, a model with 256 attributes on an edge, and an empty cache of kernels. A connector's copy of 400,000 rows
+crawled, and once had not finished after 150 s. With the kernels cached it took about 20 s. A first `up` of a typed model at 700 MiB failed, at 104%.
 
 **Found by.** A rerun of `connector_batch_outgrows_worker_memory`, whose set-up timed out.
 
-**Cause.** Not established. Compiling leaves about 275 MiB in the worker, and the larger reserve for a window then brings it to 89% of its limit, where `4293658` was at 81%.
+**Cause.** Two things. LLVM and Numba keep what they compile: a process that had compiled everything had 862 MiB, and one that loaded the same had 273.
+Collecting and trimming gave back 28. And a connector cut only batches of more than 10,000 additions to the workers' room. A smaller one that only just
+fitted was held and refused again and again.
+
+**Fix.** At the first kernel that the cache lacks, a worker has a child process compile, and then loads the result. The watch for hung workers counts that child's work.
+If the child fails, the worker compiles as before. A connector goes by the room in the sequencer's last answer, and ends a small batch at an earlier transaction.
+PostgreSQL's first copy is staged in batches that fit.
+
+**Test.** `test_a_worker_whose_cache_lacks_kernels_is_no_larger_for_it`, `test_a_thread_that_waits_for_a_child_stands_still_only_if_the_child_does` and
+`test_small_batches_end_sooner_if_room_is_short_but_their_transactions_stay_whole`.
+
+**Cost.** With a cold cache, a few seconds, and a second process while it compiles. One request to the sequencer for a stream's first batch, and more while room is short.
+A first copy begins only when there is some room.

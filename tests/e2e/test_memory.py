@@ -1,6 +1,8 @@
 """A cluster that is written to until it is full, and a worker that keeps being killed."""
 
+import os
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -10,9 +12,11 @@ from typer.testing import CliRunner
 
 import graphtide
 from graphtide.cli.main import app
+from graphtide.cluster.bootstrap import compiling_kernels, report_nothing
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.log.sequencer.admission import CRASH_LOOP_RESTARTS
+from graphtide.model.compiling import _cache_folder
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import PATIENCE_S, Rig, open_rig, send
 
@@ -90,6 +94,26 @@ def test_removals_make_room_and_an_emptied_worker_is_not_near_its_limit(tmp_path
             add(rig, 5000)
         rig.check_all_is_there()
         assert peak_bytes(rig.worker("worker-0").pid) < LIMIT_BYTES
+
+
+def test_a_worker_whose_cache_lacks_kernels_is_no_larger_for_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with compiling_kernels(report_nothing):
+        shared = Path(_cache_folder())
+    (own := tmp_path / "cache" / "graphtide").mkdir(mode=0o700, parents=True)
+    shutil.copytree(shared, own / shared.name, copy_function=os.symlink)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(own.parent))
+    with open_rig(tmp_path, workers=1) as rig:
+        warm_bytes = rig.worker("worker-0").resident_bytes
+        lost = list(own.rglob("source._read-*.nbi"))
+        for index in lost:
+            index.unlink()
+        _kill_and_await_successor(rig)
+        eventually(lambda: rig.worker("worker-0").serving, 3 * PATIENCE_S)
+        assert any(index.exists() for index in lost)
+        assert rig.worker("worker-0").resident_bytes < warm_bytes + (20 << 20)
+        rig.check_all_is_there()
 
 
 def _is_full_after_adding(rig: Rig, added: list[np.ndarray]) -> bool:

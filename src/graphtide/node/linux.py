@@ -7,6 +7,7 @@ import ctypes
 import os
 import signal
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
@@ -45,16 +46,16 @@ def own_cgroups(controller: str, proc: Path = PROC) -> Iterator[Cgroup]:
 _PR_SET_PDEATHSIG = 1
 
 
+def die_with(parent: int) -> None:
+    """Have the kernel kill this process when the thread of `parent` that started it ends."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
 def bound_to_this_process() -> Callable[[], None]:
     """A `preexec_fn`, by which the kernel kills the child when the thread that started it ends."""
-    parent = os.getpid()
-
-    def bind() -> None:
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            os._exit(1)
-
-    return bind
+    return partial(die_with, os.getpid())
 
 
 def boot_id() -> str:

@@ -67,7 +67,7 @@ from graphtide.node.worker.stragglers.usage import UsageMeter
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from graphtide.node.worker.vertex_cuts import keep_following, keep_listing, keep_unlisting
 from graphtide.node.worker.view import ServedView
-from graphtide.node.worker.warmup import compile_all
+from graphtide.node.worker.warmup import KernelLoader
 from graphtide.protocol.errors import AnotherCluster
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
@@ -91,6 +91,7 @@ class WorkerProcess:
         self._storage: Storage
         self._incarnation = secrets.token_hex(8)
         self._thread = DataflowThread(config.cores)
+        self._kernels = KernelLoader()
         self._view = ServedView()
         self._rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         self._requests = ReplacementRequests()
@@ -107,7 +108,7 @@ class WorkerProcess:
             answering_heartbeats(self._log, self._config.node),
         ):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._on_thread(compile_all))
+                tasks.create_task(self._on_thread(self._kernels.load_all))
                 tasks.create_task(self._rendezvous.listen())
                 with answering_as_spare(self._log, (self._config.host, self._rendezvous.port)):
                     assignment, seen = await find_assignment(
@@ -156,10 +157,9 @@ class WorkerProcess:
         model_file = await read_model(self._registry, replica.model)
         model = load_model(model_file, self._description.schema.feature_limit)
         verdict = self._loading_verdict = Verdict(workers, time.monotonic())
-        watching = tasks.create_task(
-            watch_loading(self._log, ownership, self._loading, self._thread, verdict, config.token)
-        )
-        worker = await self._load(model, replica, assignment.partition)
+        watched = self._log, ownership, self._loading, self._thread, verdict, config.token
+        watching = tasks.create_task(watch_loading(*watched, self._kernels.child_cpu_s))
+        worker = await self._load(model, model_file, replica, assignment.partition)
         watching.cancel()
         self._view.show(worker)
         worker.is_compared = self._is_compared
@@ -245,8 +245,9 @@ class WorkerProcess:
         with holding_log(self._log, hold):
             await asyncio.Future()
 
-    async def _load(self, model: Model, replica: Replica, partition: int) -> Worker:
-        compiling = self._thread.submit(partial(compile_all, model))  # while the snapshot comes
+    async def _load(self, model: Model, file: bytes, replica: Replica, partition: int) -> Worker:
+        # This goes on while the snapshot comes.
+        compiling = self._thread.submit(partial(self._kernels.load_all, model, file))
         partitioner = self._description.partitioner
         start = await fetch_start(
             self._registry, self._storage, replica.layout, partition, partitioner, self._loading

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 _THREAD_CPU_CLOCK = 6  # the low bits of a clock's id; the rest is the thread's id, inverted
+_PROCESS_CPU_CLOCK = 2
 _STEAL_COLUMN = 8
 
 # Unlike `os.pread`, this keeps the interpreter lock, which a busy read server is slow to give back.
@@ -33,6 +34,11 @@ class Started(ThreadPoolExecutor):
 def cpu_s(native_id: int) -> float:
     """How long a thread has run, up to this instant. Its schedstat can be a tick behind."""
     return time.clock_gettime(~native_id << 3 | _THREAD_CPU_CLOCK)
+
+
+def process_cpu_s(pid: int) -> float:
+    """The same of another process. Raises `OSError` if there is none."""
+    return time.clock_gettime(~pid << 3 | _PROCESS_CPU_CLOCK)
 
 
 def is_ready(native_id: int) -> bool:

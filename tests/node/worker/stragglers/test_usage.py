@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import hashlib
 import socket
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -21,6 +23,7 @@ from graphtide.node.worker.freshness import Lags
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Fault, diagnose
 from graphtide.node.worker.stragglers.usage import HangTest, UsageMeter
+from graphtide.node.worker.threads import process_cpu_s
 from tests.client.fakes import on_loop
 
 
@@ -112,3 +115,20 @@ async def test_a_thread_that_is_idle_compiles_or_waits_to_does_not_stand_still(i
         assert await is_seen_to_move()
     finally:
         is_done.set()
+
+
+def test_a_thread_that_waits_for_a_child_stands_still_only_if_the_child_does():
+    def is_ever(stands_still):
+        return any(asyncio.run(test.stands_still(0.3)) == stands_still for _ in range(100))
+
+    code, thread, is_done = "input()\nwhile True: pass", DataflowThread(), threading.Event()
+    with subprocess.Popen([sys.executable, "-c", code], stdin=subprocess.PIPE, bufsize=0) as child:
+        test = HangTest(thread, lambda: process_cpu_s(child.pid))
+        thread.submit(is_done.wait)
+        try:
+            assert is_ever(stands_still=True)
+            child.stdin.write(b"\n")
+            assert is_ever(stands_still=False)
+        finally:
+            is_done.set()
+            child.kill()

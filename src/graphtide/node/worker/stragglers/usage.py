@@ -63,21 +63,24 @@ def is_hung(spent: Totals) -> bool:
 class HangTest:
     """For a dataflow's thread that runs no rounds yet, and may well have nothing to do."""
 
-    def __init__(self, thread: DataflowThread) -> None:
+    def __init__(self, thread: DataflowThread, child_cpu_s: Callable[[], float] = float) -> None:
         self._thread = thread
+        self._child_cpu_s = child_cpu_s
         self._run_queues = threads.RunQueues()
 
     async def stands_still(self, seconds: float) -> bool:
         """Whether for so long it takes up no work and wants no CPU, while the process runs.
 
-        Only one thread can compile at a time, so it may be waiting for another that is at work.
+        It may be waiting for a compiler that is at work: another thread, or a child process.
         """
         began_s, wanted_s, ran_s = time.monotonic(), self._wanted_s(), _others_ran_s()
+        child_ran_s = self._child_cpu_s()
         errand = self._thread.submit(lambda: None)
         await asyncio.sleep(seconds)
         is_ready = any(map(threads.is_ready, self._thread.native_ids))
         wanted_cpu = is_ready or self._wanted_s() - wanted_s > SIGN_OF_LIFE * seconds
         may_be_waiting = _others_ran_s() - ran_s > SIGN_OF_COMPILING * seconds
+        may_be_waiting |= self._child_cpu_s() != child_ran_s
         was_paused = time.monotonic() - began_s > 2 * seconds
         return not (errand.done() or wanted_cpu or may_be_waiting or was_paused)
 
