@@ -12,6 +12,8 @@ CACHE = Path(__file__).resolve().parent.parent / "build" / "test-cache"
 CACHE.mkdir(parents=True, exist_ok=True)
 os.environ["XDG_CACHE_HOME"] = str(CACHE)
 os.environ["NUMBA_CACHE_DIR"] = str(CACHE / "numba")  # for the kernels of the benchmark and oracles
+# As `server_environment` has it. Kernels that are optimised harder make each worker 20 MiB larger.
+os.environ["NUMBA_OPT"] = "2"
 
 # The same examples in every run, and no deadline for any of them.
 settings.load_profile("ci")
