@@ -69,8 +69,8 @@ def flip_the_last_bit_of_a_feature(hold, router, records, features, removals):
     hold(router, records, features, removals)
 
 
-def leave_batches_out_of_order(_, routed, *__):
-    return routed
+def leave_batches_out_of_order(_, parts, *__):
+    return Routed(*map(np.concatenate, zip(*parts, strict=True)))
 
 
 def take_in_records_twice(hold, router, *tables):
@@ -119,8 +119,8 @@ def plant(monkeypatch, owner, name, bug):
         (routing, "_deal", leave_an_edge_to_neither_end, "split"),
         (routing, "take_removals", lose_a_removal, "carriers"),
         (routing, "take_removals", keep_what_a_removal_undoes, "plain"),
-        (routing, "_sort", give_each_vertex_the_next_ones_features, "plain"),
-        (routing, "_sort", leave_batches_out_of_order, "plain"),
+        (routing, "_merged", give_each_vertex_the_next_ones_features, "plain"),
+        (routing, "_merged", leave_batches_out_of_order, "plain"),
         (Router, "hold", flip_the_last_bit_of_a_feature, "alone"),
         (Router, "hold", take_in_records_twice, "plain"),
         (Router, "release", drop_records_from_beyond_the_window, "plain"),

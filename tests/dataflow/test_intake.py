@@ -7,11 +7,12 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow.exchange.intake import largest_batch_bytes
-from graphtide.dataflow.exchange.routing import Router, route
+from graphtide.dataflow.exchange.routing import Routed, Router, route
 from graphtide.dataflow.ports import Offer
 from graphtide.dataflow.worker import Budget, Tuning
 from graphtide.graph import partition
 from graphtide.graph.partition import Partition
+from graphtide.graph.records import DETAIL, OP_SHIFT, POSITION_SHIFT
 from graphtide.graph.widths import Widths
 from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.protocol.schema import Schema
@@ -106,3 +107,22 @@ def test_applying_records_takes_less_memory_than_they_do(monkeypatch, last_op):
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak_bytes < routed.records.nbytes
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_large_batch_is_copied_once_on_its_way_and_what_follows_does_not_keep_it(workers):
+    schema = Schema(1, attribute_width=64)
+    widths, router = Widths.of(schema), Router(Partition(schema, workers), [0] * workers)
+    records = np.zeros((20_000, Routed.empty(widths).records.shape[1]), np.int64)
+    records[:, DETAIL] = 1 << POSITION_SHIFT | Op.REMOVE_EDGE << OP_SHIFT
+    removals = np.array(
+        [[7, 0, at << POSITION_SHIFT | Op.REMOVE_VERTEX << OP_SHIFT] for at in (1, 2)]
+    )
+    router.hold(records[:0], widths.zeros(), removals[:0])  # compiles
+    tracemalloc.start()
+    router.hold(records, widths.zeros(), removals)
+    assert len(router.release(0, 1).records) == len(records) + 1
+    left_bytes, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak_bytes < 1.5 * records.nbytes
+    assert left_bytes < records.nbytes / 10

@@ -65,13 +65,6 @@ class Routed(NamedTuple):
         """No records, of the right shape."""
         return Routed(with_attributes(NO_RECORDS, widths.attributes), widths.zeros())
 
-    def with_removals(self, removals: Int64s, widths: Widths, pool: Pool | None = None) -> "Routed":
-        """These records and the removals of their batches. Records that were in order still are."""
-        if len(removals) == 0:
-            return self
-        records = np.concatenate([with_attributes(removals, widths.attributes), self.records])
-        return _sort(Routed(records, self.features), widths, pool or Pool())
-
     def is_sound(self, widths: Widths, pool: Pool | None = None) -> bool:
         """Whether kernels may see it. Anything that was received must be asked first."""
         records = np.require(self.records, np.int64, ["C", "W", "A"])
@@ -135,25 +128,19 @@ class Router:
 
     def hold(self, records: Int64s, features: Float32s, removals: Int64s) -> None:
         """Keep what all routers had for this worker. Raises `Garbled` unless it is sound."""
-        arrived, widths, pool = Routed(records, features), self._graph.widths, self._graph.pool
-        parts = [arrived, Routed(removals, features[:0])] if len(removals) else [arrived]
-        if not all(part.is_sound(widths, pool) for part in parts):
+        widths, pool = self._graph.widths, self._graph.pool
+        first = [Routed(removals, features[:0])] if len(removals) else []
+        arrived = [*first, Routed(records, features)]
+        if not all(part.is_sound(widths, pool) for part in arrived):
             raise Garbled("a peer's records are not those of any batch")
-        arrived = arrived.with_removals(removals, widths, pool)
-        if len(self._held.records):
-            arrived = Routed(
-                np.concatenate([self._held.records, arrived.records]),
-                np.concatenate([self._held.features, arrived.features]),
-            )
-        self._held = arrived
+        self._held = _merged([self._held, *arrived], widths, pool)
 
     def release(self, after: int, end: int) -> Routed:
         """The records beyond `after` and up to `end`, in the order of the log."""
-        graph, widths = self._graph, self._graph.widths
-        held = self._held if graph.workers == 1 else _sort(self._held, widths, graph.pool)
-        due, self._held = split_at(split_at(held, widths, after)[1], widths, end)
-        if len(self._held.records) == 0:  # even an empty view would keep all in memory
-            self._held = Routed.empty(widths)
+        widths, count = self._graph.widths, len(self._held.records)
+        due, self._held = split_at(split_at(self._held, widths, after)[1], widths, end)
+        if 2 * len(self._held.records) < count:  # even an empty view would keep all in memory
+            self._held = Routed._make(each.copy() for each in self._held)
         self._released_to = end
         return due
 
@@ -195,29 +182,54 @@ def route(
     owners = _owners(batch, workers, partitioner, pool)
     records, features = _deal(_Addressed.of(batch, positions, ends, owners, widths), workers, pool)
     parts = zip(records.split(), features.split(), strict=True)
-    return [Routed(*part).with_removals(removals, widths) for part in parts]
+    first = Routed(removals, widths.zeros())
+    return [_merged([first, Routed(*part)], widths, pool) for part in parts]
 
 
 def merge(records: Int64s, features: Float32s, after: int, widths: Widths) -> Routed:
     """The records from all routers whose position is beyond `after`, in the order of the log."""
     if not Routed(records, features).is_sound(widths):
         raise Garbled("a peer's records are not those of any batch")
-    return split_at(_sort(Routed(records, features), widths, Pool()), widths, after)[1]
+    return split_at(_merged([Routed(records, features)], widths, Pool()), widths, after)[1]
 
 
-def _sort(routed: Routed, widths: Widths, pool: Pool) -> Routed:
-    """Each router's records are in order already, so this only merges a few long runs."""
-    records, features = routed
-    positions, ordered = positions_of(records), np.empty_like(records)
-    order = np.argsort(positions, kind="stable")
-    pool.map(
-        len(order),
-        _UPDATES_AT_ONCE,
-        lambda some: records.take(order[some], axis=0, out=ordered[some], mode="clip"),
-    )
-    featured = np.flatnonzero(ops_of(records) == Op.SET_FEATURES)
-    order = np.argsort(positions.take(featured), kind="stable")
-    return Routed(ordered, widths.take(records[featured, VERTEX], features, order))
+def _merged(parts: Sequence[Routed], widths: Widths, pool: Pool) -> Routed:
+    """In order of position, and within one in the order given. Removals may lack the attributes.
+
+    One batch can make 50 MB of records, so they are copied only once, if at all. Each router's are
+    in order already, so this only merges a few long runs.
+    """
+    empty = Routed.empty(widths)
+    parts, columns = [part for part in parts if len(part.records)], empty.records.shape[1]
+    if not parts:
+        return empty
+    positions = np.concatenate([positions_of(part.records) for part in parts])
+    is_whole = len(parts) == 1 and parts[0].records.shape[1] == columns
+    if is_whole and (positions[:-1] <= positions[1:]).all():
+        return parts[0]
+    features = _merged_features(parts, positions, widths)
+    order, places = np.argsort(positions, kind="stable"), positions  # which are done with
+    places[order] = np.arange(len(order))
+    records = np.zeros((len(places), columns), np.int64)
+    for part in parts:
+        own, places = np.split(places, [len(part.records)])
+        put = partial(_put, np.ascontiguousarray(part.records), own, records)
+        pool.map(len(own), _UPDATES_AT_ONCE, put)
+    return Routed(records, features)
+
+
+def _merged_features(parts: Sequence[Routed], positions: Int64s, widths: Widths) -> Float32s:
+    are_set = np.concatenate([ops_of(part.records) == Op.SET_FEATURES for part in parts])
+    ids = np.concatenate([featured_ids(part.records) for part in parts])
+    rows = [part.features for part in parts if len(part.features)] or [widths.zeros()]
+    order = np.argsort(positions[are_set], kind="stable")
+    return widths.take(ids, rows[0] if len(rows) == 1 else np.concatenate(rows), order)
+
+
+def _put(rows: Int64s, places: Int64s, records: Int64s, some: slice) -> None:
+    """NumPy moves rows fastest if each is one item."""
+    item = np.dtype((np.void, rows.shape[1] * rows.itemsize))
+    records[:, : rows.shape[1]].view(item)[:, 0][places[some]] = rows[some].view(item)[:, 0]
 
 
 def split_at(routed: Routed, widths: Widths, position: int) -> tuple[Routed, Routed]:
