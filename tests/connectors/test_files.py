@@ -141,7 +141,6 @@ def test_a_small_file_that_stands_for_much_more_meets_a_cap(tmp_path: Path) -> N
         pool.submit(read_in_little_memory, path).result()
 
 
-@pytest.mark.xfail(reason="journal/bug-small_file_fills_ingests_memory.md", strict=True)
 def test_what_the_loaders_read_at_once_is_bounded_without_that_cap(tmp_path: Path) -> None:
     kind = pa.DictionaryArray.from_arrays(np.zeros(500, np.int32), ["x" * 200_000])
     pq.write_table(pa.table({"kind": kind}), path := tmp_path / "0.parquet", store_schema=False)

@@ -33,7 +33,7 @@ from graphtide.protocol.arrow import (
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import Conventions, merged, require_agreement
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.parquet import open_parquet, read_rows
+from graphtide.protocol.parquet import ParquetFile, open_parquet, read_rows
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.type_names import no_such_folder, type_folders
 from graphtide.protocol.updates import (
@@ -235,12 +235,14 @@ def _find_files(folder: Path, schema: Schema) -> list[Path]:
 
 
 @contextmanager
-def _open(path: Path) -> Iterator[pq.ParquetFile]:
+def _open(path: Path) -> Iterator[ParquetFile]:
     try:
         with pa.OSFile(str(path)) as file:
             yield open_parquet(file)
     except InvalidInput as error:
         raise InvalidInput(f"{path}: {error}") from None
+    except MemoryError as error:
+        raise InvalidInput(f"{path}: its rows take too much memory to read: {error}") from error
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidInput(f"{path}: not a readable Parquet file: {error}") from error
 

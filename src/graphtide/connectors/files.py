@@ -5,31 +5,34 @@ A row of JSON lines is a line, blank or not. Errors name the input, and the line
 
 import dataclasses
 import os
-import resource
 import select
 import shutil
 import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 from typing import IO, Any, NamedTuple, Protocol
 
 import msgspec
-import psutil
 import pyarrow as pa
 
 from graphtide.protocol.arrow import COLUMNS, NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import Update, updates_from_objects
-from graphtide.protocol.parquet import MAGIC, open_parquet, read_rows
+from graphtide.protocol.parquet import (
+    MAGIC,
+    MAX_GROWTH_BYTES,
+    capped_growth,
+    open_parquet,
+    read_rows,
+)
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
 from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check
 
 STANDARD_INPUT = Path("-")
-MAX_GROWTH_BYTES = 4 << 30  # of the process, while it reads files
 FILL_S = 0.05  # how long a slow pipe's rows wait for company
 
 _PIPE_NAME = "standard input"
@@ -75,17 +78,9 @@ def open_input(path: Path) -> Iterator[Input]:
         yield found
 
 
-@contextmanager
-def bounded_memory() -> Iterator[None]:
-    """Cap the whole process. A Parquet page may stand for far more than its file's footer says."""
-    limits = resource.getrlimit(resource.RLIMIT_AS)
-    most_bytes = psutil.Process().memory_info().vms + MAX_GROWTH_BYTES
-    if sys.platform == "linux" and not 0 <= limits[0] < most_bytes:
-        resource.setrlimit(resource.RLIMIT_AS, (most_bytes, limits[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_AS, limits)
+def bounded_memory() -> AbstractContextManager[None]:
+    """For all of an `ingest`, which holds only a few batches however long its input is."""
+    return capped_growth(MAX_GROWTH_BYTES)
 
 
 def _read_head(file: IO[bytes]) -> bytes:

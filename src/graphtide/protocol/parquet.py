@@ -1,15 +1,21 @@
 """Reading a Parquet file: with its pages' checksums, whole, and a bounded amount at a time."""
 
 import re
+import resource
+import sys
+import threading
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide.protocol.errors import InvalidInput
 
 MAGIC = b"PAR1"
-MAX_READ_BYTES = 64_000_000  # decoded at once, as far as the footer tells
+MAX_READ_BYTES = 64_000_000  # decoded at once, as far as the footer and the dictionaries tell
+MAX_GROWTH_BYTES = 4 << 30  # of a process, while it reads
 
 _BUFFER_BYTES = 1 << 20
 _MAX_READ_ROWS = 1 << 16
@@ -18,22 +24,51 @@ _VALUE_BYTES = 8
 _JOINT = re.compile(rb"\0...[\0-\3]" + MAGIC + MAGIC, re.DOTALL)
 _JOINT_BYTES = 13
 
+_capping = threading.Lock()
 
-def open_parquet(file: pa.NativeFile) -> pq.ParquetFile:
+
+class ParquetFile(pq.ParquetFile):  # type: ignore[misc]
+    """One that checks its pages, and can be opened again to keep its dictionaries as they are."""
+
+    def __init__(self, file: pa.NativeFile, **options: object) -> None:
+        checked = {"pre_buffer": False, "page_checksum_verification": True}
+        super().__init__(file, buffer_size=_BUFFER_BYTES, **checked, **options)
+        self._file = file
+
+    def dictionary_bytes(self, row_group: int, path: str) -> int:
+        """Of a column of strings. No value that is taken from its dictionary can be longer."""
+        coded = ParquetFile(self._file, metadata=self.metadata, read_dictionary=[path])
+        first = next(coded.iter_batches(1, [row_group], [path], use_threads=False), None)
+        return 0 if first is None else int(first.nbytes)
+
+
+def open_parquet(file: pa.NativeFile) -> ParquetFile:
     """Raises `InvalidInput`, and PyArrow's own errors."""
-    parquet = pq.ParquetFile(
-        file, buffer_size=_BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
-    )
+    parquet = ParquetFile(file)
     _refuse_joined(file, parquet.metadata)
     return parquet
 
 
+@contextmanager
+def capped_growth(size_bytes: int = MAX_GROWTH_BYTES) -> Iterator[None]:
+    """Cap the whole process, unless a thread has. A page may stand for far more than it shows."""
+    with ExitStack() as stack:
+        if sys.platform == "linux" and _capping.acquire(blocking=False):
+            stack.callback(_capping.release)
+            limits = resource.getrlimit(resource.RLIMIT_AS)
+            most_bytes = psutil.Process().memory_info().vms + size_bytes
+            if not 0 <= limits[0] < most_bytes:
+                resource.setrlimit(resource.RLIMIT_AS, (most_bytes, limits[1]))
+                stack.callback(resource.setrlimit, resource.RLIMIT_AS, limits)
+        yield
+
+
 def read_rows(
-    parquet: pq.ParquetFile, columns: list[str], row_groups: Sequence[int]
+    parquet: ParquetFile, columns: list[str], row_groups: Sequence[int]
 ) -> Iterator[pa.RecordBatch]:
     """Raises as `open_parquet` does."""
     groups = [parquet.metadata.row_group(number) for number in row_groups]
-    row_bytes = max((_row_bytes(group, columns) for group in groups if group.num_rows), default=0)
+    row_bytes = max((_row_bytes(parquet, number, columns) for number in row_groups), default=0)
     if row_bytes > MAX_READ_BYTES:
         raise InvalidInput(f"one of its rows would take more than {MAX_READ_BYTES:,} bytes")
     rows = min(_MAX_READ_ROWS, MAX_READ_BYTES // max(1, row_bytes))
@@ -45,10 +80,15 @@ def read_rows(
         raise InvalidInput("it is damaged: its footer and its pages differ in the number of rows")
 
 
-def _row_bytes(group: pq.RowGroupMetaData, columns: list[str]) -> int:
-    chunks = [each for each in _chunks(group) if each.path_in_schema.split(".")[0] in columns]
-    total = sum(_VALUE_BYTES * each.num_values + each.total_uncompressed_size for each in chunks)
-    return int(total // group.num_rows)
+def _row_bytes(parquet: ParquetFile, number: int, columns: list[str]) -> int:
+    """On average, in that row group."""
+    group, total = parquet.metadata.row_group(number), 0
+    for chunk in _chunks(group) if group.num_rows else ():
+        if (path := chunk.path_in_schema).split(".")[0] in columns:
+            total += _VALUE_BYTES * chunk.num_values + chunk.total_uncompressed_size
+            if chunk.physical_type == "BYTE_ARRAY" and chunk.has_dictionary_page:
+                total += chunk.num_values * parquet.dictionary_bytes(number, path)
+    return int(total // max(1, group.num_rows))
 
 
 def _chunks(group: pq.RowGroupMetaData) -> Iterator[pq.ColumnChunkMetaData]:

@@ -22,6 +22,7 @@ from graphtide.cluster import backup
 from graphtide.cluster.loading import loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
+from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
@@ -374,3 +375,23 @@ def is_alive(process: psutil.Process) -> bool:
         return process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+def load_in_little_memory(access: Access, part: loader.Part) -> None:
+    pa.set_memory_pool(pa.system_memory_pool())  # the default reserves gigabytes of addresses
+    loader.MAX_GROWTH_BYTES = 200_000_000
+    loader.load_part(access, part, timeout_s=300)
+
+
+def test_a_small_file_that_stands_for_much_more_meets_a_cap(cluster, tmp_path):
+    """Each op refers to the one before. It is 400 MB, so that a lack of the cap does no harm."""
+    _, _, load = cluster
+    (folder := tmp_path / "graph" / "edges").mkdir(parents=True)
+    rows = pa.table({"op": ["x" * 200_000] * 20, "src": range(20), "dst": range(20)})
+    encoding = {"use_dictionary": False, "column_encoding": {"op": "DELTA_BYTE_ARRAY"}}
+    pq.write_table(pa.concat_tables([rows] * 100), folder / "0.parquet", **encoding)
+    part = loader.Part(0, folder.parent, True, "127.0.0.1", tmp_path)
+    with processes(1) as pool:
+        pool.submit(load_in_little_memory, load.access, part)
+        with pytest.raises(InvalidInput, match=r"0.parquet: .*(memory|alloc)"):
+            load.from_loaders(1, timeout_s=300)

@@ -59,6 +59,7 @@ from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.conventions import require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
+from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch
 from graphtide.snapshots.saving import Snapshots, open_storage
@@ -106,6 +107,16 @@ async def _take_part(
         await _Loader(log, access.token, part, listener, scratch).run(timeout_s)
     finally:
         await log.close()
+
+
+def _capped(batches: Iterator[Batch]) -> Iterator[Batch]:
+    """A loader's memory grows with the graph, so only the reading of each batch has a cap."""
+    while True:
+        with capped_growth(MAX_GROWTH_BYTES):
+            batch = next(batches, None)
+        if batch is None:
+            return
+        yield batch
 
 
 class _Loader:
@@ -240,7 +251,7 @@ class _Loader:
 
         def batches() -> Iterator[Batch]:
             for piece in pieces:
-                for batch in read_piece(piece, orders.description.schema):
+                for batch in _capped(read_piece(piece, orders.description.schema)):
                     self._stop_if_over()
                     if piece.table == "edges":
                         ends = np.concatenate([batch.src, batch.dst])
