@@ -4,14 +4,14 @@
 
 **Found by.** The review of `4293658`.
 
-**Cause.** The bookmark fixes a batch before it is sent, so that two processes never send different rows under one sequence.
+**Cause.** The bookmark fixes a batch before it is sent, so that two processes never send different rows under one sequence. And one that was only paused
+may yet send the whole batch.
 
-**Fix.** A batch of more than 10,000 additions is cut to three quarters of the workers' room before it is bookmarked. If others take that
-room first, it still waits until there is as much again.
+**Fix.** A batch of more than 10,000 additions is cut to three quarters of the workers' room before it is bookmarked. If it is refused all the same, or a later run has a lower
+`--batch-rows`, it is replaced by its first rows. In one step the sequencer checks that it has not been applied, moves the bookmark, and refuses its sequence for good.
+The bookmark counts such sequences, and later batches skip them.
 
-**Test.** `test_a_batch_is_cut_to_the_room_that_the_workers_have`.
+**Test.** `test_a_batch_is_cut_to_the_room_that_the_workers_have` and the three after it, and `test_a_sequence_is_either_applied_or_abandoned_for_good`.
 
-**Cost.** One more request to the sequencer for each such batch.
-
-**Still open.** That wait. A process that was only paused may yet send the whole batch, so it cannot shrink until the sequencer can refuse
-one sequence for good. `test_a_batch_whose_room_was_taken_after_its_bookmark_can_be_cut` is expected to fail.
+**Cost.** One more request to the sequencer for each large batch, and two for each that is replaced. One more field in a cut, and in a request to move a bookmark.
+A bookmark that has skipped a sequence has format 2, which older code refuses.

@@ -15,7 +15,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide import Overloaded, Updates
+from graphtide import InvalidInput, Overloaded, Updates
 from graphtide.cli.options import access, connected
 from graphtide.cluster.local import commands as local
 from graphtide.connectors import exactly_once
@@ -237,12 +237,12 @@ def test_a_bookmark_from_before_attributes_still_fits_and_a_new_one_covers_them(
     assert len({checksum_of(path, line, weighted) for line in lines}) == 2
 
 
-def ingest_here(rig: Rig, path: Path, batch_rows: int) -> None:
+def ingest_here(rig: Rig, path: Path, batch_rows: int, is_named: bool = True) -> None:
     async def run() -> None:
         async with connected(access(rig.folder, None, None), Role.WRITE) as log:
             with open_input(path) as source:
                 ingester = Ingester(log, Schema(WIDTH), batch_rows, None)
-                await ingester.ingest(source, str(path), lambda: None)
+                await ingester.ingest(source, str(path) if is_named else None, lambda: None)
 
     asyncio.run(run())
 
@@ -297,7 +297,6 @@ def test_a_batch_is_cut_to_the_room_that_the_workers_have(
     assert max(sizes) <= 40
 
 
-@pytest.mark.xfail(reason="journal/bug-ingest_batch_without_room_is_stuck.md", strict=True)
 def test_a_batch_whose_room_was_taken_after_its_bookmark_can_be_cut(
     rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -311,6 +310,65 @@ def test_a_batch_whose_room_was_taken_after_its_bookmark_can_be_cut(
         with pytest.raises(Overloaded) as refusal:
             ingest_here(rig, path, batch_rows)
         assert refusal.value.args[0] <= batch_rows
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_refused_batch_is_cut_without_a_restart(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_named: bool
+) -> None:
+    updates, path, write, refusals = rig.batch(400), tmp_path / "0.parquet", LogWriter.write, []
+    pq.write_table(as_table(updates), path)
+
+    async def little_room(_: Sender) -> int:
+        return 40
+
+    async def write_if_small(self: LogWriter, record: bytes, *rest: object) -> int:
+        if count_additions(record) <= 40:
+            return await write(self, record, *rest)
+        refusals.append(record)
+        assert len(refusals) == 1
+        raise Overloaded("no room")
+
+    with applying_once(rig, updates), monkeypatch.context() as patch:
+        patch.setattr(Sender, "room", little_room)
+        patch.setattr(LogWriter, "write", write_if_small)
+        ingest_here(rig, path, 400, is_named)
+    if is_named:
+        assert "Ingested 0 rows, after 400 from before" in ingest(rig, path)
+
+
+@pytest.mark.parametrize("wakes_before_write", [0, 1, 2])
+def test_the_whole_batch_of_a_paused_process_and_its_parts_are_never_both_applied(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, wakes_before_write: int
+) -> None:
+    """It wakes before its successor begins, or before one of that one's writes."""
+    updates, path, write = rig.batch(100), tmp_path / "0.parquet", LogWriter.write
+    pq.write_table(as_table(updates), path)
+    paused, writes = [], itertools.count(1)
+
+    async def pause(_: LogWriter, *request: object) -> int:
+        paused.append(request)
+        raise EOFError
+
+    async def wake() -> None:
+        async with connected(access(rig.folder, None, None), Role.WRITE) as log:
+            await write(LogWriter(log), *paused.pop())
+
+    async def write_after_it(self: LogWriter, *request: object) -> int:
+        if next(writes) == wakes_before_write:
+            with pytest.raises(InvalidInput, match="not been applied now"):
+                await wake()
+        return await write(self, *request)
+
+    with applying_once(rig, updates), monkeypatch.context() as patch:
+        patch.setattr(LogWriter, "write", pause)
+        with pytest.raises(EOFError):
+            ingest_here(rig, path, 60)
+        if not wakes_before_write:
+            asyncio.run(wake())
+        patch.setattr(LogWriter, "write", write_after_it)
+        ingest_here(rig, path, 25)
+        assert not paused
 
 
 def test_a_file_that_was_moved_or_copied_is_not_applied_again(rig: Rig, tmp_path: Path) -> None:

@@ -169,6 +169,18 @@ def test_a_transaction_is_split_if_the_workers_lack_room_for_it(
     assert max(parts) < 40
 
 
+def test_small_batches_end_sooner_if_room_is_short_but_their_transactions_stay_whole(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def little_room(_: Sender) -> int:
+        return 3
+
+    monkeypatch.setattr(Sender, "room", little_room)
+    monkeypatch.setattr(LogWriter, "last_room", 3, raising=False)
+    feed_transactions(scene.open(), [1, 1, 1, 1, 6, 2])
+    assert scene.batches() == [[1, 2], [3, 4], [5] * 6, [6] * 2]
+
+
 def test_a_transaction_is_split_if_workers_would_pad_it_too_much(
     scene: Scene, monkeypatch: pytest.MonkeyPatch
 ) -> None:

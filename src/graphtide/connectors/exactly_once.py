@@ -5,6 +5,8 @@ one at a time. Where a batch ends depends on timing, so that is recorded in the 
 *bookmark*, before the batch is sent. Whoever finds a bookmark knows that everything before it is
 applied, and sees to the batch that it names before going on. A bookmark moves only by
 compare-and-set, so two processes can never send different parts of a source under one sequence.
+A batch that has not been applied can be *replaced*: the sequencer moves the bookmark, and in the
+same step refuses that batch's sequence for good.
 """
 
 import asyncio
@@ -17,19 +19,34 @@ from graphtide.log.nats.connection import Log
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Overloaded
+from graphtide.protocol.updates import count_additions
 
 ATTEMPT_S = 10.0
 RETRY_PAUSE_S = 0.2
 PACED_BATCH_S = 0.1
 SMALL_BATCH_ROWS = 10_000  # a larger batch is cut to the room that the workers have
 
-_ROOM_PAUSE_S = 1.0
+_ROOM_PAUSE_S = 0.1  # workers report their room four times a second
+_PAUSES_PER_WARNING = 10
 
 logger = logging.getLogger(__name__)
 
 
+def share_of(room: int) -> int:
+    """How much of the room one batch may take, since other writers need some too."""
+    return max(1, room * 3 // 4)
+
+
 class Overtaken(Error):
     """Another process has moved the bookmark. Nothing was applied twice."""
+
+
+class TooLarge(Error):
+    """A batch was refused, and adds more than the workers have room for."""
+
+    def __init__(self, room: int) -> None:
+        super().__init__(f"there is room for only {room:,} additions")
+        self.room = room
 
 
 class Sender:
@@ -44,6 +61,11 @@ class Sender:
         self._rows_per_s = rows_per_s
         self._due_s = 0.0
 
+    @property
+    def last_room(self) -> int:
+        """What the sequencer last said to a write, or 0 before the first."""
+        return self._writer.last_room if self.position else 0
+
     async def pace(self, rows: int) -> None:
         """Wait until the rate allows another batch, which has so many rows."""
         if self._rows_per_s:
@@ -53,19 +75,26 @@ class Sender:
 
     async def room(self) -> int:
         """How many edges or rows of features one batch may add. Waits until there is any room."""
+        pauses = 0
         while True:
             answer = await ask_until_answered(self.log, Enquiry())
             if answer.room and answer.outcomes[0].verdict is Verdict.DONE:
                 return answer.room
-            logger.warning("waiting for room: %s", answer.reason)
+            if (pauses := pauses + 1) % _PAUSES_PER_WARNING == 0:
+                logger.warning("waiting for room: %s", answer.reason)
             await asyncio.sleep(_ROOM_PAUSE_S)
 
     async def withdraw(self, identity: Identity) -> Verdict:
         return await self._writer.withdraw(identity)
 
     async def write(
-        self, record: bytes, writer: str | None = None, sequence: int | None = None
+        self,
+        record: bytes,
+        writer: str | None = None,
+        sequence: int | None = None,
+        can_shrink: bool = False,
     ) -> None:
+        """Raises `TooLarge` only if the caller `can_shrink` the batch."""
         while True:
             try:
                 position = await self._writer.write(record, writer, sequence, ATTEMPT_S)
@@ -73,10 +102,16 @@ class Sender:
                 logger.warning("repeating a batch: %s", error)
                 if isinstance(error, OutcomeUnknown):
                     writer, sequence = error.writer, error.sequence
+                elif can_shrink and (room := await self._room_below(count_additions(record))):
+                    raise TooLarge(room) from error
                 await asyncio.sleep(RETRY_PAUSE_S)
             else:
                 self.position = max(position, self.position)
                 return
+
+    async def _room_below(self, additions: int) -> int | None:
+        """The room, if it is too little. Removals need none, so they must not wait for any."""
+        return room if additions and (room := await self.room()) < additions else None
 
 
 class BookmarkedWriter:
@@ -108,12 +143,12 @@ class BookmarkedWriter:
             known, free = (middle, free) if is_forgotten else (known, middle)
         return known
 
-    async def repeat(self, sequence: int, record: bytes) -> None:
-        """Write the batch that the bookmark names."""
+    async def repeat(self, sequence: int, record: bytes, can_shrink: bool = False) -> None:
+        """Write the batch that the bookmark names, as `Sender.write` does."""
         try:
-            await self._sender.write(record, self._name, sequence)
+            await self._sender.write(record, self._name, sequence, can_shrink)
         except InvalidInput as error:
-            # A process that was paused for long finds its sequence too old to be remembered.
+            # A process that was paused for long finds its sequence too old, or abandoned.
             if await read_bookmark(self._sender.log, self._name) != self._bookmark:
                 raise Overtaken(self._overtaken) from error
             raise
@@ -128,6 +163,18 @@ class BookmarkedWriter:
         if await move_bookmark(self._sender.log, self._name, self._bookmark, bookmark) != bookmark:
             raise Overtaken(self._overtaken)
         self._bookmark = bookmark
+
+    async def replace(self, bookmark: bytes, sequence: int) -> bool:
+        """Abandon the batch that has this sequence, and name another, which needs a higher one.
+
+        False if it is too late, since that batch may have been applied. Raises `Overtaken`.
+        """
+        log, old = self._sender.log, self._bookmark
+        found = await move_bookmark(log, self._name, old, bookmark, sequence)
+        if found not in (old, bookmark):
+            raise Overtaken(self._overtaken)
+        self._bookmark = found
+        return found == bookmark
 
     async def _withdraw(self, sequence: int) -> Verdict:
         return await self._sender.withdraw(Identity(self._name, sequence))

@@ -1,7 +1,8 @@
 """Writing the rows of files and pipes in order, each exactly once.
 
-A batch's sequence is its first row. Whoever finds an input's bookmark repeats exactly the batch
-that it names, once it has checked that its input is the same up to there.
+A batch's sequence is its first row, plus one for each batch that was abandoned. Whoever finds an
+input's bookmark sees to the batch that it names, once it has checked that its input is the same up
+to there. A batch that turns out too large is replaced by its first rows.
 """
 
 import asyncio
@@ -9,13 +10,20 @@ import contextlib
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import xxhash
 
-from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, BookmarkedWriter, Overtaken, Sender
+from graphtide.connectors.exactly_once import (
+    SMALL_BATCH_ROWS,
+    BookmarkedWriter,
+    Overtaken,
+    Sender,
+    TooLarge,
+    share_of,
+)
 from graphtide.connectors.files import Input
 from graphtide.log.messages import checksum
 from graphtide.log.named_writers import read_bookmark
@@ -28,11 +36,19 @@ from graphtide.protocol.updates import Batch, Op, encode, most_updates
 class Bookmark(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last batch that may have been sent."""
 
-    format: Literal[1]
+    format: Literal[1, 2]  # 2 once a batch is abandoned, which older processes would overlook
     first_row: int
     rows: int  # 0 if no batch has been sent
     checksum: int  # of all updates up to the batch's end
     run: str = ""  # of the process that has taken it over, until its first batch
+    abandoned: int = 0  # batches, so far
+
+    @property
+    def sequence(self) -> int:
+        return self.first_row + self.abandoned
+
+
+_NOTHING_SENT = Bookmark(1, 0, 0, 0)
 
 
 class _Reading:
@@ -55,15 +71,37 @@ class _Reading:
     async def peek(self, rows: int) -> Batch:
         return await asyncio.to_thread(self.source.peek, rows, self._schema)
 
-    async def take(self, rows: int, peeked: Batch | None = None) -> Batch:
-        batch = peeked or await self.peek(rows)
+    def drop(self, rows: int, batch: Batch) -> None:
+        """Go past the rows that this batch was peeked from."""
         self.source.drop(rows)
-        for digest, column in zip(self._digests, batch, strict=False):
-            digest.update(np.asarray(column).tobytes())
-        return batch
+        self._digests = self._digests_with(batch)
 
-    def checksum(self) -> int:
-        return checksum(b"".join(digest.digest() for digest in self._digests))
+    async def take(self, rows: int) -> None:
+        self.drop(rows, await self.peek(rows))
+
+    def checksum(self, peeked: Batch | None = None) -> int:
+        """Of the rows that were taken, and of this batch after them."""
+        digests = self._digests if peeked is None else self._digests_with(peeked)
+        return checksum(b"".join(digest.digest() for digest in digests))
+
+    def _digests_with(self, batch: Batch) -> list[xxhash.xxh3_64]:
+        digests = [digest.copy() for digest in self._digests]
+        for digest, column in zip(digests, batch, strict=False):
+            digest.update(np.asarray(column).tobytes())
+        return digests
+
+
+class _Part(NamedTuple):
+    """The next rows of an input, and the bookmark that names them."""
+
+    bookmark: Bookmark
+    batch: Batch
+
+    @staticmethod
+    async def of(reading: _Reading, first_row: int, rows: int, abandoned: int) -> "_Part":
+        batch = await reading.peek(rows)
+        named = first_row, rows, reading.checksum(batch)
+        return _Part(Bookmark(2 if abandoned else 1, *named, abandoned=abandoned), batch)
 
 
 @dataclass
@@ -84,6 +122,7 @@ class Ingester:
         self._sender = Sender(log, min(batch_rows, most_updates(schema)), rows_per_s)
         self._schema = schema
         self._batch_rows = self._sender.batch_rows
+        self._fitting_rows = self._batch_rows  # fewer, once a batch has been refused
 
     async def ingest(
         self, source: Input, name: str | None, on_progress: Callable[[], None]
@@ -94,18 +133,14 @@ class Ingester:
         """
         reading = _Reading(source, self._schema)
         writer = BookmarkedWriter(self._sender, writer_name(name), source.name) if name else None
-        row = await self._resume(reading, writer, on_progress) if writer else 0
+        last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT
         while rows := await reading.gather(1, self._batch_rows):
-            rows, batch = await self._within_room(reading, rows)
-            record = encode(await reading.take(rows, batch))
-            await self._sender.pace(rows)
+            part = await self._within_room(reading, last, rows)
+            await self._sender.pace(part.bookmark.rows)
             if writer:
-                bookmark = Bookmark(1, row, rows, reading.checksum())
-                await writer.send(msgspec.json.encode(bookmark), row, record)
-            else:
-                await self._sender.write(record)
-            row += rows
-            self.tally.rows += rows
+                await writer.move(msgspec.json.encode(part.bookmark))
+            last = await self._apply(reading, writer, part)
+            self.tally.rows += last.rows
             on_progress()
         self.tally.position = self._sender.position
 
@@ -121,20 +156,40 @@ class Ingester:
             return 0
         return 0 if batch is None else bookmark.first_row + bookmark.rows
 
-    async def _within_room(self, reading: _Reading, rows: int) -> tuple[int, Batch]:
-        """A bookmark fixes its batch, so one that the workers have no room for would never go."""
-        batch = await reading.peek(rows)
-        additions = np.count_nonzero(np.isin(batch.op, (Op.ADD_EDGE, Op.SET_FEATURES)))
-        if additions > SMALL_BATCH_ROWS:
-            most = max(1, await self._sender.room() * 3 // 4)  # other writers need some too
+    async def _within_room(self, reading: _Reading, last: Bookmark, rows: int) -> _Part:
+        """The batch after `last`. One that the workers have no room for would first be held."""
+        first_row = last.first_row + last.rows
+        part = await _Part.of(reading, first_row, rows, last.abandoned)
+        additions = np.count_nonzero(np.isin(part.batch.op, (Op.ADD_EDGE, Op.SET_FEATURES)))
+        if additions > min(SMALL_BATCH_ROWS, self._fitting_rows):
+            self._fitting_rows = max(
+                self._fitting_rows, most := share_of(await self._sender.room())
+            )
             if additions > most:
-                return most, await reading.peek(most)
-        return rows, batch
+                return await _Part.of(reading, first_row, most, last.abandoned)
+        return part
+
+    async def _apply(
+        self, reading: _Reading, writer: BookmarkedWriter | None, part: _Part
+    ) -> Bookmark:
+        """Apply a bookmarked batch, or as many of its first rows as fit, and go past those."""
+        while True:
+            try:
+                if writer:
+                    await writer.repeat(part.bookmark.sequence, encode(part.batch), True)
+                else:
+                    await self._sender.write(encode(part.batch), None, None, True)
+            except TooLarge as refusal:
+                self._fitting_rows = share_of(refusal.room)
+                part = await _cut(reading, writer, part, self._fitting_rows)
+            else:
+                reading.drop(part.bookmark.rows, part.batch)
+                return part.bookmark
 
     async def _resume(
         self, reading: _Reading, writer: BookmarkedWriter, on_progress: Callable[[], None]
-    ) -> int:
-        """Finish an earlier process's batch, and return the next row."""
+    ) -> Bookmark:
+        """Finish an earlier process's batch, and return the bookmark of what was applied."""
 
         def on_rows(rows: int) -> None:
             self.tally.earlier_rows += rows
@@ -142,27 +197,42 @@ class Ingester:
 
         bookmark = await _take_over(writer)
         if not bookmark.rows:
-            return 0
+            return bookmark
         if (batch := await self._read_up_to(reading, bookmark, on_rows)) is None:
             raise InvalidInput(
                 f"{reading.source.name} differs from what was ingested under its name before; "
                 "to apply it as a new input, give a new --writer"
             )
-        await writer.repeat(bookmark.first_row, encode(batch))
-        self.tally.earlier_rows += bookmark.rows
-        return bookmark.first_row + bookmark.rows
+        part = _Part(bookmark, batch)
+        if bookmark.rows > self._batch_rows:
+            part = await _cut(reading, writer, part, self._batch_rows)
+        applied = await self._apply(reading, writer, part)
+        if applied == bookmark:
+            self.tally.earlier_rows += applied.rows
+        else:
+            self.tally.rows += applied.rows
+        return applied
 
     async def _read_up_to(
         self, reading: _Reading, bookmark: Bookmark, on_rows: Callable[[int], None]
     ) -> Batch | None:
-        """The bookmark's batch, or None if the input is not the same up to its end."""
+        """The bookmark's batch, peeked, or None if the input is not the same up to its end."""
         to_skip = bookmark.first_row
         while to_skip and (rows := await reading.gather(1, min(to_skip, self._batch_rows))):
             await reading.take(rows)
             to_skip -= rows
             on_rows(rows)
-        batch = await reading.take(await reading.gather(bookmark.rows, bookmark.rows))
-        return None if to_skip or reading.checksum() != bookmark.checksum else batch
+        batch = await reading.peek(await reading.gather(bookmark.rows, bookmark.rows))
+        return None if to_skip or reading.checksum(batch) != bookmark.checksum else batch
+
+
+async def _cut(reading: _Reading, writer: BookmarkedWriter | None, part: _Part, rows: int) -> _Part:
+    """Put the first rows of a batch in its place, unless it turns out to have been applied."""
+    old = part.bookmark
+    smaller = await _Part.of(reading, old.first_row, rows, old.abandoned + 1)
+    if writer and not await writer.replace(msgspec.json.encode(smaller.bookmark), old.sequence):
+        return part
+    return smaller
 
 
 async def _take_over(writer: BookmarkedWriter) -> Bookmark:
@@ -176,7 +246,7 @@ async def _take_over(writer: BookmarkedWriter) -> Bookmark:
 
 
 def _decoded(encoded: bytes) -> Bookmark:
-    return msgspec.json.decode(encoded, type=Bookmark) if encoded else Bookmark(1, 0, 0, 0)
+    return msgspec.json.decode(encoded, type=Bookmark) if encoded else _NOTHING_SENT
 
 
 def writer_name(input_name: str) -> str:

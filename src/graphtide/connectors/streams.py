@@ -16,7 +16,7 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.dead_letters import DeadLetters
-from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, BookmarkedWriter, Sender
+from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, BookmarkedWriter, Sender, share_of
 from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.log.named_writers import followed_source, read_bookmark
@@ -112,9 +112,9 @@ class Stream:
         self.saved: OffsetBookmark | None = None  # the last whose batch is known to be applied
         self.check_source: Callable[[], None] = lambda: None  # raises to keep the bookmark back
         self._most_updates = most_padded_updates(destination.schema)
-        self._has_room_for = SMALL_BATCH_ROWS  # of the updates in `out`, as far as is known
         self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
+        self._has_room_for = self._known_room()  # of the updates in `out`
         self._writer = BookmarkedWriter(destination.sender, _shortened(writer), source)
         self._origins = checksum(origin), checksum(origin + terms)
         self._sequence = 0
@@ -213,13 +213,19 @@ class Stream:
             return False
         if length[0] <= self._has_room_for or not self._latest[1][0]:  # or it is all one record
             return True
+        if length[0] <= SMALL_BATCH_ROWS and self._boundary[0] <= self._first:
+            return True  # a small transaction would rather wait for room than be split
         if not (additions := self.out.additions()):
-            self._has_room_for = length[0] + SMALL_BATCH_ROWS
+            self._has_room_for = length[0] + max(self._known_room(), length[0] // 8)
             return True
         self.wait()
         room = self._destination.submit(self._destination.sender.room()).result()
         self._has_room_for = length[0] + (room - additions) // 2
-        return additions <= room * 3 // 4  # other writers need some too
+        return additions <= share_of(room)
+
+    def _known_room(self) -> int:
+        """How many updates a batch may have without asking."""
+        return min(SMALL_BATCH_ROWS, share_of(self._destination.sender.last_room))
 
     def _send(self, end: Offset, length: Length, memo: object) -> None:
         if end <= self._first:
@@ -238,7 +244,7 @@ class Stream:
         self._first, self._end_to_repeat, self._sent_s = end, None, time.monotonic()
         self.first_memo = memo
         self._sequence += 1
-        self._has_room_for = SMALL_BATCH_ROWS
+        self._has_room_for = self._known_room()
         self._latest = _after(self._latest, end, length)
         self._boundary = _after(self._boundary, end, length)
 

@@ -137,6 +137,8 @@ class MoveBookmark(msgspec.Struct, frozen=True, array_like=True, tag=6):
     old: BookmarkBytes
     new: BookmarkBytes
     is_import: bool = False  # from the registry; other moves wait until that is done
+    # With this it moves only if that sequence has not been applied, and then it never will be.
+    abandons: Count | None = None
 
 
 Request = Commit | Withdraw | Enquiry | Probe | Mark | Forget | MoveBookmark
@@ -228,6 +230,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     bookmarks: dict[str, bytes] = {}  # by writer; before any is forgotten
     has_size_limits: bool = False  # before format 5, larger batches were acknowledged and applied
     previous_ms: int = 0  # the `clock_ms` of the cut before, which tells it from any other
+    abandoned: dict[str, int] = {}  # by writer in `bookmarks`: no more sequences up to this apply
 
     @property
     def first_batch(self) -> int:

@@ -40,9 +40,12 @@ async def read_bookmark(log: Log, writer: str) -> bytes:
     return await move_bookmark(log, writer, b"", b"")
 
 
-async def move_bookmark(log: Log, writer: str, old: bytes, new: bytes) -> bytes:
-    """Set it to `new` if it is `old`, and return what it is then. Raises `Overloaded`."""
-    [outcome] = (await ask_until_answered(log, MoveBookmark(writer, old, new))).outcomes
+async def move_bookmark(
+    log: Log, writer: str, old: bytes, new: bytes, abandons: int | None = None
+) -> bytes:
+    """As `MoveBookmark`. Returns what it is then, or raises `Overloaded`."""
+    move = MoveBookmark(writer, old, new, abandons=abandons)
+    [outcome] = (await ask_until_answered(log, move)).outcomes
     if outcome.verdict is Verdict.NO_ROOM:
         raise Overloaded(TOO_MANY_NAMES)
     return outcome.bookmark

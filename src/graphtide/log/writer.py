@@ -78,6 +78,10 @@ class _Gate:
         self._patience = Patience(PATIENCE_S)
 
     @property
+    def room(self) -> int:
+        return self._room
+
+    @property
     def knows_the_time(self) -> bool:
         """Whether the log's clock was heard lately enough to name a session after it."""
         latest_ms = self.clock.latest_ms(asyncio.get_running_loop().time())
@@ -243,6 +247,11 @@ class LogWriter:
         self._session = _Session(session_name)
         # For when the log's time is not known. Its names are ordinary ones, which do not expire.
         self._timeless = _Session(lambda _: f"retry-{secrets.token_hex(8)}")
+
+    @property
+    def last_room(self) -> int:
+        """For additions, as in the sequencer's last answer."""
+        return self._gate.room
 
     async def write(
         self,

@@ -360,13 +360,38 @@ def test_a_bookmark_moves_by_compare_and_set_once_the_old_ones_are_imported():
     assert [answer.outcomes[0].bookmark for _, answer in answers] == [b"1", b"2", b"2", b"2"]
 
 
+@pytest.mark.parametrize("is_same_cut", [False, True])
+@pytest.mark.parametrize("is_commit_first", [False, True])
+def test_a_sequence_is_either_applied_or_abandoned_for_good(is_commit_first, is_same_cut):
+    leader, proposals = new_leader([]), []
+    leader.has_all_bookmarks = True
+    requests = [
+        lambda: leader.receive("move", MoveBookmark("w", b"", b"smaller", abandons=10), 0),
+        lambda: commit_as(leader, 1, "w"),
+    ]
+    for send in requests[:: -1 if is_commit_first else 1]:
+        send()
+        proposals += [] if is_same_cut else [step(leader, 0)]
+    proposals.append(step(leader, 0))
+    outcomes = {to: answer.outcomes[0] for each in proposals for to, answer in each.answers}
+    verdict = Verdict.DONE if is_commit_first else Verdict.FORGOTTEN
+    assert outcomes["r"].verdict is verdict
+    assert outcomes["move"].bookmark == (b"" if is_commit_first else b"smaller")
+
+    successor = new_leader([each.cut for each in proposals])
+    successor.receive("r", Withdraw(Identity("w", 10)), 0)
+    commit_as(successor, 2, "w")
+    assert verdicts(step(successor, 0)) == [verdict, Verdict.DONE]
+
+
 def test_a_writer_can_neither_import_nor_forget_nor_store_a_large_bookmark():
     large = MoveBookmark("w", b"", bytes(MAX_BOOKMARK_BYTES + 1))
     for request in large, MoveBookmark("w", b"", b"1", is_import=True), Forget("w", erase=True):
         assert decode_request(WRITERS_SUBJECT, encode_request(request)) is None
 
 
-def test_the_largest_cut_that_writers_can_cause_fits_in_a_record():
+@pytest.mark.parametrize("abandons", [None, 2**63 - 1])
+def test_the_largest_cut_that_writers_can_cause_fits_in_a_record(abandons):
     """Otherwise the sequencer would try to append it for ever."""
     leader, count = new_leader([]), leader_limits.MAX_PER_CUT - 1
     names = [
@@ -374,7 +399,7 @@ def test_the_largest_cut_that_writers_can_cause_fits_in_a_record():
     ]
     leader.has_all_bookmarks = True
     for name in names[:count]:
-        leader.receive("r", MoveBookmark(name, b"", bytes(MAX_BOOKMARK_BYTES)), 0)
+        leader.receive("r", MoveBookmark(name, b"", bytes(MAX_BOOKMARK_BYTES), False, abandons), 0)
     for offset in 1, 2:
         commit_as(leader, offset, names[count:])
-    assert 7_000_000 < len(encode_cut(step(leader, 0).cut)) < 8_000_000
+    assert (6_000_000 if abandons else 7_000_000) < len(encode_cut(step(leader, 0).cut)) < 8_000_000

@@ -16,7 +16,7 @@ from typing import Any
 
 from psycopg import sql
 
-from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
+from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, share_of
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
@@ -32,6 +32,7 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import decode, most_updates
 
+_LEAST_STAGED_ROWS = 100  # in a batch, since the room may be small for just a moment
 _CLAIMED = "The first copy of a Graphtide connector, claim "
 _TABLES = """
     SELECT relnamespace::regnamespace::text, coalesce(obj_description(oid, 'pg_class'), ''),
@@ -92,6 +93,9 @@ class FirstCopy:
 
     def _make(self) -> None:
         """The slot, with its copy staged."""
+        room = self._destination.submit(self._destination.sender.room()).result()
+        # A staged batch is never split.
+        most = min(SMALL_BATCH_ROWS, max(_LEAST_STAGED_ROWS, share_of(room)))
         self._slot.drop()
         if self._find_own():
             self._drop()
@@ -105,14 +109,14 @@ class FirstCopy:
         self._find_own()
         logger.info("copying the tables")
         try:
-            self._stage(*self._slot.create())
+            self._stage(most, *self._slot.create())
         except BadRecord:  # often a mistake in the mapping, and no reason to keep the server's log
             self._slot.drop()
             self._drop()
             raise
 
-    def _stage(self, lsn: int, snapshot: str) -> None:
-        """All or nothing."""
+    def _stage(self, most: int, lsn: int, snapshot: str) -> None:
+        """All or nothing, in batches of up to `most` updates."""
         with reading(self._database, self._catalogue.tables, snapshot):
             self._execute("SET LOCAL synchronous_commit = on")
             shape = self._catalogue.shape()
@@ -121,17 +125,17 @@ class FirstCopy:
             digests: list[tuple[Any, ...]] = []
             rows = NO_ROWS
             for table in self._catalogue.tables:
-                for batch, checksums in self._batches(table):
+                for batch, checksums in self._batches(table, most):
                     self._execute("INSERT INTO {} VALUES (%s, %s, %b)", len(digests), lsn, batch)
                     digests.append((len(digests), lsn, sha256(batch).digest()))
                     rows = added(rows, table.lane, checksums)
             self._destination.sync_dead_letters()
         remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
 
-    def _batches(self, table: Table) -> Iterator[tuple[bytes, int]]:
+    def _batches(self, table: Table, most: int) -> Iterator[tuple[bytes, int]]:
         """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
         out = BatchBuilder(self._destination.schema)
-        most = min(most_updates(out.schema), self._destination.sender.batch_rows, SMALL_BATCH_ROWS)
+        most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
         for rows in read_rows(self._database, table, max(1, most // len(table.mapper.entries))):
             for row in rows:
                 try:

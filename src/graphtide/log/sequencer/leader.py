@@ -140,6 +140,7 @@ class _Draft:
     withdrawn: dict[Identity, None] = field(default_factory=dict)  # a set that keeps its order
     new_names: set[str] = field(default_factory=set)
     bookmarks: dict[str, bytes] = field(default_factory=dict)
+    abandoned: dict[str, int] = field(default_factory=dict)
     forgotten: list[Forget] = field(default_factory=list)
 
     def place(self, identity: Identity) -> int:
@@ -258,6 +259,7 @@ class Leader:
             bookmarks=draft.bookmarks,
             previous_ms=state.clock_ms,
             has_size_limits=True,
+            abandoned=draft.abandoned,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
@@ -314,10 +316,11 @@ class Leader:
             if self._is_early(queued, now_s):
                 early.append(queued)
                 continue
+            abandoned = len(draft.abandoned)
             outcomes = self._decide(queued.request, draft)
             decided.append(_Decision(queued.reply, outcomes, isinstance(queued.request, Enquiry)))
             self._claims -= _claims_of(queued.request)
-            room -= len(outcomes)
+            room -= len(outcomes) + len(draft.abandoned) - abandoned  # each repeats a name
         self._urgent = len(self._requests) + len(self._marks)
         self._requests.extend(early)
         self._has_commits = bool(self._requests)
@@ -352,7 +355,9 @@ class Leader:
         """None if the write has certainly not been applied."""
         if position := draft.positions.get(identity) or self._state.position_of(identity):
             return Outcome(Verdict.DONE, position)
-        return Outcome(Verdict.FORGOTTEN) if self._state.has_forgotten(identity) else None
+        is_abandoned = identity.sequence <= draft.abandoned.get(identity.writer, -1)
+        is_too_old = is_abandoned or self._state.has_forgotten(identity)
+        return Outcome(Verdict.FORGOTTEN) if is_too_old else None
 
     def _commit(self, commit: Commit, draft: _Draft) -> list[Outcome]:
         outcomes, slots = [], list[int]()
@@ -398,6 +403,10 @@ class Leader:
             return Outcome(Verdict.DONE, bookmark=current)
         if not self._has_room_for(move.writer, draft):
             return Outcome(Verdict.NO_ROOM)
+        if move.abandons is not None:
+            if self._recall(Identity(move.writer, move.abandons), draft):
+                return Outcome(Verdict.DONE, bookmark=current)
+            draft.abandoned[move.writer] = move.abandons
         self._note_name(move.writer, draft)
         draft.bookmarks[move.writer] = move.new
         return Outcome(Verdict.DONE, bookmark=move.new)

@@ -69,7 +69,7 @@ class Writer(msgspec.Struct, array_like=True):
     """One writer's recent writes, as runs in order of sequence. They may arrive in any order."""
 
     active_ms: int = 0
-    forgotten: int = -1  # the highest sequence that was dropped
+    forgotten: int = -1  # the highest sequence that was dropped, or abandoned
     writes: int = 0  # in all runs
     sequences: _Numbers = msgspec.field(default_factory=_numbers)  # the first of each run
     positions: _Numbers = msgspec.field(default_factory=_numbers)  # likewise
@@ -220,6 +220,9 @@ class SequencerState(msgspec.Struct):
             self.last_offsets[shard] = max(offset, self.last_offsets.get(shard, 0))
         for name, bookmark in cut.bookmarks.items():
             self._activate(name, cut.clock_ms).bookmark = bookmark
+        for name, sequence in cut.abandoned.items():
+            writer = self.active_writers[name]
+            writer.forgotten = max(writer.forgotten, sequence)
         self._note_withdrawals(cut)
         sweep_is_due = cut.clock_ms // _SWEEP_MS > self.clock_ms // _SWEEP_MS
         self.position, self.clock_ms = cut.end, cut.clock_ms
