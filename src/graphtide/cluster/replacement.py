@@ -8,6 +8,8 @@ No replica leaves the topology, either way, while a snapshot that counts has a c
 """
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Protocol, TypeVar
@@ -29,6 +31,8 @@ from graphtide.metadata.topology import (
     read_model,
     store_model,
 )
+from graphtide.node.worker.assignments.machine_plan import close_plan
+from graphtide.node.worker.assignments.rules import borrowed_assignments, replicas_at
 from graphtide.node.worker.status import (
     SETTLING_S,
     WorkerStatus,
@@ -36,7 +40,7 @@ from graphtide.node.worker.status import (
     gather_status,
     too_small,
 )
-from graphtide.protocol.access import Access
+from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
 from graphtide.protocol.errors import ClusterError
 from graphtide.snapshots.catalogue import Catalogue
@@ -48,6 +52,7 @@ FAREWELL_S = 5.0  # for which retiring replicas still answer clients that have n
 
 _ANSWER_TIMEOUT_S = 2.0
 _POLL_S = 0.25
+_MOVE_PATIENCE_S = 10.0  # a spare may fail its test of itself, or be meant for another replica
 _WITHDRAWAL_PATIENCE_S = 90.0  # snapshots may have to be moved
 
 Tell = Callable[[str], None]  # what is being waited for
@@ -203,6 +208,8 @@ class _Replacement:
         successors = self._progress.successors = topology.in_state("joining")
         await asyncio.to_thread(self._nodes.fit, topology)
         await self._await_room(successors)
+        await self._await_moves(topology)
+        await close_plan(self._registry, topology)
         holders = await self._holders(successors)
         await StoreDirectory(self._registry).set_retired(holders, retired=False)
         await _await_copies(self._log, successors[0].layout, set(), self._tell, successors)
@@ -246,6 +253,24 @@ class _Replacement:
         members = (await read_membership(self._registry)).members
         return {member.node for assignment, member in members.items() if assignment[0] in numbers}
 
+    async def _await_moves(self, topology: Topology) -> None:
+        """Let spares that came late take what new replicas have on machines that serve."""
+        fewest = deadline_s = math.inf
+        while time.monotonic() < deadline_s and (left := await self._count_movable(topology)):
+            self._tell(f"moving {left} new workers off machines that serve")
+            if left < fewest:
+                fewest, deadline_s = left, time.monotonic() + _MOVE_PATIENCE_S
+
+    async def _count_movable(self, topology: Topology) -> int:
+        membership = await read_membership(self._registry)
+        borrowed = borrowed_assignments(topology, membership)
+        if all(is_loopback(membership.members[each.key].host) for each in borrowed):
+            return 0
+        statuses = await gather_status(self._log, None, _ANSWER_TIMEOUT_S / 2)
+        hosts = {each.host for each in statuses if each.assignment is None}
+        joined = [replicas_at(host, topology.assignments(), membership) for host in hosts]
+        return sum(any(replicas <= {each.replica} for replicas in joined) for each in borrowed)
+
     async def _await_room(self, replicas: list[Replica]) -> None:
         """Raise if the new workers would refuse to grow, and are worse off than the old ones."""
         for pause_s in (SETTLING_S, 0):
@@ -268,10 +293,12 @@ class _Replacement:
         while True:
             await _require_wanted(self._registry, replicas[0].layout, replicas)
             statuses = await gather_status(self._log, None, _ANSWER_TIMEOUT_S / 2)
-            assigned = {
+            members = (await read_membership(self._registry)).members
+            holders = {members[key].incarnation for key in assignments & members.keys()}
+            assigned = {  # but for those that have been replaced since they answered
                 each.assignment.key: each
                 for each in statuses
-                if each.assignment and each.assignment.key in assignments
+                if each.assignment and each.incarnation in holders
             }
             new = list(assigned.values())
             fresh = sum(each.serving and not each.stale and each.room is not None for each in new)

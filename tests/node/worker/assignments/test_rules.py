@@ -1,5 +1,3 @@
-import pytest
-
 from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.topology import Design, Topology
 from graphtide.node.worker.assignments.rules import (
@@ -125,7 +123,6 @@ def test_a_machine_that_serves_joins_a_new_replica_only_if_that_makes_it_whole()
     assert place_of_serving_machine(h=2, a=1) == 2
 
 
-@pytest.mark.xfail(reason="journal/bug-resize_never_revises_its_plan.md", strict=True)
 def test_a_free_machine_that_applies_late_is_preferred_to_one_that_serves_and_has_not_begun() -> (
     None
 ):

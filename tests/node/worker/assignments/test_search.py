@@ -14,6 +14,7 @@ from graphtide.log.nats.connection import Log
 from graphtide.log.nats.link import Message
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import Member, set_member
+from graphtide.metadata.topology import Design, change_topology
 from graphtide.node.worker.assignments import machine_plan, rules, search
 from graphtide.node.worker.assignments.search import answering_heartbeats, find_assignment
 from graphtide.node.worker.config import Assignment, WorkerConfig
@@ -267,6 +268,38 @@ def test_a_spare_is_held_back_by_living_peers_and_by_its_old_fault_but_not_by_de
         seeking.cancel()
 
     with_two_replicas(tmp_path, 2, test)
+
+
+@pytest.mark.parametrize("is_open", [True, False])
+def test_a_late_spare_takes_a_new_assignment_from_a_machine_that_serves_until_the_handover(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_open: bool
+) -> None:
+    calls = asyncio.Semaphore(0)
+
+    async def poll(_: object, nodes: list[str]) -> set[str]:
+        calls.release()
+        return set(nodes)
+
+    monkeypatch.setattr(search, "would_do_well", AsyncMock(return_value=True))
+    monkeypatch.setattr(search.HeartbeatPoller, "poll", poll)
+
+    async def test(log: Log) -> None:
+        registry, design = Registry(log), Design(1, 1, "another", 4)
+        topology = await change_topology(registry, lambda old: old.with_successors(design))
+        for replica, node in enumerate(["b0", "c0", "b1"]):
+            await assign(log, node, Assignment(replica, 0))
+        if not is_open:
+            await machine_plan.close_plan(registry, topology)
+        seeking = asyncio.create_task(seek(log, "a0"))
+        if is_open:
+            assert await seeking == Assignment(2, 0)
+        else:
+            async with asyncio.timeout(60):
+                for _ in range(3):
+                    await calls.acquire()
+            assert seeking.cancel()
+
+    with_two_replicas(tmp_path, 1, test)
 
 
 def test_a_worker_whose_answers_the_log_delays_is_not_taken_for_silent(tmp_path: Path) -> None:

@@ -1,7 +1,9 @@
 """Agreeing which of some new replicas each machine joins, before any of its workers is assigned.
 
 Workers apply, and wait a moment for the others. The first to look then places every machine that
-has applied, in one record, so most workers only read it. A machine's place in it never changes.
+has applied, in one record, so most workers only read it. A machine's place in it changes only
+if it serves in an older replica, and a free one comes. What it has taken by then moves there too,
+until the plan is closed.
 """
 
 import asyncio
@@ -36,6 +38,19 @@ async def planned_replica(
         return old if config.host in old else extend_plan(old, topology, applicants, membership)
 
     return (await change_record(registry, plan_key, _as_plan, with_this_machine)).get(config.host)
+
+
+async def close_plan(registry: Registry, topology: Topology) -> None:
+    """The newest replicas are about to take over, and a move would make them stale."""
+    await registry.put(_closed_key(topology), b"closed")
+
+
+async def is_plan_open(registry: Registry, topology: Topology) -> bool:
+    return await registry.get(_closed_key(topology)) is None
+
+
+def _closed_key(topology: Topology) -> str:
+    return f"plans.{topology.newest[0].number}.closed"
 
 
 async def _let_others_apply() -> None:

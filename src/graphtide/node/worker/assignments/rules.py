@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping, Sequence
 import msgspec
 
 from graphtide.metadata.membership import Membership
-from graphtide.metadata.topology import Topology
+from graphtide.metadata.topology import Replica, Topology
 from graphtide.node.worker.config import Assignment, WorkerConfig
 
 HEARTBEAT_S = 0.5
@@ -66,7 +66,36 @@ def misplaced_assignments(topology: Topology, membership: Membership) -> list[As
     return [assignment for assignment in misplaced if assignment.replica == misplaced[-1].replica]
 
 
+def borrowed_assignments(topology: Topology, membership: Membership) -> list[Assignment]:
+    """Those of joining replicas that are on machines which serve, and may be about to go."""
+    serving = _hosts_of(topology.serving, membership)
+    joining = {replica.number for replica in topology.in_state("joining")}
+    members = sorted(membership.members.items())
+    return [Assignment(*key) for key, m in members if key[0] in joining and m.host in serving]
+
+
+def _hosts_of(replicas: Sequence[Replica], membership: Membership) -> set[str]:
+    numbers = {replica.number for replica in replicas}
+    return {member.host for key, member in membership.members.items() if key[0] in numbers}
+
+
 def extend_plan(
+    plan: Plan, topology: Topology, applicants: Mapping[str, Applicant], membership: Membership
+) -> Plan:
+    """Place the machines that the plan lacks, and let off those that serve if they now can be.
+
+    None goes from one new replica to another, since its workers may have read the plan already.
+    """
+    serving = _hosts_of(topology.serving, membership) - _hosts_of(topology.newest, membership)
+    unsure = {host for host in serving if plan.get(host) is not None}
+    sure = {host: replica for host, replica in plan.items() if host not in unsure}
+    revised = _place_machines(sure, topology, applicants, membership)
+    if all(revised.get(host) in (None, plan[host]) for host in unsure):
+        return revised
+    return _place_machines(plan, topology, applicants, membership)
+
+
+def _place_machines(
     plan: Plan, topology: Topology, applicants: Mapping[str, Applicant], membership: Membership
 ) -> Plan:
     """Give each machine that the plan lacks one of the newest replicas, or None if all are full.

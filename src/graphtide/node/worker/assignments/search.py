@@ -29,10 +29,11 @@ from graphtide.log.registry import Entry, Registry
 from graphtide.log.rpc import answering, canvass
 from graphtide.metadata.membership import Membership, read_membership, watch_membership
 from graphtide.metadata.topology import Topology, current_topology, read_topology
-from graphtide.node.worker.assignments.machine_plan import planned_replica
+from graphtide.node.worker.assignments.machine_plan import is_plan_open, planned_replica
 from graphtide.node.worker.assignments.rules import (
     HEARTBEAT_S,
     Heartbeats,
+    borrowed_assignments,
     misplaced_assignments,
     own_assignment,
     replicas_at,
@@ -146,7 +147,7 @@ class _Search:
             assignment := own_assignment(config, self.membership)
         ) and assignment.key in assignments:
             return assignment
-        if config.assignment is not None or config.is_spare:
+        if not self._takes_new_assignments:
             return None
         free = [Assignment(*key) for key in allowed if key not in self.membership.members]
         if free and self._keeps_apart:
@@ -189,19 +190,18 @@ class _Search:
         if allowed.intersection(self._heartbeats.silent_assignments()).difference(wanted):
             return None
         if not wanted and self._keeps_apart and len(held) < 2:
-            wanted = list(
-                allowed.intersection(misplaced_assignments(self._topology, self.membership))
-            )
+            wanted = list(allowed.intersection(self._out_of_place()))
             wanted = [assignment for assignment in wanted if members[assignment.key].host != host]
         if not wanted:
             return None
         random.shuffle(wanted)  # so that spares seldom want the same
         assignment, fault = wanted[0], requests.fault_of(members[wanted[0].key])
         log, config, trouble = self._registry.log, self._config, self.log_trouble
-        is_wise = await would_do_well(log, config, assignment, self.membership, fault, trouble)
+        feared = fault or former_fault(config.node, self.membership)
+        is_wise = await would_do_well(log, config, assignment, self.membership, feared, trouble)
         if is_wise and fault and fault.cause == "cannot load":  # S3 may just have come back for all
             is_wise = requests.has_insisted(members[assignment.key])
-        if is_wise and (fault or await self._are_others_fresh(assignment.replica)):
+        if is_wise and (fault or await self._may_move(assignment.replica)):
             alike = [
                 each for each in wanted if members[each.key].host == members[assignment.key].host
             ]
@@ -212,6 +212,18 @@ class _Search:
                 return taken
         self._declined_s = time.monotonic()
         return None
+
+    def _out_of_place(self) -> list[Assignment]:
+        misplaced = misplaced_assignments(self._topology, self.membership)
+        if not self._takes_new_assignments:
+            return misplaced
+        return misplaced or borrowed_assignments(self._topology, self.membership)
+
+    async def _may_move(self, replica: int) -> bool:
+        """Whether readers can do without it for a while."""
+        if self._topology.in_state("joining"):
+            return await is_plan_open(self._registry, self._topology)
+        return await self._are_others_fresh(replica)
 
     async def _are_others_fresh(self, replica: int) -> bool:
         """Whether every other replica has been fresh for a while, with its present members."""
@@ -226,6 +238,10 @@ class _Search:
         return len(answers) == len(holders) and all(
             each.epoch == holders[node] and each.is_fresh for node, each in answers.items()
         )
+
+    @property
+    def _takes_new_assignments(self) -> bool:
+        return self._config.assignment is None and not self._config.is_spare
 
     @property
     def _keeps_apart(self) -> bool:
