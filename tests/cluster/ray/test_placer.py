@@ -4,13 +4,12 @@ import asyncio
 from types import SimpleNamespace
 
 import msgspec
-import pytest
 
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.ray.actors import actor_name
 from graphtide.cluster.ray.placement import Machine, PlacedWorker
-from graphtide.cluster.ray.placer import HEARTBEAT_S, Placer
+from graphtide.cluster.ray.placer import Placer
 from graphtide.log.nats.connection import address_of
 from graphtide.log.rpc import answering
 from graphtide.node.worker.config import Assignment
@@ -20,7 +19,6 @@ from tests.log.helpers import SCHEMA, found_cluster
 from tests.log.rig import LogCluster
 
 
-@pytest.mark.xfail(reason="journal/bug-ray_never_replaces_a_straggler.md", strict=True)
 def test_a_worker_is_started_on_a_free_machine_when_another_straggles(tmp_path):
     running = {}
     ray = SimpleNamespace(
@@ -44,8 +42,11 @@ def test_a_worker_is_started_on_a_free_machine_when_another_straggles(tmp_path):
         async with cluster.connected() as log:
             await found_cluster(log, SCHEMA, workers=1)
             with answering(log, STATUS_SUBJECT, lambda: encode_status(straggler)):
-                await asyncio.wait([asyncio.create_task(placer.run())], timeout=3 * HEARTBEAT_S)
+                placing = asyncio.create_task(placer.run())
+                async with asyncio.timeout(60):
+                    while len(running) < 2 and not placing.done():  # noqa: ASYNC110
+                        await asyncio.sleep(0.05)
 
     with LogCluster(tmp_path / "log", sequencers=False) as cluster:
         asyncio.run(place(cluster))
-    assert {node.host for node in running.values()} >= {"free"}
+    assert {node.host for node in running.values()} == {"bad", "free"}

@@ -1,9 +1,9 @@
 """The placer, which keeps a cluster's nodes running on Ray: `python -m ...placer CLUSTER_FOLDER`.
 
 It runs where `up` did, and the cluster serves without it. It gives each replica of the topology its
-workers, and replaces those that stop answering over the log. While all answer, it asks nothing of
-Ray. Workers find their assignments by themselves, so a mistake here costs a recovery and no more.
-It stops a worker's store only once no snapshot needs it.
+workers, and replaces those that stop answering over the log, or straggle (`spares`). While all are
+well, it asks nothing of Ray. Workers find their assignments by themselves, so a mistake here costs
+a recovery and no more. It stops a worker's store only once no snapshot needs it.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from graphtide.cluster.layout import PLACER, ClusterFolder
 from graphtide.cluster.ray.actors import RayCluster, actor_name, joined
 from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Size, place_relays
 from graphtide.cluster.ray.pool_file import load_pool, save_pool
+from graphtide.cluster.ray.spares import Spares
 from graphtide.cluster.settings import NodeSettings
 from graphtide.log.nats.connection import SYSTEM_USER, Log
 from graphtide.log.nats.verification import verified_nodes
@@ -42,6 +43,8 @@ class Placer:
         self._ray = ray
         self._pool = load_pool(folder)
         self._absences = Absences()
+        self._spares = Spares()
+        self._has_room = True  # for every replica's own workers
         self._shunned_until: dict[str, float] = {}
         self._sizes: dict[int, Size] = {}  # of the replicas
 
@@ -64,6 +67,7 @@ class Placer:
             before = list(self._pool.workers)
             # so the log's majority is in reach, and silence means something
             if topology is not None:
+                self._spares.note(answers)
                 self._dismiss(topology, answered)
             has_dismissed = bool(self._pool.dismissed)
             if topology is not None and has_dismissed:
@@ -72,13 +76,14 @@ class Placer:
                 len(log_nodes) == len(config.log_nodes)
                 and relaying >= set(config.shape.relay_names())
                 and not has_dismissed
+                and not self._spares.are_wanted(self._pool)
                 and self._pool.workers == before
                 and len(answered & {each.name for each in before})
                 == sum(size.workers for size in self._sizes.values())
             )
 
     def _dismiss(self, topology: Topology, answered: set[str]) -> None:
-        """Give up on workers that are lost, or whose replica is gone."""
+        """Give up on workers that are lost or left over, or whose replica is gone."""
         self._sizes = {
             each.number: Size(each.workers, each.cores or 1) for each in topology.replicas
         }
@@ -89,11 +94,17 @@ class Placer:
             )
         workers = [each for each in self._pool.workers if each.replica in self._sizes]
         lost = self._absences.lost([each.name for each in workers], answered)
+        surplus = self._spares.surplus(self._pool, self._sizes, self._has_room)
         for worker in workers:
             if worker.name in lost:
-                logger.warning("%s on %s is lost", worker.name, worker.host)
-                self._shunned_until[worker.host] = time.monotonic() + SHUN_S
-        self._pool.keep_only({each.name for each in workers} - lost)
+                self._shun(worker, "is lost")
+            elif worker.name in surplus and self._spares.has_straggled(worker):
+                self._shun(worker, "has been replaced")
+        self._pool.keep_only({each.name for each in workers} - lost - surplus)
+
+    def _shun(self, worker: PlacedWorker, reason: str) -> None:
+        logger.warning("%s on %s %s", worker.name, worker.host, reason)
+        self._shunned_until[worker.host] = time.monotonic() + SHUN_S
 
     async def _release_stores(self, log: Log, topology: Topology) -> None:
         """Forget the workers that were given up on, unless their stores are needed."""
@@ -131,6 +142,9 @@ class Placer:
         self._pool.fill(self._sizes, trusted, log_hosts)
         if without_room := self._pool.fill(self._sizes, machines, log_hosts):
             logger.warning("Ray has no room for %d workers", without_room)
+        self._has_room = not without_room
+        for candidates in (trusted, machines) if self._has_room else ():
+            self._spares.place(self._pool, self._sizes, candidates, log_hosts)
 
     def _nodes(self) -> list[NodeSettings]:
         log_nodes = map(self._config.settings_of, self._config.log_nodes)

@@ -1,0 +1,83 @@
+"""Spares on Ray, which run only while a worker straggles. Decisions only, with no I/O.
+
+The placer never stops a straggler that holds its assignment. It starts a spare elsewhere, which
+tests itself and takes over as any spare does, and then dismisses whichever is left over. So what
+replaces nobody on other clusters replaces nobody here.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+
+from graphtide.cluster.ray.placement import Machine, PlacedWorker, Size, WorkerPool
+from graphtide.node.worker.status import WorkerStatus
+
+REMEMBERED_HEARTBEATS = 10  # since a fault may come and go
+HEARTBEATS_PER_TRY = 15  # after which a spare may have declined, and another machine is tried
+MOST_TRIES = 3
+
+
+class Spares:
+    """Follows the stragglers from one heartbeat to the next."""
+
+    def __init__(self) -> None:
+        self._calls = 0
+        self._seen: dict[str, range] = {}  # by straggler, from the first call to the last
+        self._holders: dict[str, int] = {}  # the partitions of those that answered the last
+
+    def note(self, statuses: Sequence[WorkerStatus]) -> None:
+        """Take in the answers to one heartbeat."""
+        now = self._calls = self._calls + 1
+        self._holders = {w.node: w.assignment.partition for w in statuses if w.assignment}
+        self._seen = {
+            name: calls
+            for name, calls in self._seen.items()
+            if now - calls.stop < REMEMBERED_HEARTBEATS
+        }
+        for each in statuses:
+            if each.fault and each.fault.is_replaceable and each.stale:
+                self._seen[each.node] = range(self._seen.get(each.node, range(now, now)).start, now)
+
+    def has_straggled(self, worker: PlacedWorker) -> bool:
+        return worker.name in self._seen
+
+    def are_wanted(self, pool: WorkerPool) -> bool:
+        return any(map(self.has_straggled, pool.workers))
+
+    def surplus(self, pool: WorkerPool, sizes: Mapping[int, Size], has_room: bool) -> set[str]:
+        """Stragglers that have been replaced, and spares that nobody needs.
+
+        Only a replica whose every partition has a holder has any. Without `has_room` for all the
+        replicas' own workers, no spare is kept.
+        """
+        names = set[str]()
+        for replica, size in sizes.items():
+            workers = [each for each in pool.workers if each.replica == replica]
+            holders = [each for each in workers if each.name in self._holders]
+            if len({self._holders[each.name] for each in holders}) < size.workers:
+                continue
+            idle = [each for each in workers if each.name not in self._holders]
+            kept = [each for each in idle if not self.has_straggled(each)]
+            kept = kept[: self._count_for(holders) if has_room else 0]
+            names |= {each.name for each in idle if each not in kept}
+        return names
+
+    def place(
+        self,
+        pool: WorkerPool,
+        sizes: Mapping[int, Size],
+        machines: Sequence[Machine],
+        log_hosts: Collection[str],
+    ) -> None:
+        """Add those that are missing, but not beside a straggler, or a spare that stands idle."""
+        tried = {
+            each.host
+            for each in pool.workers
+            if self.has_straggled(each) or each.name not in self._holders
+        }
+        untried = [each for each in machines if each.host not in tried]
+        for replica, (workers, cores) in sizes.items():
+            wanted = self._count_for([each for each in pool.workers if each.replica == replica])
+            pool.fill({replica: Size(workers + wanted, cores)}, untried, log_hosts)
+
+    def _count_for(self, workers: Sequence[PlacedWorker]) -> int:
+        calls = (self._seen[each.name] for each in workers if self.has_straggled(each))
+        return sum(min(1 + len(each) // HEARTBEATS_PER_TRY, MOST_TRIES) for each in calls)
