@@ -207,6 +207,24 @@ def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_p
     with_two_replicas(tmp_path, 1, test)
 
 
+def test_a_spare_that_has_just_started_watches_its_links_to_the_log_before_it_trusts_them(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    looks = iter([None, "lossy"])  # losses show only between two looks
+    monkeypatch.setattr(links.LogLinkWatch, "trouble", lambda *_: next(looks, None))
+    monkeypatch.setattr(fitness, "LOOK_EVERY_S", 0)
+    monkeypatch.setattr(fitness, "LEAST_WATCH_S", 2)
+    monkeypatch.setattr(fitness, "LINGERS_S", NEVER)
+
+    async def test() -> None:
+        trouble = fitness.LogTrouble()
+        watching = asyncio.create_task(trouble.watch(AsyncMock()))
+        assert await trouble.is_recent()
+        watching.cancel()
+
+    asyncio.run(test())
+
+
 def test_a_spare_that_would_do_badly_leaves_a_dead_workers_place_to_others_at_first(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
