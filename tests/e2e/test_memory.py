@@ -106,7 +106,7 @@ def test_a_worker_whose_cache_lacks_kernels_is_no_larger_for_it(
     monkeypatch.setenv("XDG_CACHE_HOME", str(own.parent))
     with open_rig(tmp_path, workers=1) as rig:
         warm_bytes = rig.worker("worker-0").resident_bytes
-        lost = list(own.rglob("source._read-*.nbi"))
+        lost = list(own.rglob("reads_*/*.nbi"))
         for index in lost:
             index.unlink()
         _kill_and_await_successor(rig)
