@@ -12,7 +12,7 @@ which takes no majority. All else does, so the process waited for ever.
 It stops its server until a peer speaks to it again. Whoever was bound to it then meets the new cluster, as after any restore.
 
 So does the store beside it, which has the same name as that of `d`. A log node's store therefore takes its name from another address only while its
-own node's server runs.
+own node's server runs. Until then it answers no survey either: `status` took its answer for that of `d`, and missed a copy.
 
 Binding only through a majority was rejected: a client could then not begin to read while the log has none.
 

@@ -16,6 +16,7 @@ from graphtide.log.nats.quorum import META_GROUP
 from graphtide.log.nats.route_login import RouteLogin, agreed_login
 from graphtide.log.nats.setup import create_streams
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import canvass
 from graphtide.metadata.description import (
     Description,
     change_identity,
@@ -27,6 +28,7 @@ from graphtide.metadata.description import (
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.protocol.schema import Schema
+from graphtide.snapshots.copies import HOLDINGS_SUBJECT
 from graphtide_lab.faults import disks
 from tests.log import rig
 from tests.log.failures import run
@@ -171,6 +173,12 @@ def test_a_store_takes_its_name_from_another_only_beside_a_running_server(tmp_pa
         async with cluster.connected() as log:
             return await StoreDirectory(Registry(log)).find(["store-0"])
 
+    async def count_answers():
+        answers = []
+        async with cluster.connected() as log:
+            await canvass(log, [HOLDINGS_SUBJECT], answers.append, 1.0)
+        return len(answers)
+
     def is_at(address):
         return [store.address for store in asyncio.run(registered())] == [address]
 
@@ -180,6 +188,7 @@ def test_a_store_takes_its_name_from_another_only_beside_a_running_server(tmp_pa
         stores.start(0, server_url=nowhere)
         eventually(lambda: "leaving the name" in (tmp_path / "store-0.log").read_text())
         assert is_at(first)
+        assert asyncio.run(count_answers()) <= 2  # or it would be taken to speak for the other
         stores.start(0, server_url=cluster.urls[0])
         eventually(lambda: is_at(second))
 

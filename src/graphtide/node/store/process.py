@@ -26,7 +26,7 @@ from graphtide.node.startup import crash, read_config
 from graphtide.node.store.config import StoreConfig
 from graphtide.node.store.server import StoreServer
 from graphtide.node.store.status import STATUS_SUBJECT, StoreStatus
-from graphtide.node.store.upkeep import Upkeep, scrub
+from graphtide.node.store.upkeep import Superseded, Upkeep, scrub
 from graphtide.snapshots.copies import reporting_holdings
 from graphtide.snapshots.stores.folder import Folder
 
@@ -63,11 +63,15 @@ async def _take_part(config: StoreConfig, store: Store, folder: Folder) -> None:
             StoreStatus(CONNECTIONS["store"], folder.free_bytes, folder.upload_bytes, output_bytes)
         )
 
-    with (
-        reporting_holdings(log, store.name, folder.verified),
-        answering(log, STATUS_SUBJECT, encoded_status),
-    ):
+    with answering(log, STATUS_SUBJECT, encoded_status):
         await check_format(Registry(log))  # before anything is taken for garbage
+        upkeep = Upkeep(store, folder, config, Registry(log))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(end_with_cluster(log))
-            await Upkeep(store, folder, config, Registry(log)).run()
+            while True:
+                try:
+                    with reporting_holdings(log, store.name, folder.verified):
+                        await upkeep.run()
+                except* Superseded:
+                    logger.warning("leaving the name %s to another store", store.name)
+                await upkeep.wait_for_name()

@@ -48,6 +48,10 @@ _FIRST_SCRUB_SPEEDUP = 32  # a disk is most in doubt when its node has just come
 logger = logging.getLogger(__name__)
 
 
+class Superseded(Exception):
+    """Another store has this one's name, and a better claim to it."""
+
+
 class Upkeep:
     """Sweeps and repairs, in rounds."""
 
@@ -61,18 +65,25 @@ class Upkeep:
         self._directory = StoreDirectory(registry)
         self._failing_since_s: dict[str, float] = {}  # by store
         self._failed: set[str] = set()  # in this round, so that a silent one costs one timeout
-        self._has_yielded = False
         # As of the last sweep:
         self._held: list[Snapshot] = []
         self._layouts: dict[int, Layout] = {}
         self._retired: set[str] = set()
 
     async def run(self) -> NoReturn:
-        """A copy may take minutes, in which newer snapshots arrive and need the room."""
+        """A copy may take minutes, in which newer snapshots arrive and need the room.
+
+        Raises `Superseded`, in a group.
+        """
         await self._sweep()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat(self._sweep))
             await self._repeat(self._repair_all)
+
+    async def wait_for_name(self) -> None:
+        """Until it is no longer `Superseded`."""
+        while await self._has_successor(await self._directory.find([self._store.name])):  # noqa: ASYNC110
+            await asyncio.sleep(_LEAST_ROUND_S)
 
     async def _repeat(self, chore: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:
@@ -85,7 +96,9 @@ class Upkeep:
         names = {self._store.name, *(name for each in held for name in each.stores)}
         named = await self._directory.find(names)
         if self._store not in named:  # it is new, has moved, or was taken for lost
-            await self._register(named)
+            if await self._has_successor(named):
+                raise Superseded
+            await self._directory.register(self._store)
         self._failed = set()
         for snapshot in held:
             if snapshot in self._held:
@@ -97,16 +110,11 @@ class Upkeep:
             name: self._failing_since_s.get(name, now_s) for name in self._failed
         }
 
-    async def _register(self, named: list[Store]) -> None:
+    async def _has_successor(self, named: list[Store]) -> bool:
         """A log node that was replaced in a restore has its successor's name, but no server."""
         own, url = self._store, self._config.server_url
         is_taken = any(each.name == own.name and each.address != own.address for each in named)
-        if is_taken and url and not await _is_running(url, self._config.token):
-            if not self._has_yielded:
-                logger.warning("leaving the name %s to another, until %s runs", own.name, url)
-            self._has_yielded = True
-        else:
-            await self._directory.register(own)
+        return is_taken and url is not None and not await _is_running(url, self._config.token)
 
     async def _sweep(self) -> None:
         """Delete garbage, and note the snapshots that count."""
