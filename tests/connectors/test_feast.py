@@ -160,7 +160,7 @@ key = EntityKey(entity_values=[{"int64_val": 7}])
 while not first.online_read(config, view, [key], ["position"])[0][1]["position"].int64_val:
     pass
 second.online_read(config, view, [], ["position"])
-print(*(each._connected(settings).seen() for each in (first, second)))
+print(*(each._connection.client(settings).seen() for each in (first, second)))
 """
 
 
@@ -171,6 +171,41 @@ def test_no_store_goes_below_what_another_in_its_process_has_read(tmp_path: Path
             client.add_edges([7], [8])
         first, second = subprocess.check_output([PYTHON, "-c", TWO_STORES, folder]).split()
     assert first == second
+
+
+# It forks at each line that a read runs in the store. Each child reads, and must time out.
+FORKING_AT_EACH_LINE = """
+import os, signal, sys, types, contextlib, graphtide
+from graphtide.connectors import feast_store
+store, view = feast_store.GraphtideOnlineStore(), types.SimpleNamespace(tags={})
+settings = types.SimpleNamespace(target=sys.argv[1], token_file="token", timeout_s=0.01)
+def read():
+    with contextlib.suppress(graphtide.Unavailable):
+        store.online_read(types.SimpleNamespace(online_store=settings), view, [], ["position"])
+def fork(frame, *_):
+    if frame.f_code.co_filename != feast_store.__file__:
+        return None
+    if not os.fork():
+        signal.alarm(60)
+        read()
+        os._exit(0)
+    print(status := os.wait()[1], flush=True)
+    if status:
+        os._exit(0)
+    return fork
+sys.settrace(fork)
+read()
+os._exit(0)
+"""
+
+
+def test_a_process_that_is_forked_during_a_read_inherits_no_lock(tmp_path: Path) -> None:
+    (tmp_path / "token").write_text("read-0")
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        away = f"http://127.0.0.1:{closed.getsockname()[1]}"
+        output = subprocess.check_output([PYTHON, "-c", FORKING_AT_EACH_LINE, away], cwd=tmp_path)
+    assert set(output.split()) == {b"0"}
 
 
 # Exit handlers run last to first, so this waits for the threads once the client has been stopped.

@@ -24,7 +24,7 @@ from graphtide.client.blocking import Client, connect
 from graphtide.client.read.bundle import ReadResult
 from graphtide.protocol.columns import advice_on_strings
 from graphtide.protocol.errors import InvalidInput, Unavailable
-from graphtide.protocol.forks import this_process
+from graphtide.protocol.forks import Process, this_process
 
 TYPE_TAG = "graphtide.type"
 FEATURES: dict[str, Callable[[ReadResult], list[Value]]] = {
@@ -56,9 +56,7 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
     """Its rows never go back in time, nor behind those of another store in the same process."""
 
     def __init__(self) -> None:
-        self._connection: Future[Client] | None = None
-        self._connecting_process = this_process()
-        self._lock = threading.Lock()
+        self._connection = _Connection()
 
     def online_read(
         self,
@@ -72,7 +70,7 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         _check_features(table, names)
         ids, settings = list(map(_vertex, entity_keys)), config.online_store
         asked_at, deadline_s = datetime.now(UTC), time.monotonic() + settings.timeout_s
-        client = self._connected(settings)
+        client = self._connection.client(settings)
         left_s = max(deadline_s - time.monotonic(), _LEAST_S)
         with _sharing_positions(client, settings.target):
             rows = client.read(ids, type=_vertex_type(table, client), timeout=left_s)
@@ -94,29 +92,40 @@ class GraphtideOnlineStore(OnlineStore):  # type: ignore[misc]
         """The cluster is not Feast's to remove."""
 
     async def close(self) -> None:
-        with self._lock:
-            connection, self._connection = self._connection, None
-        if connection:
-            connection.add_done_callback(_close)
+        connection, self._connection = self._connection, _Connection()
+        connection.close()
 
-    def _connected(self, settings: GraphtideOnlineStoreConfig) -> Client:
-        """Connecting may take longer than a read is allowed, so it goes on in its own thread."""
-        with self._lock:
-            connection = self._connection
-            if connection is None or self._is_hopeless(connection):
-                connection = self._connection = Future()
-                self._connecting_process = this_process()
-                threading.Thread(target=_connect, args=[settings, connection], daemon=True).start()
+
+class _Connection:
+    """A client survives a fork. A thread that is still making it does not, nor does any lock."""
+
+    def __init__(self) -> None:
+        self._client: Client | None = None
+        self._attempts: dict[Process, Future[Client]] = {}
+        self._locks: dict[Process, threading.Lock] = {}
+
+    def client(self, settings: GraphtideOnlineStoreConfig) -> Client:
         try:
-            return connection.result(settings.timeout_s)
+            self._client = self._client or self._attempt(settings).result(settings.timeout_s)
         except TimeoutError:
             raise Unavailable(f"not yet connected after {settings.timeout_s:g} s") from None
+        return self._client
 
-    def _is_hopeless(self, connection: Future[Client]) -> bool:
-        """A client survives a fork, but the thread that is still making it does not."""
-        if connection.done():
-            return connection.exception() is not None
-        return self._connecting_process != this_process()
+    def close(self) -> None:
+        if self._client:
+            self._client.close()
+        elif attempt := self._attempts.get(this_process()):
+            attempt.add_done_callback(_close)
+
+    def _attempt(self, settings: GraphtideOnlineStoreConfig) -> Future[Client]:
+        """Connecting may take longer than a read is allowed, so it goes on in its own thread."""
+        process = this_process()
+        with self._locks.setdefault(process, threading.Lock()):
+            attempt = self._attempts.get(process)
+            if attempt is None or (attempt.done() and attempt.exception()):
+                attempt = self._attempts[process] = Future()
+                threading.Thread(target=_connect, args=[settings, attempt], daemon=True).start()
+            return attempt
 
 
 @contextmanager
