@@ -11,10 +11,13 @@ fitted was held and refused again and again.
 
 **Fix.** At the first kernel that the cache lacks, a worker has a child process compile, and then loads the result. The watch for hung workers counts that child's work.
 If the child fails, the worker compiles as before. A connector goes by the room in the sequencer's last answer, and ends a small batch at an earlier transaction.
-PostgreSQL's first copy is staged in batches that fit.
+PostgreSQL's first copy is staged in batches of a small part of the room, since they can be joined but not split.
 
 **Test.** `test_a_worker_whose_cache_lacks_kernels_is_no_larger_for_it`, `test_a_thread_that_waits_for_a_child_stands_still_only_if_the_child_does` and
-`test_small_batches_end_sooner_if_room_is_short_but_their_transactions_stay_whole`.
+`test_small_batches_end_sooner_if_room_is_short_but_their_transactions_stay_whole`, with the one after it.
 
 **Cost.** With a cold cache, a few seconds, and a second process while it compiles. One request to the sequencer for a stream's first batch, and more while room is short.
 A first copy begins only when there is some room.
+
+**What remains.** A connector's batch whose room another writer takes first still waits until there is as much again. And by its formula `4293658` started with
+smaller limits, down to about 275 MiB, or 330 with attributes, where large batches of removals would have killed the worker. Those now need about 350 and 550.

@@ -181,6 +181,18 @@ def test_small_batches_end_sooner_if_room_is_short_but_their_transactions_stay_w
     assert scene.batches() == [[1, 2], [3, 4], [5] * 6, [6] * 2]
 
 
+def test_the_batch_before_counts_against_the_room_that_was_last_heard_of(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def what_is_left(_: Sender) -> int:
+        return 1
+
+    monkeypatch.setattr(Sender, "room", what_is_left)
+    monkeypatch.setattr(Sender, "last_room", 4)
+    feed_transactions(scene.open(), [1, 1, 1, 1, 1, 2])
+    assert scene.batches() == [[1, 2, 3], [4], [5], [6, 6]]
+
+
 def test_a_transaction_is_split_if_workers_would_pad_it_too_much(
     scene: Scene, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -114,6 +114,7 @@ class Stream:
         self._most_updates = most_padded_updates(destination.schema)
         self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
+        self._last_updates = 0
         self._has_room_for = self._known_room()  # of the updates in `out`
         self._writer = BookmarkedWriter(destination.sender, _shortened(writer), source)
         self._origins = checksum(origin), checksum(origin + terms)
@@ -225,7 +226,8 @@ class Stream:
 
     def _known_room(self) -> int:
         """How many updates a batch may have without asking."""
-        return min(SMALL_BATCH_ROWS, share_of(self._destination.sender.last_room))
+        room = self._destination.sender.last_room - self._last_updates  # which may be in flight
+        return min(SMALL_BATCH_ROWS, share_of(room))
 
     def _send(self, end: Offset, length: Length, memo: object) -> None:
         if end <= self._first:
@@ -244,6 +246,7 @@ class Stream:
         self._first, self._end_to_repeat, self._sent_s = end, None, time.monotonic()
         self.first_memo = memo
         self._sequence += 1
+        self._last_updates = length[0]
         self._has_room_for = self._known_room()
         self._latest = _after(self._latest, end, length)
         self._boundary = _after(self._boundary, end, length)

@@ -16,7 +16,7 @@ from typing import Any
 
 from psycopg import sql
 
-from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, share_of
+from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
@@ -32,6 +32,8 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import decode, most_updates
 
+# Staged batches can be joined but never split, and the room shrinks as the copy is applied.
+_STAGED_IN_THE_ROOM = 32
 _LEAST_STAGED_ROWS = 100  # in a batch, since the room may be small for just a moment
 _CLAIMED = "The first copy of a Graphtide connector, claim "
 _TABLES = """
@@ -94,8 +96,7 @@ class FirstCopy:
     def _make(self) -> None:
         """The slot, with its copy staged."""
         room = self._destination.submit(self._destination.sender.room()).result()
-        # A staged batch is never split.
-        most = min(SMALL_BATCH_ROWS, max(_LEAST_STAGED_ROWS, share_of(room)))
+        most = min(SMALL_BATCH_ROWS, max(_LEAST_STAGED_ROWS, room // _STAGED_IN_THE_ROOM))
         self._slot.drop()
         if self._find_own():
             self._drop()
