@@ -6,15 +6,21 @@
 
 **Cause.** Records were told apart only by their offsets.
 
-**Fix.** Each partition's bookmark holds the highest `source.sequence` and the latest time of a commit. A change that is behind both is
-skipped. The rows of one `COPY` share a sequence, and are counted. A second snapshot is a bad record. Only PostgreSQL's changes have a
-sequence.
+**Fix.** Each partition's bookmark holds the last change's place in its database's log, and the latest time. A change that is ahead by either is new.
+PostgreSQL's `sequence` needs no more, but for counting the rows of one `COPY`.
 
-**Test.** `tests/connectors/test_debezium.py`, and `test_what_debezium_publishes_again_is_applied_once` with a kill among the repeats. The
+For other databases, Debezium's source code showed that a place is too little. All of a compressed MySQL transaction has one `pos`, and a replica has other
+places for the same changes. SQL Server's `change_lsn` can fall within a transaction. Db2's times are those of reading. So a change is a repeat if that
+very change is among the partition's last 10,000 to 20,000 records. Their digests are in memory, and a successor reads them from the topic when it needs them.
+Only an older change is judged by its place, and that is checked: repeats must run on to the last change that was new. A second snapshot is a bad record.
+
+**Test.** `tests/connectors/test_debezium.py`, and the last two tests of `tests/connectors/test_kafka.py`, which kill the connector. The
 envelopes are written by hand: Debezium itself has not been run.
 
-**Cost.** An envelope of edges is parsed twice.
+**Cost.** An envelope of edges is parsed twice. Judging one took 7 to 9 µs, and 2.8 µs when only PostgreSQL's were known (one run each, on a busy machine).
+A partition keeps up to 20,000 records' digests, and more of a long transaction. If a change is older than those, and from another database than the last
+or of a transaction that a predecessor began, the process reads up to a million records again, once.
 
-**Still open.** Repeats from other databases, and from several tables in one topic. Each database marks its place differently, and we have
-no real Debezium to learn from: a wrong guess would drop changes. A bookmark has room for one table's progress.
-`test_repeats_that_no_sequence_gives_away_are_new_only_once` is expected to fail.
+**Still open.** Vitess and others give no place that we can order, and their times may fall in ordinary use. So a change that is older than all that are
+remembered is applied: refusing it would stop shards that merely lag. If it was a repeat, the connector stops when the repeats reach one that it remembers.
+`test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered` is expected to fail.

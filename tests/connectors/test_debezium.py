@@ -1,11 +1,18 @@
 """Which of Debezium's changes are new. The envelopes are written by hand."""
 
 import json
+from collections.abc import Callable
 
+import msgspec
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.connectors.kafka.debezium import Progress, advance
+from graphtide.connectors.kafka import recent_changes
+from graphtide.connectors.kafka.debezium import Progress, RepeatFilter, Run
+from graphtide.connectors.kafka.partition import _Memo
+from graphtide.connectors.kafka.recent_changes import Horizon
+from graphtide.connectors.streams import OffsetBookmark
+from graphtide.log.messages import MAX_BOOKMARK_BYTES
 
 
 def change(op: str, dst: int, commit: int | None, place: int, src: int = 1, **source) -> bytes:
@@ -14,12 +21,58 @@ def change(op: str, dst: int, commit: int | None, place: int, src: int = 1, **so
     return json.dumps({"op": op, "after": {"a": src, "b": dst}, "source": source}).encode()
 
 
-def new_among(changes: list[bytes], has_key: bool = True) -> list[bytes]:
-    progress, new = Progress(), []
-    for each in changes:
-        progress, is_new = advance(progress, each, has_key)
+def other_change(connector: str, dst: int, op: str = "c", src: int = 1, **source) -> bytes:
+    return change(op, dst, 0, 0, src, sequence=None, connector=connector, **source)
+
+
+def mysql(dst: int, pos: int, row: int = 0, file: int = 3, **more) -> bytes:
+    return other_change("mysql", dst, file=f"bin.{file:06}", pos=pos, row=row, **more)
+
+
+def sql_server(dst: int, commit: int, number: int = 0, connector="sqlserver", **more) -> bytes:
+    commit_lsn, change_lsn = (f"00000027:{commit:08x}:{each:04x}" for each in (99, number))
+    return other_change(connector, dst, commit_lsn=commit_lsn, change_lsn=change_lsn, **more)
+
+
+def oracle(dst: int, commit: int, number: int = 0, **more) -> bytes:
+    return other_change("oracle", dst, commit_scn=str(commit), scn=str(number), **more)
+
+
+def vitess(dst: int, commit: int, number: int = 0, **more) -> bytes:
+    return other_change("vitess", dst, vgtid=f"MySQL56/a:1-{commit}", **more)
+
+
+def two_tables(dst: int, commit: int, number: int = 0) -> bytes:
+    return change("c", dst, commit, commit + dst, table=f"table_{dst % 2}")
+
+
+def two_databases(dst: int, commit: int, number: int = 0) -> bytes:
+    return change("c", dst, commit, 100 * (commit % 2), name=f"shard_{commit % 2}")
+
+
+def new_among(
+    changes: list[bytes], has_key: bool = True, restarts: bool = False, is_kept: bool = True
+) -> list[bytes]:
+    """Raises at a complaint. `is_kept` says whether the topic still has what was applied."""
+
+    def reread(first: int, end: int) -> tuple[list[tuple[int, bytes]], bool]:
+        return list(enumerate(changes))[first:end] * is_kept, is_kept
+
+    repeats, new = RepeatFilter(Progress(), 0, reread, True), []
+    for offset, each in enumerate(changes):
+        if restarts:
+            saved = msgspec.msgpack.decode(msgspec.msgpack.encode(repeats.progress), type=Progress)
+            repeats = RepeatFilter(saved, offset, reread, True)
+        is_new, complaint = repeats.judge(offset, each, has_key)
+        if complaint:
+            raise InvalidInput(complaint)
         new += [each] * is_new
     return new
+
+
+@pytest.fixture
+def short_memory(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(recent_changes, "LEAST_RECORDS", 2)
 
 
 # The second transaction began before the first, and the third is a COPY.
@@ -65,14 +118,121 @@ def test_a_second_snapshot_is_refused(between: list[bytes]) -> None:
         new_among([*earlier, change("r", 1, None, 60)])
 
 
-@pytest.mark.xfail(reason="journal/bug-debezium_repeats_are_applied_twice.md", strict=True)
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("form", [mysql, sql_server, oracle, vitess, two_tables, two_databases])
+def test_every_source_may_go_back_to_any_change(form: Callable, restarts: bool) -> None:
+    """All in one second. Within a transaction the numbers fall too, as when it is compressed."""
+    places = [(8, 0), (9, 3), (9, 7), (9, 1), (9, 3), (10, 0), (17, 0)]
+    history = [form(dst, *place) for dst, place in enumerate(places)]
+    for published in range(1, len(history) + 1):
+        for resumed in range(published + 1):
+            changes = history[:published] + history[resumed:published] + history[resumed:]
+            assert new_among(changes, restarts=restarts) == history
+
+
+@pytest.mark.usefixtures("short_memory")
+@pytest.mark.parametrize("is_kept", [False, True])
+@pytest.mark.parametrize("form", [mysql, sql_server, oracle, two_tables])
+def test_repeats_that_are_no_longer_remembered_are_known_by_their_place(
+    form: Callable, is_kept: bool
+) -> None:
+    history = [form(dst, 5 + dst) for dst in range(20)]
+    assert new_among(history[:-1] + history, restarts=True, is_kept=is_kept) == history
+
+
+@pytest.mark.parametrize("file", [1, 9])
+def test_a_replica_repeats_the_same_transactions_at_other_places(file: int) -> None:
+    history = [mysql(dst, 100 + dst, gtid=f"a:{dst}") for dst in range(3)]
+    again = [mysql(dst, 40 + dst, file=file, gtid=f"a:{dst}") for dst in range(1, 5)]
+    assert new_among(history + again) == history + again[2:]
+
+
+def test_db2_gives_its_repeats_new_times() -> None:
+    changes = [sql_server(n % 2, n % 2, connector="db2", ts_ms=n) for n in range(4)]
+    assert new_among(changes) == changes[:2]
+
+
 @pytest.mark.parametrize(
     "changes",
     [
-        [change("c", dst, 0, 0, sequence=None, file="bin.000003", pos=dst) for dst in (1, 2)],
-        [change("c", 1, 5, 10), change("c", 2, 15, 20, table="likes")],
+        [mysql(1, 900), mysql(2, 4, file=1, ts_ms=49)],
+        [mysql(1, 900), mysql(1, 900, ts_ms=51)],
+        [mysql(1, 10, gtid="a:1"), mysql(1, 20, op="d", gtid="a:1"), mysql(1, 30, gtid="a:1")],
+        [mysql(1, 10, op="d"), mysql(2, 10)],
+        [mysql(1, 10, row=0), mysql(1, 10, row=1)],
+        [oracle(1, 20), oracle(2, 19, ts_ms=1)],
+        [other_change("postgresql", 1)] * 2,
     ],
-    ids=["from MySQL", "two tables in one topic"],
+    ids=[
+        "failed over",
+        "log reset",
+        "put back",
+        "new key",
+        "equal rows",
+        "long transaction",
+        "no place",
+    ],
 )
-def test_repeats_that_no_sequence_gives_away_are_new_only_once(changes: list[bytes]) -> None:
-    assert new_among(changes + changes) == changes
+@pytest.mark.parametrize("has_key", [False, True])
+def test_what_only_resembles_a_repeat_is_new(changes: list[bytes], has_key: bool) -> None:
+    assert new_among(changes, has_key) == new_among(changes, has_key, restarts=True) == changes
+
+
+@pytest.mark.usefixtures("short_memory")
+def test_a_wrong_guess_is_reported() -> None:
+    history = [mysql(dst, 100 + dst) for dst in range(9)]
+    with pytest.raises(InvalidInput, match="passed over as repeats"):
+        new_among([*history, mysql(20, 4), mysql(21, 5, ts_ms=51)])
+    with pytest.raises(InvalidInput, match="passed over as repeats"):
+        new_among([mysql(1, 4), mysql(1, 4, op="d"), mysql(1, 4), mysql(2, 5)])
+    with pytest.raises(InvalidInput, match="primary key"):
+        new_among([mysql(1, 4)] * 2, has_key=False)
+    with pytest.raises(InvalidInput, match="applied twice"):
+        new_among([vitess(dst, dst, ts_ms=dst) for dst in range(9)] * 2)
+
+
+@pytest.mark.parametrize("form", [mysql, sql_server, oracle])
+def test_a_second_snapshot_is_refused_from_any_database_and_among_tables(form: Callable) -> None:
+    earlier = [form(1, 5, op="r", table="follows"), form(1, 5, op="r", table="likes")]
+    assert new_among(earlier * 2) == earlier
+    later = [*earlier, form(2, 6, table="likes"), form(1, 7, op="r", table="added")]
+    assert new_among(later) == later
+    for changes in earlier, later:
+        with pytest.raises(InvalidInput, match="second snapshot"):
+            new_among([*changes, form(1, 8, op="r", table="follows")], restarts=True)
+
+
+def test_a_bookmark_from_before_there_were_several_tables_is_read() -> None:
+    saved = msgspec.convert([3525660582, 0, (40, 45), 50, 3198200105, 2, 0], Progress)
+    repeats = RepeatFilter(saved, 5, lambda *_: ([], False), True)
+    verdicts = [repeats.judge(5 + n, each, True).is_new for n, each in enumerate(HISTORY)]
+    assert verdicts == [False] * 5 + [True] * 2
+
+
+def test_the_largest_progress_fits_in_a_bookmark() -> None:
+    big, small, rows = 2**62, 2**31, 2**15
+    horizon = Horizon(small, big)
+    progress = Progress(small, big, (big, big), big, small, rows, rows, small, Run.REPEATS, horizon)
+    memo = _Memo(rows, big, (big, big), progress)
+    bookmark = OffsetBookmark(1, big, small, (big, 0), (big, 0), memo, memo)
+    assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
+
+
+@pytest.mark.usefixtures("short_memory")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_one_of_two_databases_may_go_back_further_than_is_remembered(restarts: bool) -> None:
+    def shard(name: str, commits: range) -> list[bytes]:
+        return [change("c", n, n, n, name=name, ts_ms=n) for n in commits]
+
+    once = shard("east", range(1, 9)) + shard("west", range(10, 30))
+    repeats, late = shard("east", range(2, 8)), shard("east", range(9, 10))
+    assert new_among(once + repeats + late, restarts=restarts) == once + late
+    with pytest.raises(InvalidInput, match="its own topic"):
+        new_among(once + shard("west", range(30, 300)) + repeats, restarts=True)
+
+
+@pytest.mark.xfail(reason="journal/bug-debezium_repeats_are_applied_twice.md", strict=True)
+@pytest.mark.usefixtures("short_memory")
+def test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered() -> None:
+    history = [vitess(dst, dst, ts_ms=dst) for dst in range(9)]
+    assert new_among(history + history[:2]) == history

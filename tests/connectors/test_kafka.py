@@ -40,7 +40,7 @@ from tests.connectors.following import (
     restart_cluster,
     restored_from,
 )
-from tests.connectors.test_debezium import change
+from tests.connectors.test_debezium import change, mysql
 from tests.e2e.rig import WIDTH, Rig, open_rig
 
 PARTITIONS = 4
@@ -608,3 +608,20 @@ def test_what_debezium_publishes_again_is_applied_once(
     produce(broker, topic, *changes[2:])
     await_end(1, connectors.start(debezium_mapping(broker, topic)))
     assert graph_of(rig, range(111, 112)).edges == {(111, dst, 0): 1 for dst in range(1, 7)}
+
+
+def test_repeats_from_mysql_are_known_to_a_process_that_did_not_see_the_first(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    """Their places alone would not tell: the new server's log is ahead of the old one's."""
+    topic = broker.new_topic()
+
+    def publish(dsts: range, file: int) -> Connector:
+        changes = (mysql(dst, 10 * dst, file=file, src=112, gtid=f"a:{dst}") for dst in dsts)
+        produce(broker, topic, *changes)
+        await_end(1, connector := connectors.start(debezium_mapping(broker, topic)))
+        return connector
+
+    publish(range(1, 5), file=3).kill()
+    publish(range(2, 7), file=8)
+    assert graph_of(rig, range(112, 113)).edges == {(112, dst, 0): 1 for dst in range(1, 7)}

@@ -39,7 +39,7 @@ OTHER_STRUCTS = {
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),
     *("ProxyConfig", "Login", "_Get", "_Scan", "_Latest"),
     *("_Settings", "_JetStream", "_SettingsReport"),
-    *("_Segment", "Rates", "LogLocation", "DebeziumEnvelope", "_Source", "_Change"),
+    *("_Segment", "Rates", "LogLocation", "DebeziumEnvelope", "_Source", "_Envelope", "Change"),
     *("Change", "Transaction"),
     *("ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
 }

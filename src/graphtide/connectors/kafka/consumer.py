@@ -59,6 +59,7 @@ class KafkaSource:
             destination,
             self._topics,
             GapReader(self._config()),
+            self._config(),
             starts_at_committed,
             accepts_loss=self._settings["auto.offset.reset"] != "error",
         )

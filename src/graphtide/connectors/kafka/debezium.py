@@ -1,99 +1,238 @@
 """Recognising the changes that Debezium publishes again, after it has been restarted. No I/O.
 
-From PostgreSQL, each change has a `sequence`: the last commit before its transaction, and its own
-place in the log. That never falls within a partition, unless Debezium has gone back. A database
-that was restored goes back too, but the times of its commits do not. The rows of one COPY share a
-sequence, so those are counted. A change that has no sequence is always taken for a new one.
+A change is new if it is later than all before it, by its time or by its place in the same log. It
+is a repeat if that very change is among the partition's recent ones. A database that was restored,
+or has failed over, goes back in its log too, but not to the same changes.
+
+Only a change that is older than those which are remembered is judged by its place alone. Repeats
+run on up to the last change that was new, so a wrong judgement shows, and is then reported.
+
+PostgreSQL's sequence never falls unless its times rise, so that is enough. But the rows of one COPY
+share a sequence and may be equal, so those are counted.
 """
 
-import re
+from enum import IntEnum
 from typing import NamedTuple
 
-import msgspec
-import xxhash
-
-from graphtide.protocol.errors import InvalidInput
-
-_SEQUENCE = re.compile(r'\[(?:null|"(\d{1,19})"), ?"(\d{1,19})"\]')
+from graphtide.connectors.kafka.envelopes import Change, Order, Place, digest_of, read_change
+from graphtide.connectors.kafka.recent_changes import Horizon, LogEnd, RecentChanges, Reread
 
 
-class _Source(msgspec.Struct, gc=False):
-    name: str = ""
-    db: str = ""
-    schema: str = ""
-    table: str = ""
-    sequence: str | None = None
-    ts_ms: int = 0  # of the commit
-    snapshot: str | bool | None = None
+class Run(IntEnum):
+    """What was made of the last changes."""
 
-
-class _Change(msgspec.Struct, gc=False):
-    op: str = ""
-    before: msgspec.Raw = msgspec.Raw()
-    after: msgspec.Raw = msgspec.Raw()
-    source: _Source | None = None
-    payload: "_Change | None" = None
-
-
-_CHANGE = msgspec.json.Decoder(_Change)
+    NEW = 0
+    REPEATS = 1
+    SEEMED_NEW = 2  # so a repeat must not follow
+    SEEMED_REPEATS = 3  # so they must lead to the last that was new
 
 
 class Progress(NamedTuple):
-    """How far a table's changes have got in one partition. It is kept in the bookmark."""
+    """How far the changes have got in one partition. It is kept in the bookmark."""
 
-    table: int = 0  # a hash of its name
+    table: int = 0  # of the last that was new
     snapshot: int = 0  # the place in the log at which its rows were read, if they were
-    sequence: tuple[int, int] = (0, 0)  # the highest
+    place: Place = (0, 0)  # of the last that was new
     time_ms: int = 0  # the latest
-    first: int = 0  # a hash of the first change that had that sequence
-    changes: int = 0  # how many had
+    mark: int = 0  # a short hash of that change. For PostgreSQL, of the first at its place.
+    changes: int = 0  # how many had that place. For other databases, at most 1.
     due_again: int = 0  # how many of those have yet to be repeated
+    log: int = 0  # that `place` is in. Older bookmarks have only a table.
+    run: Run = Run.NEW
+    horizon: Horizon | None = None
 
 
-def advance(progress: Progress, value: bytes | None, has_key: bool) -> tuple[Progress, bool]:
-    """Take in a record, and say whether it is new. Raises `InvalidInput` if that is unclear."""
-    try:
-        change = _CHANGE.decode(value or b"{}")
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return progress, True  # its format will judge it
-    change = change.payload or change
-    source = change.source
-    if not source or not (found := _SEQUENCE.fullmatch(source.sequence or "")):
-        return progress, True
-    table = xxhash.xxh32_intdigest(
-        repr((source.name, source.db, source.schema, source.table)).encode()
-    )
-    if table != progress.table:  # the sequences of different databases have no order
-        progress = Progress(table)
-    sequence = int(found[1] or 0), int(found[2])
-    if change.op == "r":
-        return _read(progress, source, sequence[1]), True
-    return _changed(progress, change, sequence, source.ts_ms % 2**63, has_key)
+class Verdict(NamedTuple):
+    is_new: bool
+    complaint: str = ""  # why the graph may differ from the table
 
 
-def _read(progress: Progress, source: _Source, place: int) -> Progress:
-    if progress.snapshot == place or (source.snapshot == "incremental" and not progress.snapshot):
-        return progress
-    if progress.snapshot or progress.changes:
-        raise InvalidInput("it is from a second snapshot, whose rows the graph may have already")
-    return progress._replace(snapshot=place)
+_NEW, _REPEAT = Verdict(True), Verdict(False)
+_SECOND_SNAPSHOT = Verdict(
+    False, "it is from a second snapshot, whose rows the graph may have already"
+)
+_EQUAL_ROW = Verdict(
+    False, "it is a repeat, or else an equal row of one transaction: give the table a primary key"
+)
+_TOO_OLD = Verdict(
+    False, "it may be a repeat of one too far back: give each database its own topic"
+)
+_WERE_NEW = Verdict(True, "the changes before it were passed over as repeats, but may be new")
+_WERE_REPEATS = Verdict(False, "it is a repeat, so those before it may have been applied twice")
 
 
-def _changed(
-    progress: Progress, change: _Change, sequence: tuple[int, int], time_ms: int, has_key: bool
-) -> tuple[Progress, bool]:
-    content = xxhash.xxh32_intdigest(b"%b %b" % (change.before, change.after))
-    if sequence > progress.sequence or time_ms > progress.time_ms:
-        latest_ms = max(time_ms, progress.time_ms)
-        return Progress(*progress[:2], sequence, latest_ms, content, 1), True
-    if sequence < progress.sequence:
-        return progress._replace(due_again=progress.changes), False
-    if progress.due_again:
-        return progress._replace(due_again=progress.due_again - 1), False
-    if content != progress.first:
-        return progress._replace(changes=progress.changes + 1), True
-    if change.op == "c" and not has_key:
-        raise InvalidInput(
-            "it is a repeat, or else an equal row of the same COPY: give the table a primary key"
+class RepeatFilter:
+    """For the records of one partition, in order, from `offset` on."""
+
+    def __init__(self, progress: Progress, offset: int, reread: Reread, has_edges: bool) -> None:
+        self._progress = progress
+        self._has_edges = has_edges
+        self._saw_place_begin = False
+        now = Horizon(offset, progress.time_ms if progress.changes else -1)
+        self._recent = RecentChanges(progress.horizon, now, reread)
+        self._horizon = self._recent.horizon  # that `_progress` has
+
+    @property
+    def progress(self) -> Progress:
+        if self._horizon is not self._recent.horizon or not self._progress.horizon:
+            self._horizon = self._recent.horizon
+            self._progress = self._progress._replace(horizon=self._recent.short_horizon())
+        return self._progress
+
+    def judge(self, offset: int, value: bytes | None, has_key: bool) -> Verdict:
+        if not (change := read_change(value)):
+            return _NEW
+        is_boundary = change.op == "r" or self._is_later(change) or self._is_ahead(change)
+        self._recent.forget_old(offset, self._progress.time_ms, is_boundary)
+        if change.op == "r":
+            verdict = self._judge_read(change, has_key)
+        elif change.order is Order.SEQUENCE:
+            verdict = self._judge_counted(change, has_key)
+        else:
+            verdict = self._judge_change(change, has_key)
+        if verdict is not _SECOND_SNAPSHOT:
+            self._recent.add(change, offset)
+        return verdict
+
+    def _judge_read(self, row: Change, has_key: bool) -> Verdict:
+        """Reading a vertex's row again does no harm."""
+        if not self._has_edges or (row.order is Order.NONE and not row.is_incremental):
+            return _NEW
+        before = self._progress
+        if row.is_incremental:
+            return _SECOND_SNAPSHOT if row.table == before.table and before.snapshot else _NEW
+        place = row.place[1] if row.order is Order.SEQUENCE else digest_of(row.place)
+        if before.snapshot != place and self._is_second_snapshot(row):
+            return _SECOND_SNAPSHOT
+        if not self._is_same_log(row):
+            before = Progress(time_ms=before.time_ms)
+        self._progress = before._replace(table=row.table, log=row.log, snapshot=place)
+        # A database that was idle gives a second snapshot the same place.
+        return _REPEAT if has_key and self._recent.has(row) else _NEW
+
+    def _is_second_snapshot(self, row: Change) -> bool:
+        """Another table's first may come later, but not straight after a snapshot."""
+        before = self._progress
+        has_begun_again = self._is_same_log(row) and before.snapshot and not before.changes
+        return row.table == before.table or has_begun_again or self._recent.has_table_before(row)
+
+    def _judge_counted(self, change: Change, has_key: bool) -> Verdict:
+        before, is_same_log = self._progress, self._is_same_log(change)
+        if self._is_later(change) or self._is_ahead(change):
+            return self._advance(change, change.rows)
+        if is_same_log and change.place < before.place:
+            return self._expect_again(before.changes)
+        if has_key and self._is_known(change):
+            return self._expect_again(max(0, before.due_again - is_same_log))
+        if not is_same_log:
+            is_unclear = self._recent.has(change)
+            return _EQUAL_ROW if is_unclear else self._judge_other_log(change, change.rows)
+        if before.due_again:
+            return self._expect_again(before.due_again - 1)
+        if change.rows == before.mark:
+            is_unclear = change.op == "c" and not has_key
+            return _EQUAL_ROW if is_unclear else self._expect_again(before.changes - 1)
+        self._progress = before._replace(changes=before.changes + 1)
+        return _NEW
+
+    def _expect_again(self, changes: int) -> Verdict:
+        self._progress = self._progress._replace(due_again=changes)
+        return _REPEAT
+
+    def _judge_change(self, change: Change, has_key: bool) -> Verdict:
+        before, mark, is_ahead = self._progress, change.digest >> 32, self._is_ahead(change)
+        # Only a global id can give away a repeat that is ahead, as it is from another server.
+        if self._is_later(change) or (is_ahead and not change.global_id):
+            return self._advance(change, mark)
+        is_last = self._is_at_place(change) and mark == before.mark
+        if is_last or self._is_known(change):
+            return self._judge_repeat(change, has_key, is_last)
+        if not self._is_same_log(change):
+            return self._judge_other_log(change, mark)
+        if is_ahead or self._would_be_remembered(change):
+            return self._advance(change, mark)
+        return self._guess(change)
+
+    def _guess(self, change: Change) -> Verdict:
+        """For one that is older than all that are remembered."""
+        before = self._progress
+        if self._is_ordered(change) and change.place < before.place:
+            return self._pass_over(Run.SEEMED_REPEATS)
+        self._progress = before._replace(run=Run.SEEMED_NEW)
+        return _WERE_NEW if before.run is Run.SEEMED_REPEATS else _NEW
+
+    def _judge_other_log(self, change: Change, mark: int) -> Verdict:
+        """For one that is not among the recent ones. A bookmark has the place of only one log."""
+        if self._would_be_remembered(change):
+            return self._advance(change, mark)
+        if not (end := self._recent.end_of(change.log)):
+            return self._advance(change, mark) if self._recent.has_every_log else _TOO_OLD
+        if change.digest in end.digests:
+            return _REPEAT
+        if LogEnd.at(change).place >= end.place or change.time_ms > end.time_ms:
+            return self._advance(change, mark)
+        return _REPEAT if change.order is Order.SEQUENCE else _TOO_OLD
+
+    def _judge_repeat(self, change: Change, has_key: bool, is_last: bool) -> Verdict:
+        """The transaction that is under way may merely do the same thing again."""
+        may_be_new = self._is_at_place(change) and change.order is not Order.COMMIT
+        if may_be_new and not has_key and self._progress.run is Run.NEW:
+            return _EQUAL_ROW
+        if is_last:
+            return self._pass_over(Run.NEW)
+        return self._pass_over(Run.SEEMED_REPEATS if self._is_at_place(change) else Run.REPEATS)
+
+    def _pass_over(self, run: Run) -> Verdict:
+        before, self._progress = self._progress, self._progress._replace(run=run)
+        return _WERE_REPEATS if before.run is Run.SEEMED_NEW else _REPEAT
+
+    def _advance(self, change: Change, mark: int) -> Verdict:
+        before = self._progress
+        self._saw_place_begin = (
+            self._is_later(change)
+            or self._is_ahead(change)
+            or (self._saw_place_begin and self._is_at_place(change))
         )
-    return progress._replace(due_again=progress.changes - 1), False
+        snapshot = before.snapshot if change.table == before.table else 0
+        time_ms = max(change.time_ms, before.time_ms)
+        self._progress = Progress(
+            change.table,
+            snapshot,
+            change.place,
+            time_ms,
+            mark,
+            1,
+            0,
+            change.log,
+            Run.NEW,
+            before.horizon,
+        )
+        return _WERE_NEW if before.run is Run.SEEMED_REPEATS else _NEW
+
+    def _is_known(self, change: Change) -> bool:
+        """The first changes at the last place may be further back than the recent ones."""
+        if self._recent.has(change):
+            return True
+        if self._saw_place_begin or self._would_be_remembered(change):
+            return False
+        end = self._recent.end_of(change.log) if self._is_at_place(change) else None
+        return bool(end and change.digest in end.digests)
+
+    def _would_be_remembered(self, change: Change) -> bool:
+        return change.time_ms > self._recent.horizon.time_ms
+
+    def _is_same_log(self, change: Change) -> bool:
+        progress = self._progress
+        return change.log == progress.log if progress.log else change.table == progress.table
+
+    def _is_ordered(self, change: Change) -> bool:
+        return change.order is not Order.NONE and self._is_same_log(change)
+
+    def _is_at_place(self, change: Change) -> bool:
+        return change.place == self._progress.place and self._is_same_log(change)
+
+    def _is_ahead(self, change: Change) -> bool:
+        return change.place > self._progress.place and self._is_ordered(change)
+
+    def _is_later(self, change: Change) -> bool:
+        return change.time_ms > self._progress.time_ms

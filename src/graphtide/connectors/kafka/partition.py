@@ -1,6 +1,7 @@
 """One partition: where it begins, and that its records follow on from those that were applied."""
 
 import logging
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -8,10 +9,11 @@ import msgspec
 from confluent_kafka import Message, TopicPartition
 
 from graphtide.connectors.kafka.compaction import GapReader
-from graphtide.connectors.kafka.debezium import Progress, advance
+from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
+from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.topics import Key, Topics
-from graphtide.connectors.mapping import Entry, Vertices
+from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import (
     Destination,
     SourceError,
@@ -34,6 +36,7 @@ class Group:
     destination: Destination
     topics: Topics
     gaps: GapReader
+    config: dict[str, Any]  # of a consumer
     starts_at_committed: bool
     accepts_loss: bool
 
@@ -62,6 +65,8 @@ class Partition:
         self._skips_repeats = entries[0].format == "debezium" and not all(
             map(_is_harmless, entries)
         )
+        self._has_edges = any(isinstance(each, Edges) for each in entries)
+        self._is_repeating = False
         self.stream = Stream(
             group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
         )
@@ -78,6 +83,7 @@ class Partition:
             self.stream.begin(*self._start)
         self.stream.start_at(self.stream.applied)
         self._next = self.stream.applied[0]
+        self._repeats = RepeatFilter(self._memo.debezium, self._next, self._reread, self._has_edges)
         return self._next
 
     def add(self, record: Message) -> None:
@@ -88,11 +94,11 @@ class Partition:
         if self._is_first_record():
             self._confirm()  # so that the first bookmark can tell the topic
         self.stream.reach((offset, 0))
-        try:
-            if not self._skips_repeats or self._is_new(record):
+        if not self._skips_repeats or self._is_new(record, offset):
+            try:
                 self._decode(record.value(), self.stream.out)
-        except InvalidInput as error:
-            self.stream.reject(f"offset {offset}", str(error), record.value() or b"")
+            except InvalidInput as error:
+                self.stream.reject(f"offset {offset}", str(error), record.value() or b"")
         self._next = offset + 1
         self.stream.reach((self._next, 0))
 
@@ -200,13 +206,20 @@ class Partition:
                 )
             first = self._whole_until
 
-    def _is_new(self, record: Message) -> bool:
-        before = self._memo.debezium
-        progress, is_new = advance(before, record.value(), record.key() is not None)
-        self._remember(debezium=progress)
-        if not is_new and not before.due_again:
-            logger.warning("%s: Debezium repeats itself at offset %s", self._name, record.offset())
+    def _is_new(self, record: Message, offset: int) -> bool:
+        is_new, complaint = self._repeats.judge(offset, record.value(), record.key() is not None)
+        if complaint:
+            self.stream.reject(f"offset {offset}", complaint, record.value() or b"")
+        elif not is_new and not self._is_repeating:
+            logger.warning("%s: Debezium repeats itself at offset %s", self._name, offset)
+        self._is_repeating = not is_new or (self._is_repeating and record.value() is None)
+        self._remember(debezium=self._repeats.progress)
         return is_new
+
+    def _reread(self, first: int, end: int) -> tuple[Iterator[tuple[int, bytes | None]], bool]:
+        topics = self._group.topics
+        is_whole = topics.start(self._key) <= first and not topics.may_be_compacted(self._key[0])
+        return reread(self._group.config, self._key, first, end), is_whole
 
 
 def _has_only_features(entries: list[Entry]) -> bool:

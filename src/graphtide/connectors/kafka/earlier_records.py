@@ -1,0 +1,28 @@
+"""Reading records again that have been applied, to see what they were."""
+
+from collections.abc import Iterator
+from contextlib import closing
+from typing import Any
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+
+from graphtide.connectors.kafka.topics import Key
+
+_POLL_S = 0.05
+_SETTINGS = {"auto.offset.reset": "earliest", "fetch.wait.max.ms": "10"}
+
+
+def reread(
+    config: dict[str, Any], key: Key, first: int, end: int
+) -> Iterator[tuple[int, bytes | None]]:
+    """The offsets and values that a partition still has of a range. It joins no group."""
+    with closing(Consumer(config | _SETTINGS)) as consumer:
+        consumer.assign([TopicPartition(*key, first)])
+        while True:
+            if (record := consumer.poll(_POLL_S)) is None:
+                continue
+            if (error := record.error()) and error.code() != KafkaError._PARTITION_EOF:
+                raise KafkaException(error)
+            if error or (offset := record.offset() or 0) >= end:
+                return
+            yield offset, record.value()
