@@ -432,6 +432,8 @@ def test_a_topic_without_an_id_that_is_made_again_is_not_followed_further(
     connector.process.send_signal(signal.SIGCONT)
     assert REMADE in connector.last_words()
     assert REMADE in connectors.start(text).last_words()
+    await_end(1, connector := connectors.start(in_another_group(text)))
+    assert connector.updates() == new_records
 
 
 @pytest.mark.parametrize("partition", [0, 1], ids=["empty", "added"])
@@ -463,6 +465,32 @@ def commit(broker: Broker, topic: str, offset: int, *sequence: str) -> None:
         group.commit(offsets=[TopicPartition(topic, 0, offset, *sequence)], asynchronous=False)
 
 
+def in_another_group(text: str) -> str:
+    return text.replace('group.id = "', 'group.id = "new-')
+
+
+def test_another_group_begins_only_where_the_first_stopped(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    produce(broker, topic, *edges_from(181, 3))
+    await_end(1, connector := connectors.start(text))
+    connector.kill()
+    produce(broker, topic, {"src": 181, "dst": 3})
+    renamed = in_another_group(text)
+    assert f"from kafka/{topic}/{topic}/0" in connectors.start(renamed).last_words()
+    broker.expire(f"new-{topic}", "graphtide")
+    with closing(Consumer(broker.settings | {"group.id": f"new-{topic}"})) as group:
+        group.commit(offsets=[TopicPartition(topic, 0, 3)], asynchronous=False)
+    await_end(1, connector := connectors.start(renamed))
+    connector.kill()
+    assert f"from kafka/new-{topic}/{topic}/0" in connectors.start(text).last_words()
+    assert graph_of(rig, range(181, 182)).edges == {(181, dst, 0): 1 for dst in range(4)}
+    await_end(1, connectors.start(text.replace(ONLY, f'{ONLY}apply_again = "{topic}"\n')))
+    assert graph_of(rig, range(181, 182)).edges[181, 3, 0] == 2
+
+
 def test_a_restored_cluster_needs_offsets_that_were_set_by_hand(
     rig: Rig, broker: Broker, connectors: Connectors, tmp_path: Path
 ) -> None:
@@ -480,6 +508,7 @@ def test_a_restored_cluster_needs_offsets_that_were_set_by_hand(
         apply_one(1)
         connector.kill()
         assert "restored from a backup" in others.start(text).last_words()
+        assert "restored from a backup" in others.start(in_another_group(text)).last_words()
         commit(broker, topic, 1)
         connector = others.start(text)
         apply_one(2)

@@ -116,7 +116,8 @@ class Stream:
         self._destination = destination
         self._last_updates = 0
         self._has_room_for = self._known_room()  # of the updates in `out`
-        self._writer = BookmarkedWriter(destination.sender, _shortened(writer), source)
+        self.writer = _shortened(writer)
+        self._writer = BookmarkedWriter(destination.sender, self.writer, source)
         self._origins = checksum(origin), checksum(origin + terms)
         self._sequence = 0
         self._end_to_repeat: Offset | None = None
@@ -270,10 +271,10 @@ def another_source(name: str) -> OtherSource:
     )
 
 
-def read_memo(destination: Destination, writer: str) -> Any:
-    """That of another stream's bookmark, or None."""
+def bookmark_of(destination: Destination, writer: str) -> OffsetBookmark | None:
+    """Another stream's."""
     encoded = destination.submit(read_bookmark(destination.sender.log, _shortened(writer))).result()
-    return msgspec.msgpack.decode(encoded, type=OffsetBookmark).memo if encoded else None
+    return msgspec.msgpack.decode(encoded, type=OffsetBookmark) if encoded else None
 
 
 def _after(mark: _Mark, end: Offset, taken: Length) -> _Mark:

@@ -28,6 +28,7 @@ from graphtide.log.writer import TOO_MANY_NAMES
 from graphtide.protocol.errors import Overloaded
 
 ALIAS_PREFIX = "ingest-alias."  # of a name that never writes, and whose bookmark is a writer's name
+CLAIM_PREFIX = "claim/"  # the same, of a connector's edges. It outlasts that writer.
 
 _OLD_PREFIX = "ingest."
 _IMPORTED_AT_ONCE = 2000
@@ -87,10 +88,11 @@ class NamedWriter(NamedTuple):
 
 
 def followed_source(writer: str) -> str | None:
-    """For a connector's writer, its slot, or its group and topic."""
-    if writer.startswith("kafka/"):
+    """For a connector's writer, its slot, or its group and topic. Claims count too."""
+    name = writer.removeprefix(CLAIM_PREFIX)
+    if name.startswith("kafka/"):
         return writer.rpartition("/")[0]
-    return writer if writer.startswith("postgres/") else None
+    return writer if name.startswith("postgres/") else None
 
 
 async def list_writers(log: Log) -> list[NamedWriter]:

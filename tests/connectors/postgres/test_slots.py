@@ -12,7 +12,7 @@ import pytest
 from graphtide.connectors.postgres.connection import connect, read_url
 from tests.cluster.waiting import eventually
 from tests.connectors.following import Connector, graph_of, open_connectors, restored_from
-from tests.connectors.postgres.shop import Shop, views
+from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, views
 from tests.e2e.rig import Rig, open_rig
 
 OTHER_WRITES = "CREATE TABLE IF NOT EXISTS other (n int); INSERT INTO other SELECT generate_series"
@@ -106,7 +106,48 @@ def test_a_restored_cluster_does_not_copy_the_tables_again(shop: Shop, tmp_path:
     (folder := tmp_path / "restored").mkdir()
     with restored_from(shop.rig, folder) as restored, open_connectors(restored, folder) as others:
         assert "restored from a backup" in shop.refusal(others.start(shop.mapping()))
+        renamed = others.start(with_another_slot(shop))
+        assert "restored from a backup" in renamed.last_words()
         assert graph_of(restored, shop.ids) == shop.tables()
+
+
+def with_another_slot(shop: Shop, entries: str = EDGES + VERTICES) -> str:
+    return shop.mapping(entries).replace(f'slot = "{shop.slot}"', f'slot = "{shop.slot}_b"')
+
+
+@pytest.mark.parametrize(
+    ("migration", "table"),
+    [
+        ("SELECT", "public.views"),
+        ("ALTER TABLE views RENAME TO seen", "seen"),
+        (
+            """ALTER TABLE views RENAME TO old; CREATE TABLE views AS TABLE old;
+            ALTER TABLE views REPLICA IDENTITY FULL""",
+            "views",
+        ),
+    ],
+    ids=["same", "renamed", "made again"],
+)
+def test_another_slot_does_not_copy_the_same_edges(shop: Shop, migration: str, table: str) -> None:
+    shop.kill(shop.follow())
+    before = shop.graph()
+    shop.run(migration)
+    renamed = shop.connectors.start(with_another_slot(shop, EDGES.replace("views", table)))
+    assert f"already has edges of {table}, from postgres/{shop.slot}," in renamed.last_words()
+    assert shop.graph() == before
+    assert not shop.run("SELECT FROM pg_replication_slots WHERE slot_name = 'SLOT_b'")
+
+
+@pytest.mark.parametrize("kind", [0, 1], ids=["excused", "other edges"])
+def test_another_slot_may_follow_the_same_table(shop: Shop, kind: int) -> None:
+    shop.kill(shop.follow())
+    shop.drop_slot()
+    before = shop.graph().edges
+    text = with_another_slot(shop, EDGES.replace("}", f", kind = {kind}}}") + VERTICES)
+    shop.slot += "_b"
+    connector = shop.connectors.start(text + ("" if kind else f'apply_again = "{shop.slot}"'))
+    assert shop.catches_up(connector), connector.output()
+    assert shop.graph().edges.total() == 2 * before.total()
 
 
 @pytest.mark.parametrize("has_overtaken", [False, True])

@@ -11,6 +11,7 @@ from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
 
+from graphtide.connectors.claims import APPLY_AGAIN
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.partition import Group, Partition
 from graphtide.connectors.kafka.topics import Key, Topics
@@ -45,6 +46,7 @@ class KafkaSource:
         self._entries = mapping.sources
         self._settings = _client_settings(mapping.settings)
         starts_at_committed = self._settings.pop("start", "beginning") == "committed"
+        applies_again = self._settings.pop(APPLY_AGAIN, None) == self._settings["group.id"]
         self._partitions: dict[tuple[Any, Any], Partition] = {}  # by topic and number
         self._opening: dict[Key, int] = {}  # the group's offsets, until ours are read
         self._refusal: KafkaError | None = None
@@ -62,6 +64,7 @@ class KafkaSource:
             self._config(),
             starts_at_committed,
             accepts_loss=self._settings["auto.offset.reset"] != "error",
+            applies_again=applies_again,
         )
 
     def follow(self) -> None:

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import msgspec
 from confluent_kafka import Message, TopicPartition
 
+from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
@@ -19,7 +20,7 @@ from graphtide.connectors.streams import (
     SourceError,
     Stream,
     another_source,
-    read_memo,
+    bookmark_of,
 )
 from graphtide.protocol.errors import InvalidInput
 
@@ -39,6 +40,7 @@ class Group:
     config: dict[str, Any]  # of a consumer
     starts_at_committed: bool
     accepts_loss: bool
+    applies_again: bool
 
     def writer(self, key: Key) -> str:
         return f"kafka/{self.name}/{key[0]}/{key[1]}"
@@ -71,7 +73,12 @@ class Partition:
             group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
         )
         self.stream.check_source = self._confirm
+        names = claim_names("kafka", [group.topics.origin(topic), topic], entries)
+        claims = {f"{name}/{number}": self._name for name in names}
+        self._claims = Claims(group.destination, self.stream.writer, claims)
+        self._has_claims = False
         self._start = self._choose_start()
+        self._claims.check(self._may_follow, self._advice())
         self._memo = self._first_memo()
         self._next = self._whole_until = 0
 
@@ -83,6 +90,8 @@ class Partition:
             self.stream.begin(*self._start)
         self.stream.start_at(self.stream.applied)
         self._next = self.stream.applied[0]
+        if self.stream.saved and self.stream.saved.first != self.stream.saved.end:
+            self._take_claims()  # an earlier release took none
         self._repeats = RepeatFilter(self._memo.debezium, self._next, self._reread, self._has_edges)
         return self._next
 
@@ -99,6 +108,8 @@ class Partition:
                 self._decode(record.value(), self.stream.out)
             except InvalidInput as error:
                 self.stream.reject(f"offset {offset}", str(error), record.value() or b"")
+        if not self._has_claims and self.stream.out.length()[0]:
+            self._take_claims()
         self._next = offset + 1
         self.stream.reach((self._next, 0))
 
@@ -131,11 +142,10 @@ class Partition:
         if (forgotten := stream.forgotten_sequence()) >= 0:
             self._require_exact_commit(forgotten)
             return (committed, 0), forgotten
-        if stream.is_restored and not self._is_set_by_hand() and not self._was_added():
+        if self._is_restored() and not self._is_set_by_hand() and not self._was_added():
             raise SourceError(
-                f"the group {self._group.name} has read {self._name}, but not into this cluster, "
-                "which was restored from a backup that holds part of it. Set the group's offset "
-                'to what the graph holds, and give start = "committed"'
+                f"a group has read {self._name}, but not into this cluster, which was restored "
+                f"from a backup that holds part of it. {self._advice()}"
             )
         if committed < 0 or (committed == 0 and not self._group.starts_at_committed):
             return (0 if self._was_added() else self._group.topics.start(self._key), 0), 0
@@ -145,6 +155,35 @@ class Partition:
                 'but not into this cluster. Give a new group.id, or start = "committed"'
             )
         return (committed, 0), 0
+
+    def _is_restored(self) -> bool:
+        def is_of_topic(source: str) -> bool:
+            return source.startswith("kafka/") and source.endswith(f"/{self._key[0]}")
+
+        is_other_group = self._claims.are_restored(is_of_topic) and not self._group.applies_again
+        return self.stream.is_restored or is_other_group
+
+    def _take_claims(self) -> None:
+        self._claims.take(self._may_follow, self._advice())
+        self._has_claims = True
+
+    def _may_follow(self, other: str) -> bool:
+        """Whether this group begins where another stopped, or that one read another topic."""
+        group, first = self._group, (self._start[0] if self._start else self.stream.applied)[0]
+        if group.applies_again or not (theirs := bookmark_of(group.destination, other)):
+            return group.applies_again
+        if group.starts_at_committed and first >= theirs.end[0]:
+            return True
+        if group.topics.has_id(self._key[0]):
+            return False
+        memo, oldest = msgspec.convert(theirs.memo or (0, 0), _Memo), group.topics.oldest(self._key)
+        return group.topics.end(self._key) < theirs.end[0] or _is_remade(memo.oldest, oldest)
+
+    def _advice(self) -> str:
+        advice = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
+        if self.stream.is_restored:  # the setting may be left over from before the backup
+            return advice
+        return f'{advice}. Or to apply them all the same, give {APPLY_AGAIN} = "{self._group.name}"'
 
     def _is_set_by_hand(self) -> bool:
         """Whether the group's offset is vouched for. Such an offset comes without a sequence."""
@@ -161,7 +200,8 @@ class Partition:
 
     def _was_added(self) -> bool:
         topic, number = self._key
-        memo = number and read_memo(self._group.destination, self._group.writer((topic, 0)))
+        first = number and bookmark_of(self._group.destination, self._group.writer((topic, 0)))
+        memo = first.memo if first else None
         return bool(memo) and number >= msgspec.convert(memo, _Memo).partitions
 
     def _first_memo(self) -> _Memo:
@@ -185,7 +225,7 @@ class Partition:
         if topics.has_id(self._key[0]):
             topics.confirm(self._key[0])
         elif (oldest := topics.oldest(self._key)) and oldest != self._memo.oldest:
-            if self._memo.oldest and oldest[0] <= self._memo.oldest[0]:  # it can only move on
+            if _is_remade(self._memo.oldest, oldest):
                 raise another_source(self._name)
             self._remember(oldest=oldest)
 
@@ -220,6 +260,11 @@ class Partition:
         topics = self._group.topics
         is_whole = topics.start(self._key) <= first and not topics.may_be_compacted(self._key[0])
         return reread(self._group.config, self._key, first, end), is_whole
+
+
+def _is_remade(before: tuple[int, int] | None, now: tuple[int, int] | None) -> bool:
+    """Given a partition's oldest record at two times. It can only move on."""
+    return bool(before and now and now != before and now[0] <= before[0])
 
 
 def _has_only_features(entries: list[Entry]) -> bool:

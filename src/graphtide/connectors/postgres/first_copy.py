@@ -21,6 +21,7 @@ from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.sums import NO_ROWS, added
+from graphtide.connectors.postgres.table_claims import TableClaims
 from graphtide.connectors.postgres.tables import Table, check_published, publish, read_rows, reading
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import (
@@ -61,11 +62,14 @@ class FirstCopy:
         self._name = f"{slot.name}_copy"
         self._table: sql.Composable = sql.Identifier(self._name)
 
-    def complete(self) -> None:
+    def complete(self, tables: TableClaims) -> None:
         """Do whatever is left of it. Until a row has been sent, each try starts afresh."""
         if self._stream.bookmarked[0] == 0:
+            tables.check()
             self._claim()
             self._make()
+        tables.take()  # also for a copy that an earlier release made
+        if self._stream.bookmarked[0] == 0:
             self._apply(self._index())
         elif self._find_own() and (index := self._index()):
             lsn = index[0][1]

@@ -13,6 +13,7 @@ from contextlib import closing
 import msgspec
 import psycopg
 
+from graphtide.connectors.claims import APPLY_AGAIN
 from graphtide.connectors.mapping import Mapping
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.comparison import require_same_history, require_same_rows
@@ -23,6 +24,7 @@ from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
+from graphtide.connectors.postgres.table_claims import TableClaims
 from graphtide.connectors.postgres.tables import Table, check_published, find_tables
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
@@ -43,12 +45,13 @@ class PostgresSource:
     lag_unit = "bytes"
 
     def __init__(self, mapping: Mapping, destination: Destination) -> None:
-        if mapping.settings.keys() - {"accept_difference"} != {"url", "slot"}:
+        if mapping.settings.keys() - {"accept_difference", APPLY_AGAIN} != {"url", "slot"}:
             raise InvalidInput("[postgres] needs a url and a slot, and nothing else")
         self._settings, self._slot = read_url(mapping.settings["url"]), mapping.settings["slot"]
         if not re.fullmatch(r"[a-z_][a-z0-9_]{0,57}", self._slot):
             raise InvalidInput("a slot's name is up to 58 small letters, digits and underscores")
         self._accepted = mapping.settings.get("accept_difference")
+        self._applies_again = mapping.settings.get(APPLY_AGAIN) == self._slot
         self._sources = mapping.sources
         self._destination = destination
         self._has_connected = False
@@ -98,7 +101,10 @@ class PostgresSource:
             raise SourceError(lack)
         [(system, _, log_end, name)] = replication.execute("IDENTIFY_SYSTEM")
         with closing(self._open_stream(msgspec.json.encode([system, name]), tables)) as stream:
-            FirstCopy(catalogue, slot, stream, self._destination).complete()
+            claims = TableClaims(
+                self._destination, stream, (system, name), tables, self._applies_again
+            )
+            FirstCopy(catalogue, slot, stream, self._destination).complete(claims)
             require_same_history(slot, tables, stream, lsn_number(log_end))
             follower = self._check_shape(catalogue, slot, stream)
             if self._survey_lsn >= stream.applied[0]:

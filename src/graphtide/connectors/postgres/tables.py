@@ -44,6 +44,7 @@ class Table:
     rows: sql.Composed  # to select from or publish: with its partitions, but not what inherits it
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
+    full_name: tuple[str, str]  # with its schema
     lane: int = 0  # of the sums, for its rows
 
     def checksum(self, row: Row | None) -> int:
@@ -94,7 +95,12 @@ def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Tab
         rows = sql.SQL("{}" if is_partitioned else "ONLY {}")
         unmapped = frozenset(columns) - set(mapper.columns)
         tables[oid] = Table(
-            name, oid, rows.format(sql.Identifier(schema, own_name)), mapper, unmapped
+            name,
+            oid,
+            rows.format(sql.Identifier(schema, own_name)),
+            mapper,
+            unmapped,
+            (schema, own_name),
         )
     lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
     return [replace(table, lane=lanes[oid]) for oid, table in tables.items()]
