@@ -1,4 +1,4 @@
-# A row of nulls is taken for another partition's key (open)
+# A row of nulls is taken for another partition's key
 
 **How it showed.** A new partition got rows before it got `REPLICA IDENTITY FULL`. Then, in another partition, a row was updated whose columns were
 all null but for its key. The connector stopped: "it lacks the old row". With `--dead-letter` the change would be set aside.
@@ -8,9 +8,10 @@ all null but for its key. The connector stopped: "it lacks the old row". With `-
 **Cause.** A change does not say which partition it is from. One that lacks the setting sends its key, with nulls for the rest, which looks the same.
 The server tells of the new setting only with that partition's next change.
 
-**Fix.** None yet, and none was tried in code. The catalogue says how a partition is set now, and not how it was when a change was made, so trusting it could
-lose a delete in silence. Give a partition the setting in the transaction that makes it.
+**Fix.** A new connection is told of each partition again, before its first change. So at such a row, the connector saves its place and connects again, beginning
+with that transaction. Only the partitions which that one changes can then be meant. The catalogue would not do: it says how a partition is set now.
 
-**Test.** `test_a_row_of_nulls_is_not_taken_for_another_partitions_key` in `tests/connectors/postgres/test_migrations.py`, which is expected to fail.
+**Test.** `test_a_row_of_nulls_is_not_taken_for_another_partitions_key`, and the next, in `tests/connectors/postgres/test_migrations.py`.
 
-**Cost.** A valid change is a bad record. It is never silent.
+**Cost.** A new connection, and half a second. If the row was indeed a key, there is no other until the changes so far have been read, so among those a row of
+nulls is still a bad record. So it is in a transaction that also changes a partition which lacks the setting. Neither is silent.

@@ -213,13 +213,26 @@ def test_a_delete_from_a_partition_that_sends_only_its_key_is_a_bad_record(
     assert json.loads(letter["record"]) == {"before": {"n": "77", "month": "3"}, "after": None}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-postgres_row_of_nulls_is_taken_for_a_key.md")
 def test_a_row_of_nulls_is_not_taken_for_another_partitions_key(shop: Shop) -> None:
     shop.kill(shop.follow())
     shop.run(f"CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3); {views(3)}")
     shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL; INSERT INTO views VALUES (99, 1)")
     shop.run("UPDATE views SET a = v(1), b = v(2) WHERE n = 99")
     shop.assert_in_step(shop.start())
+
+
+def test_a_backlog_of_keys_is_set_aside_without_a_connection_for_each(
+    shop: Shop, tmp_path: Path
+) -> None:
+    shop.kill(shop.follow())
+    shop.run(f"CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3); {views(3)}")
+    for number in range(1, 6):
+        shop.run(f"DELETE FROM month_3 WHERE b = v({number})")
+    shop.run("ALTER TABLE month_3 REPLICA IDENTITY FULL")
+    words = "--dead-letter", (letters := tmp_path / "dead.jsonl")
+    assert shop.catches_up(connector := shop.accept(shop.refusal(), *words))
+    assert len(dead_letters(letters)) == 5
+    assert connector.output().count("another partition's key") == 1
 
 
 def test_a_dead_letter_holds_what_was_sent_and_a_vertex_needs_no_old_row(

@@ -18,9 +18,17 @@ from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
-from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.errors import Error, InvalidInput
 
 logger = logging.getLogger(__name__)
+
+
+class PartitionUnknown(Error):
+    """A connection that begins with that transaction will be told which partitions it changed."""
+
+    def __init__(self, commit_lsn: int) -> None:
+        super().__init__("an old row may be a whole one, or else another partition's key")
+        self.commit_lsn = commit_lsn
 
 
 class Follower:
@@ -31,6 +39,7 @@ class Follower:
     ) -> None:
         """If the tables have just been compared, that was at `compared_lsn`, and else it is 0."""
         self.survey = Survey(0, {})  # for a connection that follows a `SurveyNeeded`
+        self.asked_lsn = 0  # of the last `PartitionUnknown`. Up to there, none is raised again.
         self._catalogue = catalogue
         self._stream = stream
         self._shape = shape
@@ -74,6 +83,8 @@ class Follower:
 
     def _take_change(self, change: Change) -> None:
         self._check_partition(change)
+        if change.lacks_old_row:
+            self._check_lack(change)
         mapper = self._set_vertices_aside(change)
         if not self._stream.reach(change.offset, is_boundary=False):
             return
@@ -146,6 +157,16 @@ class Follower:
             self.check_shape()
             name = change.table.name
             raise ShapeChanged(f"a new partition of {name} was truncated, detached or dropped")
+
+    def _check_lack(self, change: Change) -> None:
+        commit_lsn = change.transaction.commit_lsn
+        if commit_lsn == self.asked_lsn:  # so it was a key, and a backlog may have many more
+            self.asked_lsn = current_snapshot(self._catalogue.database).lsn
+        is_unsent = change.offset >= self._stream.bookmarked
+        if change.is_doubtful and is_unsent and commit_lsn > self.asked_lsn:
+            self._stream.flush(even_if_empty=True)
+            self._stream.wait()
+            raise PartitionUnknown(commit_lsn)
 
     def _set_vertices_aside(self, change: Change) -> RowMapper:
         """Count the rows that must be netted, and return a mapper for the other entries.

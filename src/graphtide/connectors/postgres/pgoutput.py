@@ -5,6 +5,8 @@ its transaction's commit and its number in the transaction, which are the same e
 
 A partition's changes are sent as its table's. It is only *announced*, before the first of them. If
 it lacks REPLICA IDENTITY FULL, its old rows are still marked as whole, with nulls beyond its key.
+So a row of nulls is taken for a key only if such a partition has been announced. The fewer have
+been, the surer that is, and a new connection begins with none.
 """
 
 import struct
@@ -39,6 +41,7 @@ class Change(msgspec.Struct, gc=False):
     old: Row | None = None
     new: Row | None = None
     lacks_old_row: bool = False  # then `old` has at most a key
+    is_doubtful: bool = False  # that is so only if it is from an earlier transaction's partition
     partition: int | None = None  # if it was announced with this change
     truncated: tuple[Table, ...] = ()  # if it is a truncation: `table`, and any others
 
@@ -59,6 +62,11 @@ class _Relation(NamedTuple):
     key: frozenset[str] | None  # None if its old rows are whole
 
 
+class _Key(NamedTuple):
+    columns: frozenset[str]
+    transaction: Transaction  # in which it was announced
+
+
 class Decoder:
     """For the messages of one connection, in order."""
 
@@ -69,7 +77,7 @@ class Decoder:
         self._columns: dict[int, list[str]] = {}  # by table, as last announced
         self._announced: _Relation | None = None  # last, and since the last change
         # By table, the keys of those of its partitions that send no more than that.
-        self._keys: dict[int, dict[int, frozenset[str]]] = {oid: {} for oid in self._tables}
+        self._keys: dict[int, dict[int, _Key]] = {oid: {} for oid in self._tables}
 
     def take(self, message: bytes) -> Change | Commit | None:
         kind = message[0]
@@ -102,7 +110,9 @@ class Decoder:
             change.partition = self._announced.oid
             self._keys[table.oid].pop(change.partition, None)
             if self._announced.key is not None:
-                self._keys[table.oid][change.partition] = self._announced.key
+                self._keys[table.oid][change.partition] = _Key(
+                    self._announced.key, self.transaction
+                )
         self._read_rows(message, change)
         return change
 
@@ -123,19 +133,25 @@ class Decoder:
         if message[5] == _NEW_ROW:
             change.old, change.new, change.lacks_old_row = {}, row, True
             return
-        if message[5] != _WHOLE_OLD_ROW or self._may_be_a_key(change.table, row):
+        is_whole = message[5] == _WHOLE_OLD_ROW
+        keys = self._keys_like(change, row) if self._keys[change.table.oid] else ()
+        if keys or not is_whole:
             row = {name: cell for name, cell in row.items() if cell is not None}
             change.lacks_old_row = not row.keys() >= set(change.table.mapper.columns)
+            is_sure = not is_whole or any(key.transaction is self.transaction for key in keys)
+            change.is_doubtful = change.lacks_old_row and not is_sure
         change.old = row
         if message[0] == _UPDATE:
             change.new = row | _row(message, end + 1, columns)[0]
 
-    def _may_be_a_key(self, table: Table, old: Row) -> bool:
-        keys = self._keys[table.oid]
-        return bool(keys) and any(
-            all((cell is None) != (name in key) for name, cell in old.items())
-            for key in keys.values()
-        )
+    def _keys_like(self, change: Change, old: Row) -> list[_Key]:
+        """Those that the old row may be."""
+        filled = {name for name, cell in old.items() if cell is not None}
+        return [
+            key
+            for partition, key in self._keys[change.table.oid].items()
+            if change.partition in (None, partition) and filled == key.columns & old.keys()
+        ]
 
 
 def lsn_text(lsn: int) -> str:

@@ -19,7 +19,7 @@ from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.comparison import require_same_history, require_same_rows
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
 from graphtide.connectors.postgres.first_copy import FirstCopy
-from graphtide.connectors.postgres.follower import Follower
+from graphtide.connectors.postgres.follower import Follower, PartitionUnknown
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
@@ -59,6 +59,7 @@ class PostgresSource:
         self._is_standing_by = False
         self._doubt = ""  # a change of shape that was seen while streaming, until it is cleared
         self._survey_lsn = 0  # of the last commit that needed a survey
+        self._asked_lsn = 0  # and of the last that needed a connection of its own
 
     def follow(self) -> None:
         """Returns if the connection is lost, another process has the slot, or a shape changes."""
@@ -75,6 +76,9 @@ class PostgresSource:
         except SurveyNeeded as need:
             logger.info("going back to the bookmark: %s", need)
             self._survey_lsn = need.commit_lsn
+        except PartitionUnknown as need:
+            logger.info("going back to the bookmark: %s", need)
+            self._asked_lsn = need.commit_lsn
         except psycopg.Error as error:
             if not (self._has_connected and is_passing(error)):
                 raise SourceError(f"PostgreSQL: {error}") from error
@@ -107,6 +111,7 @@ class PostgresSource:
             FirstCopy(catalogue, slot, stream, self._destination).complete(claims)
             require_same_history(slot, tables, stream, lsn_number(log_end))
             follower = self._check_shape(catalogue, slot, stream)
+            follower.asked_lsn = self._asked_lsn
             if self._survey_lsn >= stream.applied[0]:
                 follower.survey = take_survey(catalogue, slot, stream.applied[0], self._survey_lsn)
             slot.start(stream.applied[0])
