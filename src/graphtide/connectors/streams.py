@@ -111,6 +111,7 @@ class Stream:
         self.first_memo: object = None  # as it was where the next batch begins
         self.saved: OffsetBookmark | None = None  # the last whose batch is known to be applied
         self.check_source: Callable[[], None] = lambda: None  # raises to keep the bookmark back
+        self.finish_memo: Callable[[object], object] = lambda memo: memo  # as it is bookmarked
         self._most_updates = most_padded_updates(destination.schema)
         self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
@@ -237,6 +238,7 @@ class Stream:
         self._destination.sync_dead_letters()
         self.check_source()
         self.wait()
+        memo = self.finish_memo(memo)
         bookmark = OffsetBookmark(
             1, self._origin_at(end), self._sequence, self._first, end, memo, self.first_memo
         )

@@ -134,13 +134,18 @@ def test_a_commit_that_waits_for_a_standby_is_no_difference(shop: Shop) -> None:
     shop.assert_in_step(connector)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-postgres_local_commit_hides_a_waiting_one.md")
-def test_a_waiting_commit_is_no_difference_after_a_local_one(shop: Shop) -> None:
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_waiting_commit_is_no_difference_after_a_local_one(
+    shop: Shop, is_restarted: bool
+) -> None:
     connector = shop.follow()
     before = connector.updates()
     with ThreadPoolExecutor(1) as pool, shop.synchronous_standbys("absent"):
         pool.submit(shop.run, views(1))
         eventually(lambda: connector.updates() > before)
+        if is_restarted:
+            shop.kill(connector)
+            connector = shop.start()
         shop.run(f"SET synchronous_commit = local; {views(2)}")
         assert shop.catches_up(connector)
         shop.run("SET synchronous_commit = local; ALTER TABLE users ALTER id SET NOT NULL")

@@ -5,11 +5,12 @@ import math
 from contextlib import suppress
 from itertools import chain
 
+from msgspec import convert
 from msgspec.structs import replace
 
 from graphtide.connectors.mapping import Vertices
 from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
-from graphtide.connectors.postgres.memo import memo_of
+from graphtide.connectors.postgres.memo import Memo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, lsn_text
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
@@ -47,12 +48,14 @@ class Follower:
         self._known_since = dict.fromkeys(shape.parts, 0)  # an LSN for each partition
         self._grown_lsn = 0  # by which the shape had gained a partition, until the stream is there
         self._memo = memo_of(stream)
+        self._unseen = {self._memo.xid: 0}  # transactions that were followed, and their LSNs
         self._decoder = Decoder(catalogue.tables)
         self._mappers: dict[tuple[int, ...], RowMapper] = {}  # by table, and the entries kept
         self._keyed_since = {(key.table, key.column): key.since_xid for key in shape.keys}
         self._net_rows: dict[tuple[int, int], NetRows] = {}  # by table and entry
         self._warning = ""
         stream.check_source = self.check_shape
+        stream.finish_memo = self._name_waiting_commit
 
     def take(self, message: bytes) -> None:
         event = self._decoder.take(message)
@@ -96,6 +99,7 @@ class Follower:
                 commit_us=change.transaction.commit_us,
                 xid=change.transaction.xid,
             )
+            self._unseen[change.transaction.xid] = change.transaction.commit_lsn
         table, old, new = change.table, change.old, change.new
         if change.truncated:
             self.check_shape()  # or it would be set aside again after the comparison
@@ -143,6 +147,15 @@ class Follower:
         if 0 < self._grown_lsn <= lsn:  # only now is it known that the partition never had a row
             self._stream.memo = self._memo = replace(self._memo, shape=self._shape.checksums())
             self._grown_lsn = 0
+
+    def _name_waiting_commit(self, saved: object) -> Memo:
+        """A standby lets commits end in order, so the last that waits stands for them all."""
+        memo = convert(saved, Memo)
+        if self._unseen:
+            sees = current_snapshot(self._catalogue.database).sees
+            self._unseen = {xid: lsn for xid, lsn in self._unseen.items() if not sees(xid)}
+        waiting = [xid for xid, lsn in self._unseen.items() if lsn <= memo.commit_lsn]
+        return replace(memo, xid=waiting[-1]) if waiting else memo
 
     def _keep_progress(self) -> None:
         """Going back to the bookmark will not undo the transactions so far."""

@@ -19,7 +19,7 @@ class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rows: Sums = NO_ROWS
     commit_lsn: int = 0  # of the last transaction that changed a mapped table
     commit_us: int = 0
-    xid: int = 0
+    xid: int = 0  # of the last that queries could not see yet, or else of that one
 
 
 def memo_of(stream: Stream) -> Memo:
