@@ -212,8 +212,10 @@ def test_a_bookmark_from_before_there_were_several_tables_is_read() -> None:
 def test_the_largest_progress_fits_in_a_bookmark() -> None:
     big, small, rows = 2**62, 2**31, 2**15
     horizon = Horizon(small, big)
-    progress = Progress(small, big, (big, big), big, small, rows, rows, small, Run.REPEATS, horizon)
-    memo = _Memo(rows, big, (big, big), progress)
+    progress = Progress(
+        small, big, (big, big), big, small, rows, rows, small, Run.REPEATS, *horizon
+    )
+    memo = _Memo(rows, big, (big, big), progress, rows)
     bookmark = OffsetBookmark(1, big, small, (big, 0), (big, 0), memo, memo)
     assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
 

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from itertools import pairwise
 from pathlib import Path
 
 import pyarrow as pa
@@ -17,6 +18,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions
 
 from graphtide.cli.writers import forget
+from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.certificates import host_identity, new_admin_token
 from graphtide.protocol.tls import certificate
@@ -590,6 +592,42 @@ def test_compaction_is_told_from_transactions(
     assert "compaction has removed records" in connectors.start(text).last_words()
     assert graph_of(rig, range(101, 102)).edges == {(101, 3, 0): 1}
     await_end(1, connectors.start(debezium_mapping(broker, topic, EARLIEST)))
+
+
+def test_what_compaction_left_before_the_first_start_gives_each_row_once(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    settings = {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"}
+    shorten_segments(broker, topic := broker.new_topic(**settings))
+    producer = Producer(broker.settings)
+
+    def publish(key: str, *dsts: int) -> None:
+        """A row is inserted, and then updated."""
+        for old, new in pairwise([None, *dsts]):
+            before, after = (
+                dst and {"a": 103, "b": dst, "v": 900 + dst, "x": [1] * WIDTH} for dst in (old, new)
+            )
+            value = {"op": "u" if old else "c", "before": before, "after": after}
+            producer.produce(topic, json.dumps(value), key)
+            producer.flush()
+
+    def offsets() -> list[int]:
+        config = broker.settings | {"group.id": "other", "enable.partition.eof": True}
+        return [each.offset() for each in reread(config, (topic, 0), 0, 5)]
+
+    publish("stays", 1)
+    publish("moves from the same edge", 1, 2)
+    publish("changes another column", 3, 3)
+    publish("the newest", 4)
+    eventually(lambda: offsets() == [0, 2, 4])
+    text = debezium_mapping(broker, topic)
+    await_end(1, connectors.start(text))
+    assert graph_of(rig, range(103, 104)).edges == {(103, dst, 0): 1 for dst in range(1, 5)}
+    vertices = text.replace("edges", "vertices").replace(
+        'src="a"\ndst="b"', 'id="v"\nfeatures=["x"]'
+    )
+    await_end(1, connectors.start(in_another_group(vertices)))
+    assert graph_of(rig, range(903, 904)).features == {903: [1] * WIDTH}
 
 
 def test_compaction_of_the_last_records_stops_it(broker: Broker, connectors: Connectors) -> None:

@@ -39,7 +39,8 @@ class Progress(NamedTuple):
     due_again: int = 0  # how many of those have yet to be repeated
     log: int = 0  # that `place` is in. Older bookmarks have only a table.
     run: Run = Run.NEW
-    horizon: Horizon | None = None
+    horizon_offset: int | None = None  # of the recent changes
+    horizon_ms: int = 0
 
 
 class Verdict(NamedTuple):
@@ -69,14 +70,17 @@ class RepeatFilter:
         self._has_edges = has_edges
         self._saw_place_begin = False
         now = Horizon(offset, progress.time_ms if progress.changes else -1)
-        self._recent = RecentChanges(progress.horizon, now, reread)
+        first = progress.horizon_offset
+        saved = None if first is None else Horizon(first, progress.horizon_ms)
+        self._recent = RecentChanges(saved, now, reread)
         self._horizon = self._recent.horizon  # that `_progress` has
 
     @property
     def progress(self) -> Progress:
-        if self._horizon is not self._recent.horizon or not self._progress.horizon:
+        if self._horizon is not self._recent.horizon or self._progress.horizon_offset is None:
             self._horizon = self._recent.horizon
-            self._progress = self._progress._replace(horizon=self._recent.short_horizon())
+            offset, time_ms = self._recent.short_horizon()
+            self._progress = self._progress._replace(horizon_offset=offset, horizon_ms=time_ms)
         return self._progress
 
     def judge(self, offset: int, value: bytes | None, has_key: bool) -> Verdict:
@@ -205,7 +209,7 @@ class RepeatFilter:
             0,
             change.log,
             Run.NEW,
-            before.horizon,
+            *before[-2:],
         )
         return _WERE_NEW if before.run is Run.SEEMED_REPEATS else _NEW
 

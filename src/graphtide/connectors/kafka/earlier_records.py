@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import closing
 from typing import Any
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
 
 from graphtide.connectors.kafka.topics import Key
 
@@ -12,10 +12,8 @@ _POLL_S = 0.05
 _SETTINGS = {"auto.offset.reset": "earliest", "fetch.wait.max.ms": "10"}
 
 
-def reread(
-    config: dict[str, Any], key: Key, first: int, end: int
-) -> Iterator[tuple[int, bytes | None]]:
-    """The offsets and values that a partition still has of a range. It joins no group."""
+def reread(config: dict[str, Any], key: Key, first: int, end: int) -> Iterator[Message]:
+    """Those that a partition still has of a range. It joins no group."""
     with closing(Consumer(config | _SETTINGS)) as consumer:
         consumer.assign([TopicPartition(*key, first)])
         while True:
@@ -23,6 +21,6 @@ def reread(
                 continue
             if (error := record.error()) and error.code() != KafkaError._PARTITION_EOF:
                 raise KafkaException(error)
-            if error or (offset := record.offset() or 0) >= end:
+            if error or (record.offset() or 0) >= end:
                 return
-            yield offset, record.value()
+            yield record

@@ -54,6 +54,12 @@ def decoder_for(entries: list[Entry]) -> Decoder:
     return partial({"json": _json_row, "arrow": _arrow_rows, "debezium": _debezium}[form], mapper)
 
 
+def read_envelope(value: bytes | None) -> DebeziumEnvelope:
+    """Raises `InvalidInput`."""
+    envelope = _parsed(_ENVELOPE, value)
+    return envelope.payload or envelope
+
+
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:
     update = _parsed(_UPDATE, value)
     if update.features and update.op is msgspec.UNSET:
@@ -76,8 +82,7 @@ def _json_row(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None
 def _debezium(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None:
     if value is None:  # the tombstone that follows a delete, for compaction's sake
         return
-    envelope = _parsed(_ENVELOPE, value)
-    envelope = envelope.payload or envelope
+    envelope = read_envelope(value)
     op, old, new = envelope.op, envelope.before, envelope.after
     if op not in ("r", "c", "u", "d"):
         raise InvalidInput("a truncation names no rows" if op == "t" else f"its op is {op!r}")

@@ -9,10 +9,12 @@ import msgspec
 from confluent_kafka import Message, TopicPartition
 
 from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names
+from graphtide.connectors.kafka.compacted_history import RowUnknown
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.history_decoder import HistoryDecoder
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import (
@@ -50,9 +52,10 @@ class _Memo(NamedTuple):
     """What a partition keeps in its bookmark."""
 
     partitions: int  # that the topic had at first. One that is added later begins at offset 0.
-    history_end: int  # its end at first. What was compacted before that is taken as it is.
+    history_end: int  # its end at first. What was compacted before that is no loss.
     oldest: tuple[int, int] | None = None  # as `Topics.oldest`, if the topic has no id
     debezium: Progress = Progress()
+    history_sum: int | None = None  # as `CompactedHistory.total`. Older bookmarks have none.
 
 
 class Partition:
@@ -64,9 +67,8 @@ class Partition:
         self._name = f"{topic}[{number}]"
         self._decode = decoder_for(entries)
         self._needs_every_record = not group.accepts_loss and not _has_only_features(entries)
-        self._skips_repeats = entries[0].format == "debezium" and not all(
-            map(_is_harmless, entries)
-        )
+        self._is_debezium = entries[0].format == "debezium"
+        self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
         self._has_edges = any(isinstance(each, Edges) for each in entries)
         self._is_repeating = False
         self.stream = Stream(
@@ -81,6 +83,8 @@ class Partition:
         self._claims.check(self._may_follow, self._advice())
         self._memo = self._first_memo()
         self._next = self._whole_until = 0
+        total = self._memo.history_sum or 0
+        self._history = HistoryDecoder(group.config, group.gaps, self._key, entries, total)
 
     def begin(self) -> int:
         """The offset to read from. It is bookmarked, so that what retention takes is missed."""
@@ -105,7 +109,7 @@ class Partition:
         self.stream.reach((offset, 0))
         if not self._skips_repeats or self._is_new(record, offset):
             try:
-                self._decode(record.value(), self.stream.out)
+                self._apply(record, offset)
             except InvalidInput as error:
                 self.stream.reject(f"offset {offset}", str(error), record.value() or b"")
         if not self._has_claims and self.stream.out.length()[0]:
@@ -209,7 +213,8 @@ class Partition:
             return msgspec.convert(self.stream.first_memo, _Memo)
         topics = self._group.topics
         has_history = self._start and self._committed.offset <= 0 and not self._was_added()
-        return _Memo(topics.confirm(self._key[0]), topics.end(self._key) if has_history else 0)
+        partitions = topics.confirm(self._key[0])
+        return _Memo(partitions, topics.end(self._key) if has_history else 0, history_sum=0)
 
     def _is_first_record(self) -> bool:
         if self._memo.oldest or self._next != self.stream.applied[0]:
@@ -259,7 +264,31 @@ class Partition:
     def _reread(self, first: int, end: int) -> tuple[Iterator[tuple[int, bytes | None]], bool]:
         topics = self._group.topics
         is_whole = topics.start(self._key) <= first and not topics.may_be_compacted(self._key[0])
-        return reread(self._group.config, self._key, first, end), is_whole
+        records = reread(self._group.config, self._key, first, end)
+        return ((each.offset() or 0, each.value()) for each in records), is_whole
+
+    def _apply(self, record: Message, offset: int) -> None:
+        """Raises `InvalidInput`."""
+        key, value, out = record.key(), record.value(), self.stream.out
+        if key is None or not self._may_be_thinned(offset):
+            return self._decode(value, out)
+        try:
+            self._history.decode(offset, key, value, out)
+        except RowUnknown as error:
+            if not self._group.accepts_loss:
+                raise SourceError(
+                    f"compaction has removed records of {self._name} before offset {offset}, and "
+                    f"its old row may not be the one that the graph has, so {_ADVICE_ON_LOSS}"
+                ) from error
+            self._decode(value, out)
+        finally:
+            self._remember(history_sum=self._history.total)
+
+    def _may_be_thinned(self, offset: int) -> bool:
+        memo = self._memo
+        if offset >= memo.history_end or memo.history_sum is None or not self._is_debezium:
+            return False
+        return self._group.topics.may_be_compacted(self._key[0])
 
 
 def _is_remade(before: tuple[int, int] | None, now: tuple[int, int] | None) -> bool:
