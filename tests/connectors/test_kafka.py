@@ -438,6 +438,28 @@ def test_a_topic_without_an_id_that_is_made_again_is_not_followed_further(
     assert connector.updates() == new_records
 
 
+def test_a_topic_without_an_id_is_known_to_be_another_once_retention_has_trimmed_it(
+    broker: Broker, connectors: Connectors
+) -> None:
+    """Its oldest record has moved on, as that of the same topic would."""
+    topic = broker.new_topic()
+    produce(broker, topic, *edges_from(73, 5))
+    await_end(1, connector := connectors.start(text := mapping(broker.address, topic, ONLY)))
+    connector.kill()
+    broker.admin.delete_topics([topic])[topic].result()
+    broker.new_topic(name=topic)
+    producer, later_ms = Producer(broker.settings), int(time.time() + 60) * 1000
+    for edge in edges_from(74, 9):
+        producer.produce(topic, json.dumps(edge), timestamp=later_ms)
+        producer.flush()
+    [deletion] = broker.admin.delete_records([TopicPartition(topic, 0, 2)]).values()
+    deletion.result()
+    connector = connectors.start(text)
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == 9)
+    assert connector.process.poll()
+    assert REMADE in connector.last_words()
+
+
 @pytest.mark.parametrize("partition", [0, 1], ids=["empty", "added"])
 def test_retention_is_noticed_in_a_partition_that_has_had_no_record(
     broker: Broker, connectors: Connectors, partition: int

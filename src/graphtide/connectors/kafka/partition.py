@@ -1,6 +1,7 @@
 """One partition: where it begins, and that its records follow on from those that were applied."""
 
 import logging
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -28,6 +29,8 @@ from graphtide.protocol.errors import InvalidInput
 
 _ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
 
+_SMALL_OFFSETS = 2**32  # beyond these, a bookmark has no room for another time
+
 logger = logging.getLogger(__name__)
 
 
@@ -53,7 +56,8 @@ class _Memo(NamedTuple):
 
     partitions: int  # that the topic had at first. One that is added later begins at offset 0.
     history_end: int  # its end at first. What was compacted before that is no loss.
-    oldest: tuple[int, int] | None = None  # as `Topics.oldest`, if the topic has no id
+    # If the topic has no id: as `Topics.oldest`, and a second that is after all records so far
+    oldest: tuple[int, ...] | None = None
     debezium: Progress = Progress()
     history_sum: int | None = None  # as `CompactedHistory.total`. Older bookmarks have none.
 
@@ -74,7 +78,7 @@ class Partition:
         self.stream = Stream(
             group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
         )
-        self.stream.check_source = self._confirm
+        self.stream.check_source, self.stream.finish_memo = self._confirm, self._dated
         names = claim_names("kafka", [group.topics.origin(topic), topic], entries)
         claims = {f"{name}/{number}": self._name for name in names}
         self._claims = Claims(group.destination, self.stream.writer, claims)
@@ -83,6 +87,9 @@ class Partition:
         self._claims.check(self._may_follow, self._advice())
         self._memo = self._first_memo()
         self._next = self._whole_until = 0
+        self._latest_ms = 0  # of the records so far
+        latest_s = sum((self._memo.oldest or ())[2:])  # or 0, if the bookmark has none
+        self._confirmed = self.stream.applied[0], latest_s
         total = self._memo.history_sum or 0
         self._history = HistoryDecoder(group.config, group.gaps, self._key, entries, total)
 
@@ -107,6 +114,8 @@ class Partition:
         if self._is_first_record():
             self._confirm()  # so that the first bookmark can tell the topic
         self.stream.reach((offset, 0))
+        if self._memo.oldest:
+            self._latest_ms = max(self._latest_ms, record.timestamp()[1])
         if not self._skips_repeats or self._is_new(record, offset):
             try:
                 self._apply(record, offset)
@@ -229,10 +238,22 @@ class Partition:
         topics = self._group.topics
         if topics.has_id(self._key[0]):
             topics.confirm(self._key[0])
-        elif (oldest := topics.oldest(self._key)) and oldest != self._memo.oldest:
-            if _is_remade(self._memo.oldest, oldest):
+        elif oldest := topics.oldest(self._key):
+            if _is_remade(self._memo.oldest, oldest) or self._is_too_young(*oldest):
                 raise another_source(self._name)
             self._remember(oldest=oldest)
+            latest_s = max(self._confirmed[1] - 1, time.time(), self._latest_ms / 1000)
+            self._confirmed = max(self._next, self._confirmed[0]), int(latest_s) + 1
+
+    def _is_too_young(self, offset: int, time_ms: int) -> bool:
+        """Whether a record was made after its offset had been read."""
+        end, latest_s = self._confirmed
+        return offset < end and 0 < latest_s * 1000 < time_ms
+
+    def _dated(self, memo: Any) -> object:
+        if not memo.oldest or max(self._next, memo.history_end) >= _SMALL_OFFSETS:
+            return memo
+        return memo._replace(oldest=(*memo.oldest[:2], self._confirmed[1]))
 
     def _require_no_return(self, offset: int) -> None:
         if offset < self._next:
@@ -291,9 +312,9 @@ class Partition:
         return self._group.topics.may_be_compacted(self._key[0])
 
 
-def _is_remade(before: tuple[int, int] | None, now: tuple[int, int] | None) -> bool:
+def _is_remade(before: tuple[int, ...] | None, now: tuple[int, int] | None) -> bool:
     """Given a partition's oldest record at two times. It can only move on."""
-    return bool(before and now and now != before and now[0] <= before[0])
+    return bool(before and now and now != before[:2] and now[0] <= before[0])
 
 
 def _has_only_features(entries: list[Entry]) -> bool:
