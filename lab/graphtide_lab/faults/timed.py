@@ -4,6 +4,7 @@ import math
 import shutil
 import signal
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
@@ -77,10 +78,20 @@ class _Saboteur:
             if self.called_off.wait(fault.at_second - self._clock.now()):
                 break
             outages.append(self._inflict(fault, self._await_victim(fault)))
-            if not any(local.status(self._folder.path).amiss is None for _ in self._polls()):
+            if not self._becomes_healthy():
                 break
             outages[-1].healthy = self._clock.now()
         return outages
+
+    def _becomes_healthy(self) -> bool:
+        awaited = Counter[str]()
+        for _ in self._polls():
+            if (amiss := local.status(self._folder.path).amiss) is None:
+                return True
+            awaited[amiss] += 1
+        for amiss, times in awaited.most_common():
+            self._report(f"no more faults: status was waiting for {amiss}, {times} times")
+        return False
 
     def _await_victim(self, fault: Fault) -> NodeStatus:
         for _ in self._polls():
