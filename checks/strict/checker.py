@@ -7,7 +7,7 @@ import itertools
 import json
 import re
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -43,6 +43,12 @@ MORE = (
     "guests_get_nothing",
     "follows_once",
     "keeps_replicas_apart",
+    "restarts_in_time",
+    "spares_other_partitions",
+    "deposed_saves_nothing",
+    "well_after_30_s",
+    "woken_clients_go_on",
+    "ray_replaces_in_time",
 )
 # Faults of more than one machine, and those that are meant to refuse writes.
 MANY = (
@@ -51,7 +57,7 @@ MANY = (
 )  # fmt: skip
 ONE_WORKER = re.compile(
     r"^(kill|pause|wipe|rewind|outage|stutter|kill_program|lose_machine|harm\w*) (worker|relay)"
-    r"|^restart_in_turn"
+    r"|^restart_in_turn|^lose_(head|placer)"
 )
 LOST_LEADER = re.compile(r"(^|\+)(kill|pause|power|outage|wipe) (sequencer|order|registry|log)")
 
@@ -278,6 +284,69 @@ class Checker(checker.Checker):
             bool(json.loads(note.text)[1]) for note in self._noted("placed")
         )
 
+    def restarts_in_time(self) -> Iterator[str]:
+        """Rows are fresh within 10 s, or 30 s with an empty disk. This counts from the kill."""
+        for each in self.episodes:
+            if found := re.match(r"(kill|wipe) worker", each.fault):
+                took = self._last_trouble(each) - each.began
+                self.figures.setdefault(f"fresh after {found[1]}, s", []).append(round(took, 1))
+                if took > {"kill": 10, "wipe": 30}[found[1]]:
+                    yield f"fresh after {took:.1f} s. {self._cost(each)}"
+
+    def spares_other_partitions(self) -> Iterator[str]:
+        """A vertex has one owner, so it cannot be lost with each of two workers."""
+        lost = defaultdict(set)
+        for each in self.episodes:
+            victims = [(n.ended, n.text) for n in self._noted("away", each.start, each.until)]
+            if ONE_WORKER.match(each.fault):
+                victims = [(each.began, each.fault.split()[-1])]
+            for (start, victim), (end, _) in itertools.pairwise([*victims, (each.until, "")]):
+                for note in self._noted("unread", start, end):
+                    lost[note.text].add(victim)
+        self.figures["probes lost with"] = dict(Counter(map(min, lost.values())))
+        return (
+            f"vertex {v} was lost with {sorted(who)}" for v, who in lost.items() if who - {min(who)}
+        )
+
+    def deposed_saves_nothing(self) -> Iterator[str]:
+        """No batch that is sent to a marooned log node is acknowledged. `fresh` judges the rows."""
+        for each in self.episodes:
+            if each.fault.startswith("maroon"):
+                [start], [end] = (
+                    self._noted(topic, each.start, each.until)
+                    for topic in ("in force", "in force no more")
+                )
+                for key, _, began in self.record.sent:
+                    if (
+                        key in self._saved
+                        and start.ended < began < self._saved[key].ended < end.ended
+                    ):
+                        yield f"{self._during(began)}: {key} was sent, and acknowledged"
+
+    def well_after_30_s(self) -> Iterator[str]:
+        for each in self.episodes:
+            late = each.over + 30
+            if self._last_trouble(each) > late or self._refused(late, each.until):
+                yield self._cost(each)
+
+    def woken_clients_go_on(self) -> Iterator[str]:
+        """Within 5 s, each has had a write saved or a read answered."""
+        calls = [(r.client, r.began, r.ended) for r in self.record.reads]
+        calls += [
+            (k[0], at, self._saved[k].ended) for k, _, at in self.record.sent if k in self._saved
+        ]
+        for note in self._noted("woken"):
+            served = {
+                who for who, began, end in calls if note.ended < began and end < note.ended + 5
+            }
+            yield from (f"{name} did not go on" for name in set(note.text.split()) - served)
+
+    def ray_replaces_in_time(self) -> Iterator[str]:
+        """After 20 s at most, and the new worker has 5 s to start."""
+        times = [float(note.text) for note in self._noted("replaced")]
+        self.figures["replaced after, s"] = times
+        return (f"a worker was replaced after {took} s" for took in times if took > 25)
+
     def costs(self) -> Iterator[str]:
         return map(self._cost, self.episodes)
 
@@ -320,6 +389,13 @@ class Checker(checker.Checker):
         return failed, sum(
             bool(r.stale.any()) for r in self._watched if start < r.began and r.ended < end
         )
+
+    def _last_trouble(self, each: Episode) -> float:
+        """When the steady reader last had a read fail, or a row marked."""
+        failed = self._noted("unavailable", each.began, each.until)
+        times = [n.ended for n in failed if n.text.startswith(("watcher", "lone"))]
+        times += [r.ended for r in self._watched if r.stale.any() and r.ended < each.until]
+        return max([each.began, *times])
 
     def _refused(self, start: float, end: float) -> int:
         return sum(a.outcome == "Overloaded" and start < a.ended < end for a in self.record.answers)

@@ -80,6 +80,35 @@ def steady_reader(folder: Path, name: str) -> None:
     asyncio.run(main())
 
 
+def prober(folder: Path, name: str) -> None:
+    """Reads the same few vertices, each by itself, and notes which of them could not be read."""
+    recorder = Recorder(folder, name)
+
+    async def probe(client, vertex: int) -> None:
+        while not (folder / "stop").exists():
+            vertices, began = np.array([vertex]), time.monotonic()
+            try:
+                result = await client.read(IDS[vertices], timeout=1)
+                recorder.add(_read(name, began, None, vertices, result))
+            except graphtide.Unavailable:
+                recorder.note("unread", str(vertex))
+            await asyncio.sleep(random.uniform(0, 0.5))
+
+    async def main() -> None:
+        async with connect_async(folder, name) as client:
+            await asyncio.gather(*(probe(client, vertex) for vertex in range(24)))
+
+    asyncio.run(main())
+
+
+def feast_reader(folder: Path, name: str) -> None:
+    """It needs Feast's environment, which `make test` makes."""
+    (folder / "feast").mkdir()
+    np.save(folder / "feast" / "ids.npy", IDS)
+    python = Path(sys.prefix) / "feast" / "bin" / "python"
+    subprocess.run([python, "-m", "checks.strict.through_feast", folder, name], check=True)
+
+
 def metronome(folder: Path, name: str) -> None:
     """The control: how late this machine's cores and disk are, whatever Graphtide does."""
     recorder, cpus, due = Recorder(folder, name), sorted(os.sched_getaffinity(0)), 0.0
@@ -94,8 +123,9 @@ def metronome(folder: Path, name: str) -> None:
                 if late > 0.05:
                     recorder.note(f"late {topic}", f"{late:.3f}")
             if woke > due:  # a sleeper is woken on time even where busy programs starve
-                busy, due = np.array(psutil.cpu_percent(percpu=True))[cpus], woke + 1
-                recorder.note("busy", f"{busy.mean():.0f}")
+                times, due = psutil.cpu_times_percent(percpu=True), woke + 1
+                free = [times[n].idle + times[n].iowait + times[n].nice for n in cpus]
+                recorder.note("busy", f"{100 - np.mean(free):.0f}")  # a niced judge gives way
 
 
 class Gateway:

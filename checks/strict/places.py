@@ -1,4 +1,4 @@
-"""Record a fleet, or a cluster on S3: python -m checks.strict.places fleet|s3 FOLDER
+"""Record a fleet, or a cluster on S3 or Ray: python -m checks.strict.places fleet|s3|ray FOLDER
 
 `checks.strict.checker` judges it.
 """
@@ -7,11 +7,13 @@ import contextlib
 import json
 import os
 import random
+import secrets
 import shlex
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -24,6 +26,7 @@ from checks.independent import run as independent
 from checks.independent.faults import Failed, _signal, _workers
 from checks.independent.run import Scenario
 from checks.strict import run
+from tests.cluster.ray.test_cluster import HEAD, MACHINES, Ray
 
 _COMMAND = [sys.executable, "-m", "graphtide"]
 _KEYS = {"AWS_ACCESS_KEY_ID": "checker", "AWS_SECRET_ACCESS_KEY": "only-for-this-check"}
@@ -91,10 +94,7 @@ class Fleet(run.Run):
         shells = [shell.pid for shell in self._shells.values() if shell.poll() is None]
         status["nodes"].append(blank | {"name": "watchdog", "roles": ["watchdog"], "pids": shells})
         if not status["amiss"] and not status["warnings"]:
-            held = defaultdict(list)
-            for worker in filter(lambda worker: worker["serving"], _workers(status)):
-                held[worker["host"]].append(worker["assignment"]["replica"])
-            self.recorder.note("placed", json.dumps([held, status["shared_machines"]]))
+            self.recorder.note("placed", json.dumps([_held(status), status["shared_machines"]]))
         return status | {"gateway_url": "http://10.78.0.9:7480"}
 
     def lose_machine(self, node: dict) -> None:
@@ -207,7 +207,66 @@ class Fleet(run.Run):
         return [*_COMMAND, *map(str, words)]
 
 
+class OnRay(run.Run):
+    """The suite's own Ray: a head, and six machines of one CPU, of which one is free."""
+
+    def record(self) -> None:
+        os.environ.update(RAY_AUTH_MODE="token", RAY_AUTH_TOKEN=secrets.token_hex(16))
+        with tempfile.TemporaryDirectory(prefix="r") as root:  # short, for its Unix sockets
+            self._ray = Ray(Path(root))
+            try:
+                self._ray.start(HEAD, *MACHINES)
+                super().record()
+            finally:
+                self._ray.kill_all()
+                time.sleep(2)
+
+    def lose_machine(self, node: dict) -> None:
+        known = {worker["node"] for worker in _workers(self.status())}
+        self._ray.kill(node["host"])
+        began = time.monotonic()
+        while time.monotonic() < began + 60:
+            if {worker["node"] for worker in _workers(self.status())} - known:
+                break
+        self.recorder.note("replaced", f"{time.monotonic() - began:.1f}")
+        self.recorder.note("placed", json.dumps([_held(self.wait_until_healthy()), []]))
+        self._ray.start(node["host"])
+
+    def lose_log_machine(self, node: dict) -> None:
+        self._ray.kill(node["host"])
+        self._watch(8)
+        self._ray.start(node["host"])
+
+    def lose_head(self) -> None:
+        self._ray.kill(HEAD)
+        self._watch(20)
+        self._ray.start(HEAD)
+
+    def lose_placer(self) -> None:
+        self.kill(next(node for node in self.status()["nodes"] if node["name"] == "placer"))
+        self._watch(10)
+        self.command("up")
+
+    def _first_up(self, *options: object) -> None:
+        super()._first_up(*options, "--ray", self._ray.address)
+
+
+def _held(status: dict) -> dict[str, list[int]]:
+    """The replicas in which each machine serves."""
+    held = defaultdict(list)
+    for worker in filter(lambda worker: worker["serving"], _workers(status)):
+        held[worker["host"]].append(worker["assignment"]["replica"])
+    return held
+
+
 PLACES = {
+    "ray": (
+        Scenario(
+            "--workers 1 --cores 1 --replicas 2",
+            [*["lose_machine worker"] * 2, "lose_log_machine order", "lose_head", "lose_placer"],
+        ),
+        OnRay,
+    ),
     "s3": (
         Scenario(
             "--workers 2 --cores 1 --spares 1 --tls --snapshot-interval 3",

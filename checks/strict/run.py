@@ -29,6 +29,7 @@ _SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2  # ext4's: what was not synced is l
 _LOOP_MAJOR = 7
 ON_DISKS = ("power", "freeze", "fill_one", "slow_disk", "disk_dies")
 DAMAGES = ("flip", "truncate", "zero", "delete")
+PAUSED = ("orders", "follows", "views", "ranker", "tokens")
 FILES = ("blocks", "raft", "meta", "snapshots", "any")
 
 run.ROLES |= {
@@ -43,6 +44,7 @@ run.ROLES |= {
 EXTRA_CLIENTS = {  # by the word of a fault that needs them
     "siege": {"hostile": hostile.hostile_guest},
     "crash_source": {"kafka": sources.kafka, "postgres": sources.postgres},
+    "outage_in_turn": {"prober": clients.prober, "feast": clients.feast_reader},
 }
 GRAY = {
     "big": network.Harm(0, 1, over_bytes=1500),  # as when a path's MTU is too small
@@ -216,6 +218,14 @@ SCENARIOS = run.SCENARIOS | {
         "--workers 2 --cores 1",
         [*run.LOG, *run.WORKERS[:3], "kill_everything", "outage order", *["crash_source"] * 2],
     ),
+    "recoveries": Scenario(
+        "--workers 3 --cores 1",
+        [
+            *["kill worker", "kill worker", "wipe worker"] * 2,
+            *("pause worker", "outage_in_turn", "wipe_all_workers"),
+            *("crash_loop worker", "pause_clients", "pause_whole_log"),
+        ],
+    ),
     "calm": Scenario("--workers 2 --cores 1 --replicas 2", ["nothing"] * 8),
 }
 
@@ -274,6 +284,29 @@ class Run(run.Run):
             if "worker" in node["roles"]:
                 self.recorder.note("victim", node["name"])
         super().kill_all_workers()
+
+    def outage_in_turn(self) -> None:
+        for node in self.status()["nodes"]:
+            if "worker" in node["roles"]:
+                self.recorder.note("away", node["name"])
+                self.outage(node)
+                self.wait_until_healthy()
+
+    def wipe_all_workers(self) -> None:
+        status = self.status()
+        with _paused(_choose(status, "watchdog")["pids"]):
+            self.kill_all_workers()
+            time.sleep(0.5)
+            for node in status["nodes"]:
+                if "worker" in node["roles"]:
+                    shutil.rmtree(node["dir"])
+
+    def pause_clients(self) -> None:
+        """For longer than a connection outlives its silence."""
+        with _paused([self._processes[name].pid for name in PAUSED]):
+            time.sleep(25)
+        self.recorder.note("woken", " ".join(PAUSED))
+        time.sleep(5)
 
     def crash_source(self) -> None:
         (self.folder / "crash").touch()
@@ -390,9 +423,12 @@ class Run(run.Run):
             time.sleep(4)
             self.kill(other := self._other_log(node))
             time.sleep(3)
-            (next(Path(other["dir"]).rglob("progress")).parent / "trust-this-disk").touch()
+            trust = next(Path(other["dir"]).rglob("progress")).parent / "trust-this-disk"
+            trust.touch()
             self.recorder.note("mended", "trusted")
             self._watch(15)
+            if trust.exists():
+                self.recorder.note("problem", "trust-this-disk was left for the next start")
 
     def crash_in_refill(self, node: dict) -> None:
         other = self._refilling(node)
@@ -475,6 +511,11 @@ class Run(run.Run):
         first, second = random.sample(self._disks, 2)
         with _filled(first, 40 << 20), _filled(second, 40 << 20):
             self._watch(10)
+
+    def _watch(self, seconds: float) -> None:
+        self.recorder.note("in force", "")
+        super()._watch(seconds)
+        self.recorder.note("in force no more", "")
 
     def _start_cluster(self) -> None:
         if self._scenario.has("fill_disk"):
