@@ -1,6 +1,6 @@
 """One vertex grows until it is refused: python -m checks.strict.giant
 
-It needs about 12 GB of memory, and some minutes.
+It takes three minutes, and has run within 20 GiB of memory.
 """
 
 import time
