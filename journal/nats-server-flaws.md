@@ -42,6 +42,10 @@ critical write error on every replica, as in 2. It needs no disguise.
 writes whole lines of its own. With `%999999[1]s` many times over, 4 KB makes the server print 300 MB for each complaint.
 *Expected:* the name is an argument, and never part of the format.
 
+**5. A subscriber can be counted out twice.** This needs no import. Send `UNSUB` while the server closes that connection, as after a `KICK` or a
+write error. `clearAccountSubs` leaves the subscription in `c.subs`, so `processUnsub` takes it off the account's count again. At 0 the routes are
+sent `RS-`, and [the subscribers that remain](bug-node_stops_hearing_other_servers.md) hear nothing from other servers. *Expected:* it counts once.
+
 ## What we did about them
 
 Nobody has searched all of the server for more, so the design does not depend on which headers are harmful.

@@ -151,7 +151,8 @@ class Registry:
             await asyncio.sleep(len(known) * _REST_S_PER_KEY)
             since_s, changes = now(), dict[str, Entry]()
             announcements = _Announcements()
-            with self.log.subscription(f"stored.{REGISTRY.name}.{prefix}>", announcements.note):
+            subject = f"stored.{REGISTRY.name}.{prefix}>"
+            with self.log.subscription(subject, announcements.note, is_hint=True):
                 while not changes:
                     after, watchers = revision, max(len(known), self.watchers)
                     if now() - read_s > len(known) * watchers * _REREAD_S_PER_KEY_AND_WATCHER:

@@ -103,7 +103,11 @@ class Patience:
 class _Subscription:
     subject: str
     handler: Handler
+    is_apart: bool
     id_on_link: int = 0
+
+    def begin_on(self, link: Link) -> None:
+        self.id_on_link = link.subscribe(self.subject, self.handler, self.is_apart)
 
 
 @dataclass
@@ -210,12 +214,17 @@ class Log:
             self._current.ping(on_pong)
 
     @contextlib.contextmanager
-    def subscription(self, subject: str, handler: Handler) -> Iterator[None]:
-        """Call `handler` for messages on `subject`, for as long as the block runs."""
-        subscription = _Subscription(subject, handler)
+    def subscription(self, subject: str, handler: Handler, is_hint: bool = False) -> Iterator[None]:
+        """Call `handler` for messages on `subject`, for as long as the block runs.
+
+        A node's subscriptions are kept apart: see `Link.subscribe`. Messages between servers then
+        name each one. So that is not done if the message `is_hint` only, to thousands who poll.
+        """
+        is_apart = self._login[0] == USERS[Role.ADMIN] and not is_hint
+        subscription = _Subscription(subject, handler, is_apart)
         self._subscriptions.add(subscription)
         if self._current:
-            subscription.id_on_link = self._current.subscribe(subject, handler)
+            subscription.begin_on(self._current)
         try:
             yield
         finally:
@@ -356,7 +365,7 @@ class Log:
             if old:
                 old.unsubscribe(subscription.id_on_link)
             if new:
-                subscription.id_on_link = new.subscribe(subscription.subject, subscription.handler)
+                subscription.begin_on(new)
 
     async def _keep_linked(self, endpoint: Endpoint) -> None:
         host, port, _ = endpoint

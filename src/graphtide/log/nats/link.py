@@ -9,6 +9,7 @@ import asyncio
 import itertools
 import math
 import re
+import secrets
 import socket
 import ssl
 from collections import deque
@@ -126,11 +127,17 @@ class Link(asyncio.Protocol):
         else:
             self._send(f"PUB {subject} {reply} {len(body)}\r\n".encode(), body, _END)
 
-    def subscribe(self, subject: str, handler: Handler) -> int:
-        """Call `handler` for each message on `subject`. Returns what `unsubscribe` takes."""
+    def subscribe(self, subject: str, handler: Handler, is_apart: bool = False) -> int:
+        """Call `handler` for each message on `subject`. Returns what `unsubscribe` takes.
+
+        A server counts a subject's subscribers, and may count one twice as it leaves. It then tells
+        the other servers that nobody is left. One that `is_apart` has a queue group, and so a
+        count, of its own.
+        """
         subscription = next(self._subscription_ids)
         self._handlers[subscription] = handler
-        self._send(f"SUB {subject} {subscription}\r\n".encode())
+        group = f" {secrets.token_hex(6)}" if is_apart else ""
+        self._send(f"SUB {subject}{group} {subscription}\r\n".encode())
         return subscription
 
     def unsubscribe(self, subscription: int) -> None:
