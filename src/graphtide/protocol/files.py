@@ -11,7 +11,7 @@ import secrets
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 
@@ -41,10 +41,9 @@ _SUFFIX_DIGITS = 8
 @contextmanager
 def draft_folder(target: Path) -> Iterator[Path]:
     """A new, hidden folder beside `target`. It is deleted afterwards, unless it was renamed."""
-    draft = target.with_name(f".{target.name}.{secrets.token_hex(_SUFFIX_DIGITS // 2)}")
     _delete_abandoned(target)
-    draft.mkdir()
-    with _locked(draft):
+    with ExitStack() as locks:
+        draft = _new_draft(target, locks)
         try:
             yield draft
         finally:
@@ -52,13 +51,22 @@ def draft_folder(target: Path) -> Iterator[Path]:
                 shutil.rmtree(draft)
 
 
+def _new_draft(target: Path, locks: ExitStack) -> Path:
+    """Until it is locked, another process may take it for abandoned."""
+    while True:
+        draft = target.with_name(f".{target.name}.{secrets.token_hex(_SUFFIX_DIGITS // 2)}")
+        draft.mkdir()
+        with suppress(FileNotFoundError):
+            locks.enter_context(_locked(draft))
+        if draft.exists():
+            return draft
+
+
 def _delete_abandoned(target: Path) -> None:
     for draft in target.parent.glob(f".{glob.escape(target.name)}.{'[0-9a-f]' * _SUFFIX_DIGITS}"):
         # It may be in use, just finished, another user's, or not a folder.
-        with suppress(OSError):
-            if any(draft.iterdir()):  # an empty one may be about to be locked
-                with _locked(draft, fcntl.LOCK_NB):
-                    shutil.rmtree(draft)
+        with suppress(OSError), _locked(draft, fcntl.LOCK_NB):
+            shutil.rmtree(draft)
 
 
 @contextmanager
