@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 
 import pytest
@@ -10,6 +11,7 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, describe, new_identity
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Layout
+from graphtide.node.linux import place_of
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.saving import Snapshots, open_storage
@@ -113,6 +115,19 @@ def test_an_image_spares_the_snapshot_that_it_starts_from_and_all_later_ones(tmp
             image.save(5, 6)
             assert original.loaded_position() == 4
             assert count_blobs(bucket) == 2
+
+
+@pytest.mark.parametrize("device", ["sdb", "sdb/sdb1"])
+def test_an_image_that_gets_the_originals_device_number_is_in_another_place(tmp_path, device):
+    def place_with_disk(count: int) -> str:
+        (tmp_path / "sdb" / "diskseq").write_text(f"{count}\n")
+        return place_of(tmp_path, system=tmp_path)
+
+    number = tmp_path.stat().st_dev
+    (tmp_path / device).mkdir(parents=True)
+    (by_number := tmp_path / "dev" / "block").mkdir(parents=True)
+    (by_number / f"{os.major(number)}:{os.minor(number)}").symlink_to(tmp_path / device)
+    assert place_with_disk(7) == place_with_disk(7) != place_with_disk(8)
 
 
 def test_garbage_still_goes_while_log_nodes_move_one_at_a_time(tmp_path, bucket):

@@ -1,12 +1,11 @@
 """Where the log is running, which tells it from a copy of its disks.
 
-A *place* is one folder under one boot of one kernel, so a copy never runs in a place of the
-original's. A reboot gives a node another place too: the same place proves something, and another
-proves nothing. Where someone else runs the servers, the sequencers' nodes stand in for theirs.
+A *place* is one folder on one attached disk, under one boot of one kernel, so a copy never runs in
+a place of the original's. A reboot gives a node another place too: the same place proves something,
+and another proves nothing. Where someone else runs the servers, the sequencers' nodes stand in.
 """
 
 from contextlib import AbstractContextManager
-from pathlib import Path
 
 from graphtide.log.nats.connection import Log
 from graphtide.log.nats.streams import COPIES
@@ -16,10 +15,9 @@ _SUBJECT = "log.place"
 _REPEAT_AFTER_S = 0.35
 
 
-def answering_place(log: Log, boot_id: str, folder: Path) -> AbstractContextManager[None]:
+def answering_place(log: Log, place: str) -> AbstractContextManager[None]:
     """Answer for a node, for as long as the block runs."""
-    status = folder.stat()
-    return answering(log, _SUBJECT, f"{boot_id}/{status.st_dev}/{status.st_ino}".encode)
+    return answering(log, _SUBJECT, place.encode)
 
 
 async def ask_places(log: Log, timeout_s: float) -> frozenset[str]:

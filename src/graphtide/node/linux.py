@@ -12,6 +12,7 @@ from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 PROC = Path("/proc")
+SYS = Path("/sys")
 
 
 class Cgroup(NamedTuple):
@@ -64,3 +65,16 @@ def boot_id() -> str:
         return (PROC / "sys/kernel/random/boot_id").read_text().strip()
     except OSError:
         return ""
+
+
+def place_of(folder: Path, system: Path = SYS) -> str:
+    """What no copy of the folder has, even on an image of its disk. A reboot changes it too.
+
+    A device's number goes to whatever is attached next. But the kernel counts each disk that it has
+    seen, and a clone that has no disk of its own, as in ZFS or Btrfs, has another file system id.
+    """
+    status = folder.stat()
+    device = system / "dev/block" / f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
+    counts = (disk / "diskseq" for disk in (device, device / ".."))  # a partition has none
+    count = next((path.read_text().strip() for path in counts if path.exists()), "")
+    return f"{boot_id()}/{status.st_dev}/{count}/{os.statvfs(folder).f_fsid}/{status.st_ino}"

@@ -42,7 +42,7 @@ from graphtide.log.nats.setup import (
 from graphtide.log.nats.streams import STREAMS
 from graphtide.log.nats.verification import answering_verification
 from graphtide.log.places import answering_place
-from graphtide.node.linux import boot_id, bound_to_this_process
+from graphtide.node.linux import bound_to_this_process, place_of
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver.elections import Steering
 from graphtide.node.logserver.gate import Gatekeeper
@@ -180,7 +180,7 @@ class LogServer:
         log = Log([self._url], self._config.token)
         with (
             watching_reports(log, lambda report: self._routes.note_report(report.node)),
-            answering_place(log, boot_id(), self._disk.folder),
+            answering_place(log, place_of(self._disk.folder)),
         ):
             while True:
                 self._heartbeat += 1

@@ -58,7 +58,7 @@ from graphtide.metadata.description import end_with_cluster, upgrade_format
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import read_topology, watch_topology
-from graphtide.node.linux import boot_id
+from graphtide.node.linux import place_of
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
@@ -310,7 +310,7 @@ async def _run(config: SequencerConfig) -> None:
     await upgrade_format(Registry(log))
     async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
         if not config.has_disk_reports:
-            stack.enter_context(answering_place(log, boot_id(), Path(config.folder)))
+            stack.enter_context(answering_place(log, place_of(Path(config.folder))))
         tasks.create_task(end_with_cluster(log))
         sequencer = Sequencer(log, config, await load_state(log))
         if not config.has_disk_reports:
