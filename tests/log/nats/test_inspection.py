@@ -180,6 +180,23 @@ def test_deleting_keys_makes_no_holes(own, peers):
     assert not holes(*([{"registry": keys(*pair)} for pair in each] for each in (own, peers)))
 
 
+@pytest.mark.parametrize(
+    ("own", "peers"),
+    [
+        ([(52, 4), (55, 4), (58, 4)], [(50, 8), (55, 4), (60, 8)]),  # they go, and others come
+        ([(50, 4), (55, 8), (60, 4)], [(52, 8), (55, 8), (58, 8)]),  # they come and go
+    ],
+)
+def test_keys_that_come_and_go_between_two_checks_make_no_holes(own, peers):
+    moments = [
+        [node("a", registry=keys(*ours)), *(node(n, registry=keys(*theirs)) for n in "bc")]
+        for ours, theirs in zip(own, peers, strict=True)
+    ]
+    finder = HoleFinder()
+    for index, (ours, *theirs) in enumerate(moments):
+        assert not finder.damaged(*at((1 + index / 2) * HOLE_CHECK_S, ours, theirs))
+
+
 def test_keys_that_are_deleted_everywhere_are_not_missed_but_one_more_is():
     def everywhere(own_keys):
         return [node("a", registry=keys(60, own_keys))] + [

@@ -8,6 +8,7 @@ A peer's holdings count only if it looked at them after the moment that they are
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS
@@ -114,10 +115,12 @@ class HoleFinder:
     def __init__(self) -> None:
         self._earlier: dict[str, dict[str, Holding]] = {}  # by node, then by stream
         self._earlier_s = 0.0
+        self._key_counts: dict[str, set[int]] = {}  # by node, all that were seen since
         self._question: Question | None = None  # as of a while after that
 
     def damaged(self, own: Presence, peers: Sequence[Presence], now_s: float) -> list[str]:
         """The streams with holes. Call it often: it looks only now and then."""
+        self._note_keys([own, *peers])
         is_answered = self._question is None or all(
             self._question.is_answered(peer.holdings_after, own) for peer in peers
         )
@@ -126,28 +129,44 @@ class HoleFinder:
         self._question = Question(own.heartbeat + _TRIM_HEARTBEATS)
         now = {each.node: each.holdings for each in [own, *peers]}
         earlier, self._earlier, self._earlier_s = self._earlier, now, now_s
+        counts, self._key_counts = self._key_counts, {}
+        self._note_keys([own, *peers])
         if len(now) < COPIES or now.keys() != earlier.keys():
             return []
 
-        def both(node: Presence, name: str) -> tuple[Holding, Holding]:
-            return earlier[node.node][name], now[node.node][name]
+        def keys(node: Presence) -> _Keys:
+            first, last = (each[node.node][REGISTRY.name].last_seq for each in (earlier, now))
+            return _Keys(first, last, counts[node.node])
 
         return [
             name
             for name in own.holdings
             if all(name in each for each in [*now.values(), *earlier.values()])
             and (
-                any(_lacks_keys(both(own, name), both(peer, name)) for peer in peers)
+                any(_lacks_keys(keys(own), keys(peer)) for peer in peers)
                 if name == REGISTRY.name
                 else _lacks_records(earlier[own.node][name], [now[p.node][name] for p in peers])
             )
         ]
 
+    def _note_keys(self, nodes: Sequence[Presence]) -> None:
+        for each in nodes:
+            if registry := each.holdings.get(REGISTRY.name):
+                self._key_counts.setdefault(each.node, set()).add(registry.num_subjects)
 
-def _lacks_keys(own: tuple[Holding, Holding], peer: tuple[Holding, Holding]) -> bool:
-    """Each is seen earlier and now. A write follows each deletion, so `last_seq` tracks both."""
-    overlap = own[1].last_seq >= peer[0].last_seq and peer[1].last_seq >= own[0].last_seq
-    return overlap and max(h.num_subjects for h in own) < min(h.num_subjects for h in peer)
+
+class _Keys(NamedTuple):
+    """One server's registry over a while. Keys come and go, so its two ends would not do."""
+
+    first_revision: int
+    last_revision: int
+    counts: set[int]
+
+
+def _lacks_keys(own: _Keys, peer: _Keys) -> bool:
+    """A write follows each deletion, so revisions track both."""
+    overlap = own.last_revision >= peer.first_revision and peer.last_revision >= own.first_revision
+    return overlap and max(own.counts) < min(peer.counts)
 
 
 def _lacks_records(own: Holding, peers: list[Holding]) -> bool:
