@@ -94,7 +94,7 @@ class Listener:
 
     def __init__(self, port: Port, listening: socket.socket) -> None:
         self.greeting = b""  # sent to each caller at once, for a protocol whose callers may wait
-        _raise_descriptor_limit()
+        raise_descriptor_limit()
         self.address = listening.getsockname()
         listening.setblocking(False)
         if listening.family != socket.AF_UNIX:  # accepted sockets inherit these
@@ -314,7 +314,7 @@ def descriptor_limit() -> int:
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
-def _raise_descriptor_limit() -> None:
+def raise_descriptor_limit() -> None:
     """The usual soft limit of 1,024 is for programs that use `select`, which none of ours does."""
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, _WANTED_DESCRIPTORS)), hard))

@@ -5,6 +5,7 @@ import os
 import shutil
 import struct
 
+import psutil
 import pytest
 
 from graphtide.log.nats import scrub
@@ -51,6 +52,35 @@ def test_a_block_may_grow_be_replaced_or_go_but_not_change(tmp_path):
     os.truncate(cut, 3)
     scrubber.follow()
     assert [scrubber.find_rot(ALL_BYTES)[0] for _ in range(2)] == [grown, cut]
+
+
+def test_a_block_that_is_replaced_twice_between_two_looks_has_not_changed(tmp_path):
+    """As a server does that replays its trims. Ext4 gives out an inode again as soon as it can."""
+    (blocks := tmp_path / "shard0" / "msgs").mkdir(parents=True)
+    (block := blocks / "1.blk").write_bytes(b"records")
+    scrubber = Scrubber(tmp_path)
+    for number in range(40):
+        if number % 2 == 0:
+            scrubber.follow()
+            assert scrubber.find_rot(ALL_BYTES)[0] is None
+        (blocks / "new").write_bytes(b"%d" % number)
+        (blocks / "new").replace(block)
+
+
+@pytest.mark.parametrize("streams", ["shard*", "registry"])
+def test_a_block_that_is_deleted_under_a_running_server_is_replaced(tmp_path, streams):
+    async def scenario(cluster, history):
+        await Registry(history.log).put("kept", b"safe")
+        await history.write(10)
+        await until_all_verified(cluster)
+        block = largest(LogDisk(tmp_path / NODE), f"streams/{streams}/msgs/*.blk")
+        parent = psutil.Process(cluster.processes[NODE, "logserver"].pid)
+        while str(block) not in [each.path for each in parent.open_files()]:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        block.unlink()
+        await until_refilled(cluster)
+
+    run(tmp_path, scenario)
 
 
 def test_a_block_that_rots_under_a_running_server_is_replaced(tmp_path):
@@ -111,6 +141,11 @@ def test_a_block_that_rots_before_it_is_first_hashed_is_found(disk, pattern):
         flip(path, offset)
         assert first_found(disk) == path
         flip(path, offset)
+
+
+def test_a_raft_snapshot_that_is_cut_to_nothing_is_found(disk):
+    (path := largest(disk, "snap.*")).write_bytes(b"")
+    assert first_found(disk) == path
 
 
 def test_a_raft_log_may_be_cut_back_and_written_again_but_not_rot(disk):

@@ -50,6 +50,10 @@ def checksummed_files(groups: Path) -> list[Path]:
     return [*blocks, *(path for path in snapshots if _SNAPSHOT_NAME.fullmatch(path.name))]
 
 
+def sequences_in(block: Path) -> list[int]:
+    return [record.sequence for record in _records(block)]
+
+
 def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
     """Move each group on to at least its term, with the vote spent. The server must be stopped.
 

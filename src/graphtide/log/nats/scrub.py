@@ -5,32 +5,55 @@ again from the disk, slowly and for ever, and checked against the server's own c
 
 Those show neither a lost end, nor a change in some lengths. But once started, the server only
 appends to a stream's block, or replaces the whole file. So those are also hashed as they appear.
+And when one vanishes, the server must no longer be counting on its records.
 """
 
 import asyncio
 import contextlib
 import os
+import resource
 from collections import deque
+from collections.abc import Awaitable, Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO, NamedTuple, Self
+from typing import NamedTuple, Self
 
 import xxhash
 
+from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.damage import is_damage, sound_length
-from graphtide.log.nats.files import checksummed_files
+from graphtide.log.nats.files import checksummed_files, sequences_in
+from graphtide.log.nats.quorum import Holding
 
 _BYTES_PER_S = 8 << 20
 _FOLLOW_INTERVAL_S = 0.2
 _CHUNK_BYTES = 1 << 20
 _NEW_BYTES = 64 << 20  # for each call: after a start, all of the log is new
 
+AskHoldings = Callable[[], Awaitable[Mapping[str, Holding]]]
+
 
 @dataclass
 class _Block:
+    """It is kept open, or else the file that replaces it could get the same inode."""
+
+    descriptor: int
     inode: int
     length: int = 0
     hashed: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
+
+    @classmethod
+    def at(cls, path: Path) -> Self:
+        descriptor = os.open(path, os.O_RDONLY)
+        return cls(descriptor, os.fstat(descriptor).st_ino)
+
+    def hash_more(self, most_bytes: int) -> int:
+        start, end = self.length, self.length + most_bytes
+        while chunk := os.pread(self.descriptor, min(_CHUNK_BYTES, end - self.length), self.length):
+            self.hashed.update(chunk)
+            self.length += len(chunk)
+        return self.length - start
 
 
 class _Beginning(NamedTuple):
@@ -55,31 +78,30 @@ class Scrubber:
         self._groups = groups
         self._checked: dict[Path, _Beginning] = {}
         self._blocks: dict[Path, _Block] = {}
+        self._vanished: dict[Path, list[int]] = {}  # the sequences of their records
         self._due = deque[Path]()
+        self._most_blocks = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
 
-    async def until_rot_is_found(self) -> str:
+    async def until_rot_is_found(self, ask_holdings: AskHoldings) -> str:
         """Returns what is wrong."""
-        now = asyncio.get_running_loop().time
-        rotten, due_s = None, now()
+        thread = ThreadPoolExecutor(1)
         try:
-            while rotten is None:
-                await asyncio.to_thread(self.follow)
-                if now() >= due_s:
-                    rotten, read = await asyncio.to_thread(self.find_rot, _BYTES_PER_S)
-                    due_s = now() + max(1.0, read / _BYTES_PER_S)
-                await asyncio.sleep(_FOLLOW_INTERVAL_S)
+            return await self._scrub(thread, ask_holdings)
         except OSError as error:
             return f"it cannot be read: {error}"
-        return f"{rotten} has changed"
+        finally:
+            thread.submit(self._close)  # after whatever it is still reading
+            thread.shutdown(wait=False)
 
     def follow(self) -> None:
         """Hash what has been appended. Raises `OSError` if the disk fails."""
-        paths = sorted(self._streams.glob("*/msgs/*.blk"))
-        self._blocks = {path: self._blocks[path] for path in paths if path in self._blocks}
+        paths = self._stream_blocks()
+        self._let_go(self._blocks.keys() - paths)
         budget = _NEW_BYTES
         for path in paths:
-            with contextlib.suppress(FileNotFoundError):  # it has just been trimmed
-                budget -= self._follow(path, budget)
+            if path in self._blocks or len(self._blocks) < self._most_blocks:
+                with contextlib.suppress(FileNotFoundError):  # it has just been trimmed
+                    budget -= self._follow(path, budget)
 
     def find_rot(self, budget: int) -> tuple[Path | None, int]:
         """Read the next files again, until they reach `budget` bytes or the last has had its turn.
@@ -96,9 +118,28 @@ class Scrubber:
                     return path, read
         return None, read
 
+    async def _scrub(self, thread: ThreadPoolExecutor, ask_holdings: AskHoldings) -> str:
+        loop = asyncio.get_running_loop()
+        due_s = loop.time()
+        while True:
+            with contextlib.suppress(NoAnswer, FileNotFoundError):  # a folder went as it was listed
+                await loop.run_in_executor(thread, self.follow)
+                held = await ask_holdings() if self._vanished else {}
+                if held and (lost := await loop.run_in_executor(thread, self._find_loss, held)):
+                    return f"{lost} is gone"
+                if loop.time() >= due_s:
+                    rotten, read = await loop.run_in_executor(thread, self.find_rot, _BYTES_PER_S)
+                    if rotten:
+                        return f"{rotten} has changed"
+                    due_s = loop.time() + max(1.0, read / _BYTES_PER_S)
+            await asyncio.sleep(_FOLLOW_INTERVAL_S)
+
+    def _stream_blocks(self) -> list[Path]:
+        return sorted(path for path in self._streams.glob("*/msgs/*.blk") if path.stem.isdigit())
+
     def _next_round(self) -> deque[Path]:
         """The Raft logs come first, since their files live least long."""
-        paths = [*(checksummed_files(self._groups) if self._groups else ()), *self._blocks]
+        paths = (checksummed_files(self._groups) if self._groups else []) + self._stream_blocks()
         self._checked = {path: self._checked[path] for path in paths if path in self._checked}
         return deque(paths)
 
@@ -111,20 +152,38 @@ class Scrubber:
         checked = self._checked.get(path)
         length = sound_length(path, data, checked.length if checked and checked.is_in(data) else 0)
         self._checked[path] = _Beginning.of(data, length)
-        return length < len(data) and path.read_bytes() == data and is_damage(path, data[length:])
+        is_sound = 0 < length == len(data)
+        return not is_sound and path.read_bytes() == data and is_damage(path, data[length:])
 
     def _follow(self, path: Path, budget: int) -> int:
         block, status = self._blocks.get(path), path.stat()
-        if block and block.inode == status.st_ino and block.length >= status.st_size:
-            return 0
-        with path.open("rb", buffering=0) as file:
-            inode = os.fstat(file.fileno()).st_ino
-            if block is None or block.inode != inode:
-                block = self._blocks[path] = _Block(inode)
-            file.seek(block.length)
-            added = _hash(file, budget, block.hashed)
-        block.length += added
-        return added
+        if block and block.inode == status.st_ino:
+            return block.hash_more(budget) if block.length < status.st_size else 0
+        self._blocks[path] = _Block.at(path)
+        if block:
+            os.close(block.descriptor)
+        return self._blocks[path].hash_more(budget)
+
+    def _let_go(self, vanished: set[Path]) -> None:
+        """A trim takes the oldest first, so only the newest of each stream is worth reading."""
+        newest = {path.parent: path for path in sorted(vanished, key=lambda each: int(each.stem))}
+        for path in newest.values():
+            self._vanished[path] = sequences_in(Path(f"/dev/fd/{self._blocks[path].descriptor}"))
+        for path in vanished:
+            os.close(self._blocks.pop(path).descriptor)
+
+    def _find_loss(self, holdings: Mapping[str, Holding]) -> Path | None:
+        """A vanished block with a record that the server has said since that it holds."""
+        vanished, self._vanished = self._vanished, {}
+        for path, sequences in vanished.items():
+            held = holdings.get(path.parents[1].name)
+            if held and any(map(held.surely_has, sequences)) and not path.exists():
+                return path
+        return None
+
+    def _close(self) -> None:
+        while self._blocks:
+            os.close(self._blocks.popitem()[1].descriptor)
 
 
 def _read_from_disk(path: Path) -> tuple[int, bytes]:
@@ -132,11 +191,3 @@ def _read_from_disk(path: Path) -> tuple[int, bytes]:
     with path.open("rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         return os.fstat(file.fileno()).st_ino, file.read()
-
-
-def _hash(file: BinaryIO, most_bytes: int, hashed: xxhash.xxh3_64) -> int:
-    done = 0
-    while chunk := file.read(min(_CHUNK_BYTES, most_bytes - done)):
-        hashed.update(chunk)
-        done += len(chunk)
-    return done

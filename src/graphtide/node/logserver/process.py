@@ -12,6 +12,7 @@ import math
 import os
 import secrets
 import time
+from functools import partial
 from pathlib import Path
 
 from graphtide.log.health import HealthReport, publish_report, watching_reports
@@ -43,6 +44,7 @@ from graphtide.log.nats.streams import STREAMS
 from graphtide.log.nats.verification import answering_verification
 from graphtide.log.places import answering_place
 from graphtide.node.linux import bound_to_this_process, place_of
+from graphtide.node.listener import raise_descriptor_limit
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver.elections import Steering
 from graphtide.node.logserver.gate import Gatekeeper
@@ -328,7 +330,7 @@ class LogServer:
                 tasks.create_task(self._relay_output(server, output))
                 tasks.create_task(self._sample(system))
                 tasks.create_task(self._inspect(system))
-                tasks.create_task(self._scrub())
+                tasks.create_task(self._scrub(system))
                 tasks.create_task(self._keep_saving_progress())
                 tasks.create_task(self._watch_login())
 
@@ -408,11 +410,12 @@ class LogServer:
             if unanswered >= _STUCK_AFTER_QUESTIONS:
                 raise _ServerFailed("it answers pings, but a stream is stuck")
 
-    async def _scrub(self) -> None:
+    async def _scrub(self, system: Log) -> None:
         """Not at once: before the server applies anything, it cuts each stream back in place."""
         while sum(group.applied > 0 for group in self._groups.values()) <= len(STREAMS):  # noqa: ASYNC110
             await asyncio.sleep(TICK_S)
-        self._suspect(await self._disk.scrubber().until_rot_is_found())
+        ask_holdings = partial(holdings, system, self._config.node)
+        self._suspect(await self._disk.scrubber().until_rot_is_found(ask_holdings))
         self._has_rot = True
 
     def _suspect(self, damage: str) -> None:
@@ -483,4 +486,5 @@ def main() -> None:
 def run(config: ServerConfig) -> None:
     """Never returns. The server dies with the calling thread."""
     Path(config.folder).mkdir(parents=True, exist_ok=True)
+    raise_descriptor_limit()  # the scrubber keeps the blocks open
     asyncio.run(_run(config))

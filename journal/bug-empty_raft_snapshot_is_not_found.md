@@ -1,0 +1,13 @@
+# A file of the log that was emptied or deleted under a running server left `healthy` true
+
+**How it showed.** A Raft snapshot was cut to nothing, or a stream's block was deleted. `status` went on counting three copies.
+
+**Found by.** A tester of [the check for rot](bug-block_rots_in_a_running_server.md).
+
+**Cause.** An empty file had no bytes that could fail a checksum, and a block that was gone was taken to have been trimmed.
+
+**Fix.** A snapshot needs a checksum. When a block vanishes, the scrubber reads it once more through its own descriptor, and asks the server whether it still counts any of those records.
+
+**Test.** `test_a_raft_snapshot_that_is_cut_to_nothing_is_found` and `test_a_block_that_is_deleted_under_a_running_server_is_replaced`.
+
+**Cost.** Each trim that drops blocks has one of them read again, for each stream.
