@@ -42,6 +42,13 @@ def peak_bytes(pid: int) -> int:
     return int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) << 10
 
 
+def test_a_worker_has_no_heap_but_the_one_that_it_measures(rig: Rig) -> None:
+    """glibc gives each further heap 64 MiB of addresses, of which the unused end is closed."""
+    maps = Path(f"/proc/{rig.worker('worker-0').pid}/maps").read_text()
+    regions = re.findall(r"(?m)^(\w+000000)-(\w+) rw-p .*\n\2-(\w+) ---p", maps)
+    assert 64 << 20 not in [int(end, 16) - int(start, 16) for start, _, end in regions]
+
+
 def test_a_crash_loop_is_named_and_stops_growth_but_not_removals(rig: Rig) -> None:
     rig.check_all_is_there()
     stores = [node.pids for node in local.status(rig.folder).nodes if "store" in node.roles]

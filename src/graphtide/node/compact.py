@@ -16,11 +16,13 @@ from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import crash, read_config
 from graphtide.node.store import process as store
 from graphtide.node.store.config import StoreConfig
+from graphtide.node.tuning import keep_freed_memory
 
 
 def main() -> None:
     """The files are those of the log server, the sequencer and the store."""
     server = read_config(ServerConfig, 1)
+    keep_freed_memory()  # for the sequencer
     log_as_json(server.node, "compact")
     threading.excepthook = lambda failure: crash("a thread failed", failure.exc_value)
     Thread(target=sequencer.run, args=[read_config(SequencerConfig, 2)], daemon=True).start()

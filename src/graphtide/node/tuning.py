@@ -37,7 +37,8 @@ def keep_freed_memory() -> None:
     """Have glibc reuse freed arrays, instead of unmapping them and faulting new pages in.
 
     In a virtual machine a new page can cost ten times as much as filling it. Only the main arena
-    can hold large arrays, so all threads share it. Call this before starting any.
+    can hold large arrays, so all threads share it. Call this before starting any, and so before
+    `log_as_json`. Later threads would take turns at that one's arena, which a worker counts twice.
     """
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(M_ARENA_MAX, 1)

@@ -27,5 +27,5 @@ def _prepare(lifeline: Connection) -> None:
         os._exit(0)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent to report
-    threading.Thread(target=exit_when_cut, daemon=True).start()
     keep_freed_memory()
+    threading.Thread(target=exit_when_cut, daemon=True).start()

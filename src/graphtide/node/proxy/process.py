@@ -136,6 +136,6 @@ async def _run(config: ProxyConfig) -> None:
 def main() -> None:
     """Run the proxy that the file named on the command line describes."""
     config = read_config(ProxyConfig)
-    log_as_json(config.node, "proxy")
     keep_freed_memory()  # every record batch passes through, and would be given new pages each time
+    log_as_json(config.node, "proxy")
     uvloop.run(_run(config))

@@ -88,6 +88,6 @@ async def _withdraw(registry: Registry, name: str) -> None:
 
 def main() -> None:
     config = read_config(RelayConfig)
-    log_as_json(config.node, f"relay-{config.number}")
     tuning.keep_freed_memory()
+    log_as_json(config.node, f"relay-{config.number}")
     uvloop.run(_run(config))

@@ -321,11 +321,11 @@ async def _run(config: SequencerConfig) -> None:
 def main() -> None:
     """Run the sequencer that the file named on the command line describes."""
     config = read_config(SequencerConfig)
+    keep_freed_memory()  # every record batch passes through, and would be given new pages each time
     log_as_json(config.node, "sequencer")
     run(config)
 
 
 def run(config: SequencerConfig) -> None:
     """Never returns."""
-    keep_freed_memory()  # every record batch passes through, and would be given new pages each time
     uvloop.run(_run(config))

@@ -342,8 +342,8 @@ async def _run(config: WorkerConfig) -> None:
 
 def main() -> None:
     config = read_config(WorkerConfig)
-    log_as_json(config.node, "worker")
     tuning.keep_freed_memory()
+    log_as_json(config.node, "worker")
     tuning.share_interpreter_promptly()
     tuning.wake_promptly()
     tuning.do_without_scipy()
