@@ -20,4 +20,5 @@ Binding only through a majority was rejected: a client could then not begin to r
 in `tests/log/nats/test_other_logs.py`.
 
 **Cost.** Echoes have one more field. The store of a log node that has moved is found only once that node's server runs.
-A node cannot learn this if it reaches none of the new ones, or if a second old node is still with it: those must be switched off.
+The rule missed two old nodes that hear each other, and [was replaced](bug-two_old_log_nodes_go_on.md). A node that reaches none of the new ones
+[still cannot learn this](bug-unreached_old_log_node_captures_clients.md).

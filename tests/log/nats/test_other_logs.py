@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from graphtide.log.nats.connection import address_of, connect, happens_within
+from graphtide.log.nats.connection import address_of, connect, connected, happens_within
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import META_GROUP
 from graphtide.log.nats.route_login import RouteLogin, agreed_login
@@ -27,6 +27,7 @@ from graphtide.metadata.description import (
 )
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import StoreDirectory
+from graphtide.protocol.access import Access
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.copies import HOLDINGS_SUBJECT
 from graphtide_lab.faults import disks
@@ -123,12 +124,12 @@ def test_its_node_waits_for_an_operator_if_it_is_one_against_one(tmp_path, other
 
 
 @contextlib.contextmanager
-def restored_while_the_last_hangs(folder, monkeypatch):
-    """The old log, and a new one that has the addresses of its first two nodes."""
+def restored_while_the_last_hangs(folder, monkeypatch, kept=2):
+    """The old log, and a new one that has the addresses of so many of its first nodes."""
     with LogCluster(folder / "old", sequencers=False) as old:
-        old.signal(signal.SIGSTOP, NODES[2])
-        old.kill(*NODES[:2])
-        ports = [*(address_of(url)[1] for url in old.urls[:2]), *rig.free_ports(1)]
+        old.signal(signal.SIGSTOP, *NODES[kept:])
+        old.kill(*NODES[:kept])
+        ports = [address_of(url)[1] for url in old.urls[:kept]] + rig.free_ports(len(NODES) - kept)
         monkeypatch.setattr(rig, "free_ports", lambda _: ports)
         with LogCluster(folder / "new", sequencers=False) as new:
             yield old, new
@@ -166,6 +167,19 @@ def test_a_node_that_outlived_its_cluster_stops_its_server_for_good(tmp_path, mo
         new.kill(*NODES)  # their silence is no reason to start it again
         eventually(lambda: f"an operator to switch this {NODES[2]} off" in output.read_text())
         assert not node.children()
+
+
+def test_two_nodes_that_outlived_their_cluster_do_not_keep_it_going(tmp_path, monkeypatch):
+    with restored_while_the_last_hangs(tmp_path, monkeypatch, kept=1) as (old, _):
+        old.signal(signal.SIGCONT, *NODES[1:])
+        for node in NODES[1:]:
+            output = tmp_path / "old" / f"{node}-logserver.log"
+            eventually(lambda output=output: "waiting for an operator to" in output.read_text(), 30)
+            eventually(lambda node=node: not runs_a_server(old, node))
+
+
+def runs_a_server(cluster, node):
+    return bool(psutil.Process(cluster.processes[node, "logserver"].pid).children())
 
 
 def test_a_store_takes_its_name_from_another_only_beside_a_running_server(tmp_path):
@@ -233,6 +247,23 @@ def test_a_connection_to_the_servers_of_two_clusters_keeps_those_of_one(tmp_path
             await asyncio.sleep(0.05)
         assert await is_own_log(Registry(log))
         await log.close()
+
+    with (
+        LogCluster(tmp_path / "old", sequencers=False) as old,
+        LogCluster(tmp_path / "new", sequencers=False) as new,
+    ):
+        asyncio.run(asyncio.wait_for(main(), 60))
+
+
+@pytest.mark.xfail(reason="journal/bug-unreached_old_log_node_captures_clients.md", strict=False)
+def test_an_old_node_that_reaches_no_new_one_leads_no_newcomer_to_its_log(tmp_path):
+    async def main():
+        await asyncio.gather(found(old, "old"), found(new, "new"))
+        old.kill(*NODES[:2])
+        for _ in range(20):
+            async with connected(Access([*new.urls[:2], old.urls[2]], old.token)) as log:
+                await join_cluster(Registry(log))
+                assert log.identity == "new"
 
     with (
         LogCluster(tmp_path / "old", sequencers=False) as old,

@@ -39,7 +39,7 @@ async def test_a_silent_peer_is_looked_up_again(monkeypatch) -> None:
             heard = asyncio.ensure_future(asyncio.get_running_loop().sock_recv(peer, 1000))
             async with asyncio.timeout(30):
                 while not heard.done():
-                    neighbours.tell(None)
+                    neighbours.tell(Presence("log-0", 0, False, False, {}, {}, frozenset()))
                     await asyncio.sleep(0.01)
     resolving.cancel()
 
@@ -64,3 +64,41 @@ async def test_a_node_that_has_been_replaced_is_not_taken_for_its_successor() ->
     assert set(heard) == {heartbeats[successor]}
     for task in resolving:
         task.cancel()
+
+
+class Member:
+    """A log node's process, whose one peer is at that port. It speaks only when asked to."""
+
+    @classmethod
+    async def start(cls, name: str, port: int, peer: int) -> "Member":
+        own, peers = cls(), (("127.0.0.1", peer),)
+        config = ServerConfig(node=name, token="t", folder="", port=0, route_port=port, peers=peers)
+        own.neighbours = await Neighbours.listen(config)
+        own.resolving = asyncio.create_task(own.neighbours.keep_resolving())
+        own.presence = Presence(name, 0, False, False, {}, {}, frozenset(), heartbeat=port << 40)
+        return own
+
+
+async def talk_until(condition, *members: Member) -> None:
+    async with asyncio.timeout(30):
+        while not condition():
+            for each in members:
+                each.neighbours.tell(each.presence)
+            await asyncio.sleep(0.01)
+
+
+@on_loop
+async def test_a_node_is_left_out_once_another_has_its_name_but_not_by_its_own_past() -> None:
+    """All have one login, as when a name is moved to a new machine while the log goes on."""
+    ports = free_ports(4)
+    peer = await Member.start("log-0", ports[0], ports[1])
+    earlier = await Member.start("log-1", ports[2], ports[0])
+    named = await Member.start("log-1", ports[1], ports[0])
+    await talk_until(lambda: earlier.neighbours.is_left_out, peer, earlier, named)
+    assert not named.neighbours.is_left_out
+
+    later = await Member.start("log-1", ports[3], ports[0])  # the peer has sent no ping since
+    await talk_until(later.neighbours.longest_round_trip_s, later)
+    assert not later.neighbours.is_left_out
+    for each in peer, earlier, named, later:
+        each.resolving.cancel()

@@ -9,8 +9,6 @@ from typing import Literal
 
 import msgspec
 
-from graphtide.log.nats.route_login import RouteLogin
-
 BURST_PINGS = 6  # of which a loss of 20% takes at least one, three times in four
 SLOW_ROUND_TRIP_S = 0.15
 
@@ -26,13 +24,18 @@ class Ping(msgspec.Struct, frozen=True, tag=True):
     """The receiver returns it as an `Echo`."""
 
     sent_s: float  # by the sender's clock, and the same for a whole burst
+    node: str = ""  # that sends it
+    heartbeat: int = 0  # as in an echo
+    uptime_s: float = 0.0  # of its process
+    peer: int = 0  # the receiver's place among the sender's peers
 
 
 class Echo(msgspec.Struct, frozen=True, tag=True):
     sent_s: float
     node: str  # that returns it
     heartbeat: int = 0  # the last that it has sent, which tells its process from any other
-    login: RouteLogin = RouteLogin()  # by which a node that has been replaced finds that out
+    peer: int = 0  # as in the ping
+    has_successor: bool | None = None  # whether another has the pinging node's name, if known
 
 
 class LinkMeter:

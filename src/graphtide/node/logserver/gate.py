@@ -19,6 +19,7 @@ from graphtide.log.nats.streams import STREAMS
 from graphtide.node.logserver.presence import Neighbours
 
 _LOOK_INTERVAL_S = 0.05
+_GATE_INTERVAL_S = 0.02
 _USUAL_WAIT_S = 3.0
 _COMPLAINT_INTERVAL_S = 10.0
 _NO_ANSWER: tuple[dict[str, StoredGroup], frozenset[int]] = {}, frozenset()
@@ -65,6 +66,13 @@ class Gatekeeper:
             ends = {name: group.last_entry for name, group in stored.items()}
             self.gate.trust(before.floors_after(ends))
             self._seen = seen  # in case the next run ends before it is seen at all
+
+    async def wait_at_gate(self) -> None:
+        """While the server is stopped. A successor may confirm what this disk never sees."""
+        while self._neighbours.is_left_out or not self.gate.may_start:
+            if self._neighbours.is_left_out:
+                self.gate.trust(None)
+            await asyncio.sleep(_GATE_INTERVAL_S)
 
     async def wait_for_answers(self) -> None:
         """Of all peers that can be heard, and at least one, even if this disk is trusted."""
@@ -136,6 +144,11 @@ class Gatekeeper:
 
     def _awaited(self, own: Presence, peers: Sequence[Presence]) -> str:
         trust = f"create {self._disk.folder / TRUST_FILE} on {own.node}"
+        if self._neighbours.is_left_out:
+            return (
+                f"an operator to switch this {own.node} off, since a log node has gone on with "
+                f"another {own.node}, as after a restore on other hosts"
+            )
         if not self.gate.may_start:
             applied = ", ".join(f"{each.node} {each.progress:,}" for each in [own, *peers])
             return (
@@ -143,11 +156,6 @@ class Gatekeeper:
                 f"(answers: {' and '.join(self.gate.answered) or 'none'}; entries applied: "
                 f"{applied}). Start a missing node, with an empty disk if its own is lost. If it "
                 f"is gone for good, and the disk of {own.node} is not an old copy, {trust}"
-            )
-        if self._neighbours.is_left_out:
-            return (
-                f"an operator to switch this {own.node} off, since the other log nodes have gone "
-                "on without it, as after a restore on other hosts"
             )
         if self._rivals:
             return _dispute([own.node, *self._rivals])

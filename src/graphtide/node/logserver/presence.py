@@ -5,7 +5,7 @@ pings that measure each link, and the inquiries of `status` while no server runs
 
 A node that has been replaced, as in a restore, may still send under its successor's name. So only a
 process that returns this node's pings, which go to its own peers alone, is listened to. The
-replaced node still has its pings returned, and learns from them that it has been left out.
+replaced node still has its pings returned, and is told in the echo that it has a successor.
 """
 
 import asyncio
@@ -58,8 +58,9 @@ class Neighbours:
     def __init__(self, config: ServerConfig) -> None:
         self._now = asyncio.get_running_loop().time
         self._heard: dict[str, tuple[Presence, float]] = {}
-        self._echoed: dict[str, int] = {}  # by node, the heartbeat in its last echo
-        self._has_heard_another_login = False  # in an echo, since it last heard a peer
+        self._started_s = self._now()
+        self._echoes: dict[str, Echo] = {}  # by node, to the newest ping that it has returned
+        self._has_successor: dict[int, bool] = {}  # by peer, the last that it has said of this node
         self._told: Presence | None = None
         self._meters = defaultdict[str, LinkMeter](LinkMeter)
         decoder = msgspec.msgpack.Decoder(Presence | Ping | Echo | Inquiry)
@@ -94,8 +95,8 @@ class Neighbours:
 
     @property
     def is_left_out(self) -> bool:
-        """Whether no peer speaks to this node, and one was found to run with another login."""
-        return self._has_heard_another_login and not self.present()
+        """Whether a peer has gone on with another node under this one's name."""
+        return any(self._has_successor.values())
 
     def heartbeats(self) -> frozenset[int]:
         """The last that was heard of each peer. What is found out from now on is newer."""
@@ -111,14 +112,26 @@ class Neighbours:
 
     def tell(self, presence: Presence) -> None:
         """Ping all peers, and send it last: at first contact only the last datagram arrives."""
-        self._told = presence
-        for address in self._addresses.values():
-            for message in [*[Ping(self._now())] * BURST_PINGS, presence]:
+        self._told, now_s = presence, self._now()
+        for peer, address in self._addresses.items():
+            uptime_s, place = now_s - self._started_s, self._peers.index(peer)
+            ping = Ping(self._now(), presence.node, presence.heartbeat, uptime_s, place)
+            for message in [*[ping] * BURST_PINGS, presence]:
                 self._socket.send(message, address)
 
     def _is_of_a_peer(self, presence: Presence) -> bool:
-        echoed = self._echoed.get(presence.node)
-        return echoed is not None and abs(presence.heartbeat - echoed) < _ONE_RUN_HEARTBEATS
+        echo = self._echoes.get(presence.node)
+        return echo is not None and _is_one_run(presence.heartbeat, echo.heartbeat)
+
+    def _finds_successor(self, ping: Ping, own: Presence) -> bool | None:
+        """A process that was last heard before the sender began may be only its earlier run."""
+        if ping.node == own.node:
+            return True
+        if (echo := self._echoes.get(ping.node)) is None:
+            return None
+        if _is_one_run(ping.heartbeat, echo.heartbeat):
+            return False
+        return True if self._now() - echo.sent_s < ping.uptime_s else None
 
     def _is_overtaken(self, presence: Presence) -> bool:
         """A peer that has restarted counts from somewhere else altogether."""
@@ -128,7 +141,9 @@ class Neighbours:
     def _hear(self, message: Presence | Ping | Echo | Inquiry, sender: Any) -> None:
         if isinstance(message, Ping):
             if own := self._told:
-                self._socket.send(Echo(message.sent_s, own.node, own.heartbeat, own.login), sender)
+                verdict = self._finds_successor(message, own)
+                echo = Echo(message.sent_s, own.node, own.heartbeat, message.peer, verdict)
+                self._socket.send(echo, sender)
         elif isinstance(message, Echo):
             self._note_echo(message)
         elif isinstance(message, Inquiry):
@@ -136,10 +151,15 @@ class Neighbours:
                 self._socket.send(self._told, sender)
         elif self._is_of_a_peer(message) and not self._is_overtaken(message):
             self._heard[message.node] = message, self._now()
-            self._has_heard_another_login = False
 
     def _note_echo(self, echo: Echo) -> None:
+        """A replaced node that wakes returns the pings from before its name was moved."""
         self._meters[echo.node].note(echo, self._now())
-        self._echoed[echo.node] = echo.heartbeat
-        if self._told and echo.login.is_used and echo.login != self._told.login:
-            self._has_heard_another_login = True
+        if self._echoes.get(echo.node, echo).sent_s <= echo.sent_s <= self._now():
+            self._echoes[echo.node] = echo
+        if echo.has_successor is not None:
+            self._has_successor[echo.peer] = echo.has_successor
+
+
+def _is_one_run(heartbeat: int, other: int) -> bool:
+    return abs(heartbeat - other) < _ONE_RUN_HEARTBEATS

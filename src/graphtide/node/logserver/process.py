@@ -231,8 +231,8 @@ class LogServer:
     async def _prepare(self) -> None:
         """Wait until the server may start, and get its disk ready."""
         await self._wait_for_room()
-        await self._wait_at_gate()
-        if self._login.is_used and self._is_login_outdated():
+        await self._keeper.wait_at_gate()
+        if self._login.is_used and self._login != self._keeper.login:
             await self._keeper.wait_for_answers()  # with another login may come another log
         self._login = self._keeper.login
         if await self._keeper.holds_another_log():
@@ -240,7 +240,7 @@ class LogServer:
         await self._keeper.drop_unproven_metadata()
         if self._is_suspect and await self._is_replaceable():
             await self._discard()
-            await self._wait_at_gate()
+            await self._keeper.wait_at_gate()
         await asyncio.to_thread(self._disk.raise_terms, self._keeper.gate.terms)
         self._disk.force_check()
         logger.info("starting the server")
@@ -277,10 +277,6 @@ class LogServer:
                 await (self._set_aside() if is_foreign else self._discard())
                 log_bytes = 0
             await asyncio.sleep(_ROOM_INTERVAL_S)
-
-    async def _wait_at_gate(self) -> None:
-        while not self._keeper.gate.may_start:  # noqa: ASYNC110
-            await asyncio.sleep(TICK_S / 5)
 
     async def _is_replaceable(self) -> bool:
         """Whether the others hold everything. If that is not soon shown, the copy is kept."""
@@ -333,14 +329,17 @@ class LogServer:
                 tasks.create_task(self._scrub(system))
                 tasks.create_task(self._keep_saving_progress())
                 tasks.create_task(self._watch_login())
+                tasks.create_task(self._watch_for_successor())
 
-    def _is_login_outdated(self) -> bool:
-        """If it is left out, its server could only lead newcomers to a log that is over."""
-        return self._keeper.login != self._login or self._neighbours.is_left_out
+    async def _watch_for_successor(self) -> None:
+        """Its server would take writes for a log that is over, or vote a second time in this."""
+        while not self._neighbours.is_left_out:  # noqa: ASYNC110
+            await asyncio.sleep(TICK_S / 5)
+        raise _ServerFailed("another node has taken this one's place")
 
     async def _watch_login(self) -> None:
         """A server that is ended before it has been sampled would lose the trust in its disk."""
-        while not (self._is_login_outdated() and self._groups):  # noqa: ASYNC110
+        while self._keeper.login == self._login or not self._groups:  # noqa: ASYNC110
             await asyncio.sleep(TICK_S)
         raise _ServerFailed("the other servers use another login for their routes")
 
