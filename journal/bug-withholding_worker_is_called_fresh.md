@@ -8,7 +8,7 @@ showed each as `fresh`, and `ready` succeeded, which lets a rolling restart go o
 **Cause.** A worker that withholds its rows keeps up, and its status said only that.
 
 **Fix.** Its status now says `withheld`. The table of `status` shows that, and `ready` fails. `up` does not wait for it, since restarting the
-suspect is the cure. The gateway's page and metrics still count it by its lag, beside their warning.
+suspect is the cure. `resize` and the gateway [were mended later](bug-resize_hands_over_to_withholding_workers.md).
 
 **Test.** `test_a_worker_that_withholds_its_rows_is_neither_fresh_nor_ready` in `tests/e2e/test_disagreement.py`.
 

@@ -1,6 +1,7 @@
 """A worker hears a digest that differs from its own, as from a replica whose memory has failed."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -10,11 +11,13 @@ import graphtide
 from graphtide.cli.display import print_status
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
+from graphtide.cluster.replacement import Wish
 from graphtide.cluster.status import is_ready
 from graphtide.log.nats.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import read_topology
+from graphtide.protocol.errors import ClusterError
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
 
@@ -73,6 +76,32 @@ def test_a_worker_that_withholds_its_rows_is_neither_fresh_nor_ready(
             return capsys.readouterr().out
 
         eventually(lambda: "withheld" in shown())
+
+
+def test_a_resize_does_not_hand_over_to_a_worker_that_withholds_its_rows(tmp_path: Path) -> None:
+    def dispute() -> None:
+        eventually(lambda: is_ready(resolve(rig.folder, None), "worker-1-0"))
+        position = asyncio.run(mark_one_stripe_of_two(rig.folder))
+        [own] = eventually(
+            lambda: [each for each in rig.worker("worker-1-0").audits if each.position == position]
+        )
+        asyncio.run(announce(rig.folder, replica=8, position=position, digest=own.digest ^ 1))
+        eventually(lambda: rig.worker("worker-1-0").withheld)
+
+    def step_in(activity: str, _: float | None) -> None:
+        """The resize stands still meanwhile."""
+        if "withhold" in activity:
+            raise ClusterError("seen enough")
+        if "new workers" in activity and disputes:
+            with ThreadPoolExecutor() as thread:
+                thread.submit(disputes.pop()).result()
+
+    disputes = [dispute]
+    with open_rig(tmp_path, workers=2) as rig:
+        rig.write()
+        with pytest.raises(ClusterError, match="seen enough"):
+            local.replace(rig.folder, Wish(workers=1), step_in)
+        rig.check_all_is_there()
 
 
 def test_a_dispute_over_one_stripe_ends_when_verify_finds_all_rows_equal(tmp_path: Path) -> None:

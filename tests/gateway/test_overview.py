@@ -85,6 +85,17 @@ def test_readers_lag_only_where_every_replica_does() -> None:
     assert scrape(sample, Totals())["lag_seconds",] == math.inf
 
 
+def test_rows_that_are_withheld_count_as_missing_however_new_they_are() -> None:
+    sample = healthy_sample(1, 2, 1.0)
+    sample.workers[0].withheld = True
+    seen = overview(sample, None)
+    assert [replica.workers[0].state for replica in seen.replicas] == ["withheld", "fresh"]
+    assert seen.lag_s == 0.5
+    sample.workers[1].withheld = True
+    found = scrape(sample, Totals())
+    assert (found["lag_seconds",], found["workers", "serving", "0", "withheld"]) == (math.inf, 1)
+
+
 def test_a_silent_relay_is_counted_but_is_no_problem() -> None:
     sample = healthy_sample(2, 1, 1.0)
     sample.relays.append(RelayStatus(name="app/1", host="app"))

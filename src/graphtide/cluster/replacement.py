@@ -301,12 +301,14 @@ class _Replacement:
                 if each.assignment and each.incarnation in holders
             }
             new = list(assigned.values())
-            fresh = sum(each.serving and not each.stale and each.room is not None for each in new)
+            fresh = sum(each.gives_fresh_rows and each.room is not None for each in new)
             if fresh == len(assignments):
                 return new, [each for each in statuses if each not in new]
+            disputed = [each.node for each in new if each.withheld]
             self._tell(
                 f"waiting for {len(assignments)} new workers: "
                 f"{len(assigned)} assigned, {fresh} fresh"
+                + (f"; {min(disputed)} withholds its rows: replicas disagree" if disputed else "")
             )
 
 

@@ -192,7 +192,7 @@ def _has_caught_up(answers: Answers, name: str) -> bool:
     if worker is None or answers.topology is None:
         return False
     if worker.assignment:
-        return worker.serving and not (worker.stale or worker.withheld)
+        return worker.gives_fresh_rows
     # A worker that has just restarted looks like a spare, until it takes its assignment back.
     return _amiss_among_workers(answers.topology, answers, NO_ROSTER) is None
 

@@ -15,7 +15,7 @@ from prometheus_client.registry import Collector
 
 from graphtide.client.asynchronous import Backlog
 from graphtide.gateway.monitor import Sample
-from graphtide.gateway.overview import Overview, RelaysOverview, overview
+from graphtide.gateway.overview import Overview, RelaysOverview, WorkerState, overview
 from graphtide.log.nats.streams import REGISTRY
 from graphtide.node.listener import Connections, Port
 from graphtide.node.worker.status import WorkerStatus, highest_fullness, shared_machines
@@ -249,7 +249,7 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     counts = [
         ((each.number, each.state, state), sum(worker.state == state for worker in each.workers))
         for each in seen.replicas
-        for state in ("fresh", "stale", "starting", "silent")
+        for state in get_args(WorkerState)
     ]
     yield _family(
         GaugeMetricFamily, "workers", "Assignments.", ("replica", "phase", "state"), counts

@@ -20,7 +20,7 @@ from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 HUBS_SHOWN = 8
 SLOW_WINDOWS_SHOWN = 4
 
-WorkerState = Literal["fresh", "stale", "starting", "silent"]
+WorkerState = Literal["fresh", "stale", "withheld", "starting", "silent"]
 
 
 class WorkerOverview(msgspec.Struct, kw_only=True):
@@ -176,11 +176,11 @@ def _worker(partition: int, status: WorkerStatus | None, rates: dict[str, Rates]
     own = rates.get(status.node)
     return WorkerOverview(
         partition=partition,
-        state="starting" if not status.serving else "stale" if status.stale else "fresh",
+        state=_state(status),
         node=status.node,
         cores=status.cores,
         cpu_share=own.cpu / status.cores if own else None,
-        lag_s=status.lag_s,
+        lag_s=None if status.withheld else status.lag_s,  # readers get none of its rows
         window_s=next(reversed(status.timings.recent_windows_s), None),
         phase=status.phases.current,
         phase_s=status.phases.current_s,
@@ -188,6 +188,12 @@ def _worker(partition: int, status: WorkerStatus | None, rates: dict[str, Rates]
         resident_bytes=status.resident_bytes,
         rates=own,
     )
+
+
+def _state(status: WorkerStatus) -> WorkerState:
+    if not status.serving:
+        return "starting"
+    return "withheld" if status.withheld else "stale" if status.stale else "fresh"
 
 
 def _longest_window(workers: list[WorkerStatus], earlier: list[WorkerStatus]) -> TimedWindow | None:
@@ -258,7 +264,7 @@ def _problems(
         states = [each.state for each in replica.workers]
         problems += [
             f"replica {replica.number} has {states.count(state)} of {len(states)} workers {state}"
-            for state in ("silent", "starting", "stale")
+            for state in ("silent", "withheld", "starting", "stale")
             if state in states
         ]
     if not all(each and each.is_whole() for each in sample.snapshots):

@@ -202,7 +202,7 @@ function showWorkers(now) {
   });
   const areMany = workers.length > MOST_ROWS;
   const chosen = columns[byId("measure").selectedIndex];
-  const urgency = (worker) => chosen.share(worker) + { fresh: 0, stale: 2, starting: 4, silent: 6 }[worker.state];
+  const urgency = (worker) => chosen.share(worker) + { fresh: 0, stale: 2, starting: 4, withheld: 6, silent: 6 }[worker.state];
   const listed = areMany ? workers.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, EXTREME_ROWS) : workers;
   byId("workers").replaceChildren(
     headings(["partition", "node", "cores", "state"], columns.map((column) => column.name)),

@@ -79,6 +79,10 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     disagreements: int = 0  # audits in which another replica had another digest
 
     @property
+    def gives_fresh_rows(self) -> bool:
+        return self.serving and not (self.stale or self.withheld)
+
+    @property
     def audit_failures(self) -> int:
         return self.audit_findings + self.disagreements + self.counters.checksum_mismatches
 
