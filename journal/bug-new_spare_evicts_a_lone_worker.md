@@ -7,9 +7,10 @@ meanwhile replaced the healthy worker within seconds, and did no better.
 
 **Cause.** A lone worker has no witness, so a spare declines if its own links to the log have lately been bad. A new one had seen nothing yet.
 
-**Fix.** It answers that question only once it has watched its links for 7 s.
+**Fix.** A spare takes its own start for the end of such trouble, so it declines for as long as a request can outlast its cause. At first it only
+watched its links for 7 s, and then acted on the request that it had heard before. A tester of that fix found that a spare which started as the
+losses ended still evicted the worker, by then fresh for 5 s.
 
-**Test.** `test_a_spare_that_has_just_started_watches_its_links_to_the_log_before_it_trusts_them` in
-`tests/node/worker/assignments/test_search.py`.
+**Test.** `test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_place` in `tests/node/worker/assignments/test_search.py`.
 
-**Cost.** A new spare replaces a lone worker that has a bad network up to 7 s later.
+**Cost.** A spare replaces no lone worker for a bad network in its first 12 s.

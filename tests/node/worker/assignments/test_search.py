@@ -178,12 +178,14 @@ def test_a_spare_replaces_a_straggler_only_if_no_other_holder_is_silent(
     with_two_replicas(tmp_path, 2, test)
 
 
-@pytest.mark.parametrize("trouble", ["lossy", None])
+@pytest.mark.parametrize(("trouble", "is_new"), [("lossy", False), (None, False), (None, True)])
 def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_place(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, trouble: str | None
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, trouble: str | None, is_new: bool
 ) -> None:
-    """Its own trouble is over by the time that it hears the request."""
-    looks, findings = iter([trouble]), asyncio.Queue[bool]()
+    """Its own trouble is over by the time that it hears the request, or was before it started."""
+    looks, findings, watch = iter([trouble]), asyncio.Queue[bool](), fitness.LogTrouble()
+    if not is_new:
+        watch._seen_s -= 2 * NEVER
 
     async def noted(*given: Any) -> bool:
         findings.put_nowait(await fitness.would_do_well(*given))
@@ -193,6 +195,7 @@ def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_p
     monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={"b0"}))
     monkeypatch.setattr(fitness, "cpu_on_offer", AsyncMock(return_value=1.0))
     monkeypatch.setattr(fitness, "LINGERS_S", NEVER)
+    monkeypatch.setattr(search, "LogTrouble", lambda: watch)
     monkeypatch.setattr(links, "SLOW_ROUND_TRIP_S", NEVER)
     monkeypatch.setattr(links.LogLinkWatch, "trouble", lambda *_: next(looks, None))
     monkeypatch.setattr(ReplacementRequests, "fault_of", lambda *_: Fault("lossy", True))
@@ -201,28 +204,10 @@ def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_p
         await assign(log, "b0", Assignment(0, 0))
         config = msgspec.structs.replace(config_of("a0"), replica=0)
         seeking = asyncio.create_task(find_assignment(Registry(log), config))
-        assert await findings.get() == (trouble is None)
+        assert await findings.get() == (trouble is None and not is_new)
         seeking.cancel()
 
     with_two_replicas(tmp_path, 1, test)
-
-
-def test_a_spare_that_has_just_started_watches_its_links_to_the_log_before_it_trusts_them(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    looks = iter([None, "lossy"])  # losses show only between two looks
-    monkeypatch.setattr(links.LogLinkWatch, "trouble", lambda *_: next(looks, None))
-    monkeypatch.setattr(fitness, "LOOK_EVERY_S", 0)
-    monkeypatch.setattr(fitness, "LEAST_WATCH_S", 2)
-    monkeypatch.setattr(fitness, "LINGERS_S", NEVER)
-
-    async def test() -> None:
-        trouble = fitness.LogTrouble()
-        watching = asyncio.create_task(trouble.watch(AsyncMock()))
-        assert await trouble.is_recent()
-        watching.cancel()
-
-    asyncio.run(test())
 
 
 def test_a_spare_that_would_do_badly_leaves_a_dead_workers_place_to_others_at_first(

@@ -5,7 +5,6 @@ place, since a takeover would only cost time, and gives other spares the first g
 """
 
 import asyncio
-import math
 import time
 from typing import NoReturn, get_args
 
@@ -22,19 +21,16 @@ from graphtide.node.worker.stragglers.watch import LOOK_EVERY_S, OUTSIDER_PROBES
 CPU_ADVANTAGE = 2.0
 LEAST_CPU_SHARE, ENOUGH_CPU_SHARE = 0.1, 0.75
 LINGERS_S = links.LOSS_SPAN_S + SPAN_S + REQUEST_LIFE_S  # a request, after its cause has gone
-LEAST_WATCH_S = links.LOSS_SPAN_S + LOOK_EVERY_S
 
 
 class LogTrouble:
     """A spare's watch on its own links to the log. Keep `watch` running."""
 
     def __init__(self) -> None:
-        self._began_s = time.monotonic()
-        self._seen_s = -math.inf
+        self._seen_s = time.monotonic()  # a request may come of trouble from before its time
 
-    async def is_recent(self) -> bool:
-        """A spare that has only just started, as all do on Ray, first watches for a while."""
-        await asyncio.sleep(max(0.0, self._began_s + LEAST_WATCH_S - time.monotonic()))
+    @property
+    def is_recent(self) -> bool:
         return time.monotonic() - self._seen_s <= LINGERS_S
 
     async def watch(self, log: Log) -> NoReturn:
@@ -74,7 +70,7 @@ async def would_do_well(
         return False
     peers = some_of(assignment.replica, membership.members, but=(holder or config).host)
     is_network = fault and fault.cause in ("delayed", "lossy")
-    if is_network and not (holder and peers) and await log_trouble.is_recent():
+    if is_network and not (holder and peers) and log_trouble.is_recent:
         return False  # the holder had no witness, and it may be the log's own network that is bad
     if await _is_farther_from_log(log, peers or ([holder] if holder and not is_network else [])):
         return False
