@@ -28,6 +28,7 @@ _PART_BYTES = 8 << 20
 _PARTS_IN_FLIGHT = 4
 _SAMPLE_BYTES = 64 << 10  # which takes packets of full size
 _PATIENCE = timedelta(seconds=20)  # with silence
+_LONGEST_CONNECT = timedelta(seconds=5)
 _LONGEST_REQUEST = timedelta(hours=1)  # a slow link is no reason to begin again
 
 _Item = TypeVar("_Item")
@@ -96,20 +97,27 @@ class BucketClient:
         await asyncio.to_thread(np.copyto, np.asarray(content[offset : offset + len(part)]), part)
 
 
-def open_objects(bucket: Bucket) -> S3Store:
+def open_objects(bucket: Bucket, connect_s: float | None = None) -> S3Store:
+    """With `connect_s`, a request fails as soon as connecting has taken that long."""
     options: Any = bucket.options
+    haste = None if connect_s is None else timedelta(seconds=connect_s)
     return S3Store.from_url(
         bucket.url,
         config=options,
-        client_options={"allow_http": True, "timeout": _LONGEST_REQUEST, "read_timeout": _PATIENCE},
-        retry_config={"max_retries": 3, "retry_timeout": _PATIENCE},
+        client_options={
+            "allow_http": True,
+            "timeout": _LONGEST_REQUEST,
+            "read_timeout": _PATIENCE,
+            "connect_timeout": haste or _LONGEST_CONNECT,
+        },
+        retry_config={"max_retries": 3, "retry_timeout": haste or _PATIENCE},
     )
 
 
-async def read_sample(bucket: Bucket, layout: int) -> None:
+async def read_sample(bucket: Bucket, layout: int, connect_s: float | None) -> None:
     """Do what a download does, with little data. Raises `StorageError`."""
     with talking_to_bucket():
-        objects = open_objects(bucket)
+        objects = open_objects(bucket, connect_s)
         for part in (await objects.list_async(f"{layout}/0").collect_async())[:1]:
             await objects.get_range_async(part["path"], start=0, length=_SAMPLE_BYTES)
 

@@ -210,6 +210,39 @@ def test_a_spare_that_had_bad_links_to_the_log_too_leaves_a_lone_worker_in_its_p
     with_two_replicas(tmp_path, 1, test)
 
 
+@pytest.mark.parametrize("still_asks", [True, False])
+def test_a_spare_whose_test_took_long_replaces_only_a_straggler_that_still_asks(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, still_asks: bool
+) -> None:
+    faults, calls = [Fault("hung", True)], asyncio.Semaphore(0)
+
+    async def slowly(*_: object) -> bool:
+        await asyncio.sleep(0.01)
+        faults.append(faults[0] if still_asks else None)
+        return True
+
+    async def poll(_: object, nodes: list[str]) -> set[str]:
+        calls.release()
+        return set(nodes)
+
+    monkeypatch.setattr(search, "would_do_well", slowly)
+    monkeypatch.setattr(search, "REQUEST_LIFE_S", 0)
+    monkeypatch.setattr(search.HeartbeatPoller, "poll", poll)
+    monkeypatch.setattr(ReplacementRequests, "fault_of", lambda *_: faults[-1])
+
+    async def test(log: Log) -> None:
+        await assign(log, "b0", Assignment(0, 0))
+        config = msgspec.structs.replace(config_of("a0"), replica=0)
+        seeking = asyncio.create_task(find_assignment(Registry(log), config))
+        await calls.acquire()
+        standing_by = asyncio.create_task(calls.acquire())
+        await asyncio.wait([seeking, standing_by], return_when=asyncio.FIRST_COMPLETED)
+        assert len(faults) == 2
+        assert seeking.cancel() != still_asks
+
+    with_two_replicas(tmp_path, 1, test)
+
+
 def test_a_spare_that_would_do_badly_leaves_a_dead_workers_place_to_others_at_first(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

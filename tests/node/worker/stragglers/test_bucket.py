@@ -1,6 +1,7 @@
 """A worker that cannot load, and a spare, on a real log and a real bucket."""
 
 import asyncio
+import math
 import time
 from collections import Counter
 from contextvars import ContextVar
@@ -10,7 +11,7 @@ import pytest
 
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, describe
-from graphtide.metadata.membership import set_member
+from graphtide.metadata.membership import Membership, set_member
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Design, change_topology
 from graphtide.node.worker.assignments import search
@@ -20,6 +21,7 @@ from graphtide.node.worker.stragglers import bucket, diagnosis, fitness, links, 
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S
 from graphtide.node.worker.stragglers.usage import HangTest
 from graphtide.snapshots.stores import bucket as store
+from graphtide.snapshots.stores.blobs import StorageError
 from tests.keys import PARTITIONER
 from tests.log.helpers import SCHEMA
 from tests.log.rig import LogCluster
@@ -69,7 +71,7 @@ def is_replaced(cluster, monkeypatch, has_route, is_over, failures=100):
     """Both functions get how often each machine has tried the bucket, this time included."""
     tries, open_objects = Counter(), store.open_objects
 
-    def by_its_route(storage):
+    def by_its_route(storage, *_):
         tries[machine.get()] += 1
         endpoint = {"endpoint": f"http://127.0.0.1:{CLOSED_PORT}"}
         nowhere = Bucket(storage.url, storage.options | endpoint)
@@ -117,3 +119,23 @@ def test_an_outage_of_the_bucket_replaces_nobody_and_nor_does_its_end(cluster, m
 
 def test_a_snapshot_that_is_bad_in_itself_replaces_nobody(cluster, monkeypatch):
     assert not is_replaced(cluster, monkeypatch, lambda *_: True, lambda tries: tries.total() > 20)
+
+
+@pytest.mark.parametrize("holder", ["dead", "hung"])
+@pytest.mark.parametrize("has_route", [True, False])
+def test_a_bucket_that_is_only_slow_holds_no_spare_back(cluster, monkeypatch, holder, has_route):
+    async def slowly(*_):
+        if not has_route:
+            raise StorageError("no route")
+        await asyncio.sleep(math.inf if holder == "dead" else 0.3)  # which waits for no answer
+
+    async def run():
+        members = Membership({} if holder == "dead" else {(0, 0): MEMBERS[0, 0]}, {})
+        fault = None if holder == "dead" else diagnosis.Fault("hung", True)
+        async with asyncio.timeout(60), cluster.connected() as log:
+            asked = config_of("a0"), Assignment(0, 0), members, fault, fitness.LogTrouble()
+            return await fitness.would_do_well(log, *asked)
+
+    monkeypatch.setattr(store, "read_sample", slowly)
+    monkeypatch.setattr(bucket, "READ_TIMEOUT_S", 0.1)
+    assert asyncio.run(run()) == has_route

@@ -39,8 +39,13 @@ from graphtide.node.worker.assignments.rules import (
     replicas_at,
 )
 from graphtide.node.worker.config import Assignment, WorkerConfig
+from graphtide.node.worker.stragglers.diagnosis import Fault
 from graphtide.node.worker.stragglers.fitness import LogTrouble, former_fault, would_do_well
-from graphtide.node.worker.stragglers.messages import ReplacementRequests, gather_vitals
+from graphtide.node.worker.stragglers.messages import (
+    REQUEST_LIFE_S,
+    ReplacementRequests,
+    gather_vitals,
+)
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.protocol.access import is_loopback
 
@@ -196,12 +201,7 @@ class _Search:
             return None
         random.shuffle(wanted)  # so that spares seldom want the same
         assignment, fault = wanted[0], requests.fault_of(members[wanted[0].key])
-        log, config, trouble = self._registry.log, self._config, self.log_trouble
-        feared = fault or former_fault(config.node, self.membership)
-        is_wise = await would_do_well(log, config, assignment, self.membership, feared, trouble)
-        if is_wise and fault and fault.cause == "cannot load":  # S3 may just have come back for all
-            is_wise = requests.has_insisted(members[assignment.key])
-        if is_wise and (fault or await self._may_move(assignment.replica)):
+        if await self._should_replace(assignment, fault, requests):
             alike = [
                 each for each in wanted if members[each.key].host == members[assignment.key].host
             ]
@@ -212,6 +212,22 @@ class _Search:
                 return taken
         self._declined_s = time.monotonic()
         return None
+
+    async def _should_replace(
+        self, assignment: Assignment, fault: Fault | None, requests: ReplacementRequests
+    ) -> bool:
+        """Whether this spare would do well in a living holder's place, and the reason stands."""
+        log, config, trouble = self._registry.log, self._config, self.log_trouble
+        holder, began_s = self.membership.members[assignment.key], time.monotonic()
+        feared = fault or former_fault(config.node, self.membership)
+        if not await would_do_well(log, config, assignment, self.membership, feared, trouble):
+            return False
+        if fault is None:
+            return await self._may_move(assignment.replica)
+        if fault.cause == "cannot load":  # S3 may just have come back for all
+            return requests.has_insisted(holder)
+        was_quick = time.monotonic() - began_s <= REQUEST_LIFE_S  # else the fault may have passed
+        return was_quick or requests.fault_of(holder) is not None
 
     def _out_of_place(self) -> list[Assignment]:
         misplaced = misplaced_assignments(self._topology, self.membership)

@@ -11,8 +11,7 @@ from typing import NoReturn, get_args
 from graphtide.log.nats.connection import Log
 from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.config import Assignment, WorkerConfig
-from graphtide.node.worker.stragglers import links
-from graphtide.node.worker.stragglers.bucket import is_cut_off_from_bucket
+from graphtide.node.worker.stragglers import bucket, links
 from graphtide.node.worker.stragglers.diagnosis import Cause, Fault, are_most
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S, gather_vitals
 from graphtide.node.worker.stragglers.usage import SPAN_S, cpu_on_offer
@@ -66,7 +65,7 @@ async def would_do_well(
     needed = LEAST_CPU_SHARE
     if fault and fault.cause in ("starved", "overworked"):
         needed = min(max(needed, CPU_ADVANTAGE * fault.cpu_share), ENOUGH_CPU_SHARE)
-    if await cpu_on_offer() < needed or await is_cut_off_from_bucket(log):
+    if await cpu_on_offer() < needed or await _could_not_load(log, holder, fault):
         return False
     peers = some_of(assignment.replica, membership.members, but=(holder or config).host)
     is_network = fault and fault.cause in ("delayed", "lossy")
@@ -77,6 +76,12 @@ async def would_do_well(
     addresses = (each.exchange_address for each in peers)
     troubles = await links.probe(addresses, OUTSIDER_PROBES, config.token)
     return not are_most(troubles.values())
+
+
+async def _could_not_load(log: Log, holder: Member | None, fault: Fault | None) -> bool:
+    if fault and fault.cause == "cannot load" and holder:
+        return await bucket.is_cut_off_from_bucket(log)
+    return await (bucket.download_fails if holder else bucket.download_fails_at_once)(log)
 
 
 async def _is_farther_from_log(log: Log, others: list[Member]) -> bool:
