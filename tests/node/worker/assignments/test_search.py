@@ -99,6 +99,7 @@ def test_one_machine_fills_both_replicas_if_there_is_no_other(tmp_path: Path) ->
 def test_a_spare_keeps_to_the_replica_in_which_its_neighbour_is_about_to_take_over(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.setattr(search, "would_do_well", AsyncMock(return_value=True))
     monkeypatch.setattr(rules.Heartbeats, "neglected_assignments", lambda _: [])
     monkeypatch.setattr(rules, "MISSED_HEARTBEATS", 2)
 
@@ -143,6 +144,7 @@ def test_a_machine_does_not_join_a_second_replica_that_would_still_lack_workers(
 def test_too_few_spares_for_two_replicas_make_one_of_them_whole(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.setattr(search, "would_do_well", AsyncMock(return_value=True))
     monkeypatch.setattr(search.HeartbeatPoller, "poll", AsyncMock(return_value={"a0", "b0"}))
 
     async def test(log: Log) -> None:
