@@ -194,6 +194,16 @@ def test_a_lone_write_is_cut_at_once_and_a_crowd_waits():
     assert 1.011 < leader.due_s() < 1.01 + HEARTBEAT_S
 
 
+def test_the_logs_clock_does_not_run_fast_however_quickly_cuts_are_appended():
+    leader, now_s = new_leader([]), 1.0
+    began_ms = step(leader, now_s).cut.clock_ms
+    while now_s < 1.1:
+        leader.receive("r", Enquiry(), now_s)
+        now_s = max(leader.due_s(), now_s + 0.0002)
+        clock_ms = step(leader, now_s).cut.clock_ms
+    assert clock_ms - began_ms <= 102
+
+
 def test_audit_marks_go_through_as_many_stripes_as_are_configured():
     state = SequencerState([0] * SHARDS)
     state.marks = 1023

@@ -55,6 +55,7 @@ MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
 
+_LEAST_PAUSE_S = 0.001  # each cut adds a millisecond to the log's clock, which must not run fast
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
 _STREAM_PAUSE_S = 0.04
@@ -224,7 +225,7 @@ class Leader:
     def due_s(self) -> float:
         """When to propose: at once for a lone write, and less often when there are many."""
         if self._urgent:
-            return self._proposed_s + self._pause_s
+            return self._proposed_s + max(self._pause_s, _LEAST_PAUSE_S)
         return self._proposed_s + (_STREAM_PAUSE_S if self._has_commits else HEARTBEAT_S)
 
     def propose(self, now_s: float) -> Proposal:
