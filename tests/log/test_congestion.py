@@ -21,7 +21,7 @@ from graphtide.log.messages import Answer, Enquiry, Mark, Outcome, Verdict
 from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import PATIENCE_S
-from graphtide.log.record_batches import FULL_RECORD_BATCH_BYTES, Uploader, unpack
+from graphtide.log.record_batches import FULL_RECORD_BATCH_BYTES, Uploader, Wait, unpack
 from graphtide.protocol.errors import Overloaded
 from tests.log.crowd import JumpingLoop
 from tests.log.helpers import record
@@ -218,3 +218,44 @@ def test_queued_writes_go_on_after_a_short_wait(monkeypatch):
 @pytest.mark.parametrize("closed_s", [[(0, 1.9)], [(4.5, 60)], [(0, 1.9), (4, 60)]])
 def test_a_write_waits_5_s_in_all_for_its_turn_and_for_the_workers(monkeypatch, closed_s):
     assert 4 < max(flood(monkeypatch, closed_s)[2]) < 5.6
+
+
+class Resting(CongestionWindow):
+    """As among many writers. Each rest takes 2 to 6 s."""
+
+    def rest_s(self, *_) -> float:
+        return 4.0
+
+
+class SilentAtFirst(SlowingLog):
+    def __init__(self, attempts: int) -> None:
+        super().__init__()
+        self.attempts_left = attempts
+
+    async def request(self, *arguments) -> Message:
+        self.attempts_left -= 1
+        if self.attempts_left < 0:
+            return await super().request(*arguments)
+        await asyncio.sleep(1)
+        raise NoAnswer("timed out")
+
+
+def test_rests_between_attempts_count_as_waiting_but_the_attempts_do_not():
+    async def stores(attempts: int, window: CongestionWindow) -> bool:
+        return await Uploader(SilentAtFirst(attempts), window).store(b"a") is not None
+
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        assert runner.run(stores(20, CongestionWindow()))
+        assert not runner.run(stores(3, Resting()))
+
+
+def test_a_write_that_was_held_back_during_a_rest_is_not_stored():
+    async def scenario() -> None:
+        log, now = SlowingLog(), asyncio.get_running_loop().time
+        uploader = Uploader(log, Resting())
+        await uploader.store(b"a")
+        assert await uploader.store(b"b", wait=Wait(60, lambda: now() > 1)) is None
+        assert log.records == [[b"a"]]
+
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        runner.run(scenario())

@@ -106,20 +106,27 @@ class Wait:
 
 @dataclass
 class _Queued:
+    """Its wait runs down except while its record batch is on the way to the log."""
+
     batch: bytes
     wait: Wait
-    since_s: float
-    timeout: asyncio.Timeout | None  # until it leaves the queue
+    timeout: asyncio.Timeout | None  # until its caller has gone
 
-    def leave(self) -> None:
-        if self.timeout:
-            self.wait.left_s -= asyncio.get_running_loop().time() - self.since_s
-            if not self.timeout.expired():
-                self.timeout.reschedule(None)
-        self.timeout = None
+    def pause(self) -> None:
+        if self.timeout and not self.timeout.expired() and (end_s := self.timeout.when()):
+            self.wait.left_s = end_s - asyncio.get_running_loop().time()
+            self.timeout.reschedule(None)
+
+    def resume(self) -> None:
+        if self.timeout and self.timeout.when() is None:
+            self.timeout.reschedule(asyncio.get_running_loop().time() + self.wait.left_s)
 
 
 _RecordBatch = Group[_Queued, Location | None]
+
+
+def _is_held(record_batch: _RecordBatch) -> bool:
+    return all(each.wait.is_held() for each in record_batch.items)
 
 
 class Uploader:
@@ -144,19 +151,20 @@ class Uploader:
     ) -> tuple[Location, int] | None:
         """Try until some shard confirms an encoded batch, and return its record batch and slot.
 
-        It waits at most `hold_s` for others to join it. None if `wait` runs out before its record
-        batch's turn, or if all of that is being held back by then, and would be stored in vain.
+        It waits at most `hold_s` for others to join it. None if `wait` runs out before a turn of
+        its record batch, or if all of that is being held back by then, and would be stored in vain.
         Copies left by other attempts are never committed. Raises `InvalidInput` or `Overloaded` if
         a proxy refuses the record batch.
         """
         wait = wait or Wait()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(wait.left_s) as timeout:
-                queued = _Queued(batch, wait, asyncio.get_running_loop().time(), timeout)
+                queued = _Queued(batch, wait, timeout)
                 try:
                     location, slot = await self._record_batch_for(batch, hold_s).join(queued)
                 finally:
-                    queued.leave()
+                    queued.pause()
+                    queued.timeout = None
                 return (location, slot) if location else None
         wait.left_s = 0.0
         return None
@@ -190,20 +198,27 @@ class Uploader:
         try:
             await self._budget.acquire(wanted_bytes)
             taken_bytes = wanted_bytes
-            if all(each.wait.is_held() for each in record_batch.items):
+            if not await self._gets_turn(record_batch):
                 return None
-            await self._pacer.take_turn()
-            for each in record_batch.close():
-                each.leave()
             record = msgspec.msgpack.encode([each.batch for each in record_batch.items])
             taken_bytes = len(record) + _OVERHEAD_BYTES
             self._budget.release(wanted_bytes - taken_bytes)  # negative if many have joined
-            return await self._store(record)
+            return await self._store(record_batch, record)
         finally:
             record_batch.close()
             self._budget.release(taken_bytes)
 
-    async def _store(self, record: bytes) -> Location:
+    async def _gets_turn(self, record_batch: _RecordBatch) -> bool:
+        """Wait out the rest before an attempt. False if all its batches are being held back."""
+        for each in record_batch.items:
+            each.resume()
+        if not _is_held(record_batch):
+            await self._pacer.take_turn()
+        for each in record_batch.close():
+            each.pause()
+        return not _is_held(record_batch)
+
+    async def _store(self, record_batch: _RecordBatch, record: bytes) -> Location | None:
         loop = asyncio.get_running_loop()
         preferred = random.randrange(len(SHARDS))
         while True:
@@ -225,7 +240,8 @@ class Uploader:
                 self._patience.note_silence(now_s)
                 self._window.note_silence(in_flight_bytes)
                 self._follow_window(now_s, record)
-                await self._pacer.take_turn()
+                if not await self._gets_turn(record_batch):
+                    return None
             else:
                 latency_s = loop.time() - now_s
                 self._patience.note_answer(latency_s)
