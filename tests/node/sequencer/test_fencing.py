@@ -51,12 +51,14 @@ def test_a_standby_replaces_an_unfit_node_at_once_and_answers_what_was_asked_mea
             sequencer = Sequencer(log, config, await load_state(log))
             sequencer._now = lambda: 0.0  # so no silence is ever long enough
             log.is_unfit = lambda node: node == "log-0"
+            log.doubt = lambda: None  # a move to another server may lose the one request
             append, asking = sequencer._append, asyncio.Future()
 
             async def append_after_a_request(cut):
                 if not asking.done():
                     asking.set_result(asyncio.create_task(ask(log, Enquiry(), 20)))
                     await asyncio.sleep(0.2)
+                    sequencer._now = lambda: 0.001  # the least time between two cuts
                 return await append(cut)
 
             sequencer._append = append_after_a_request
