@@ -242,9 +242,8 @@ def store_port() -> Target:
         assert "/" not in request.blob.name and Blob.parse(request.blob.name) == request.blob
         return True
 
-    blob = msgspec.convert(
-        dict.fromkeys(Blob.__struct_encode_fields__, 7) | {"cluster": "7" * 16}, Blob
-    )
+    names = dict.fromkeys(("cluster", "mark"), "7" * 16)
+    blob = msgspec.convert(dict.fromkeys(Blob.__struct_encode_fields__, 7) | names, Blob)
     wire.send(sent := _Socket(), wire.Request(TOKEN, "put", blob))
     return Target([sent.getvalue()], attempt)
 

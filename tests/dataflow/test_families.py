@@ -92,8 +92,8 @@ def shift_all_features_by_one_number(sort, *given):
     [
         (Router, "hold", flip_the_last_bit_of_an_attribute),
         (Router, "hold", fill_the_padding_of_an_attribute),
-        (routing, "_sort", give_each_edge_the_next_ones_attributes),
-        (routing, "_sort", shift_all_features_by_one_number),
+        (routing, "_merged", give_each_edge_the_next_ones_attributes),
+        (routing, "_merged", shift_all_features_by_one_number),
     ],
 )
 def test_the_checksum_covers_attributes_and_ragged_features(monkeypatch, owner, name, bug):
