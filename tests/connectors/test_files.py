@@ -146,3 +146,12 @@ def test_what_the_loaders_read_at_once_is_bounded_without_that_cap(tmp_path: Pat
     pq.write_table(pa.table({"kind": kind}), path := tmp_path / "0.parquet", store_schema=False)
     with pa.OSFile(str(path)) as file:
         assert next(read_rows(open_parquet(file), ["kind"], [0])).nbytes <= MAX_READ_BYTES
+
+
+def test_a_large_dictionary_of_short_strings_is_not_taken_for_a_huge_row(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Beside `src`, an `id` is the edge's own, and is ignored."""
+    monkeypatch.setattr("graphtide.protocol.parquet.MAX_READ_BYTES", 10_000)
+    rows = [{"id": f"order-{number:030}", "src": number, "dst": 0} for number in range(1000)]
+    assert read(write(tmp_path / "0.parquet", *rows)).src.tolist() == list(range(1000))

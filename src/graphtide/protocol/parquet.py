@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 
 import psutil
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from graphtide.protocol.errors import InvalidInput
@@ -35,11 +36,15 @@ class ParquetFile(pq.ParquetFile):  # type: ignore[misc]
         super().__init__(file, buffer_size=_BUFFER_BYTES, **checked, **options)
         self._file = file
 
-    def dictionary_bytes(self, row_group: int, path: str) -> int:
+    def longest_bytes(self, row_group: int, path: str) -> int:
         """Of a column of strings. No value that is taken from its dictionary can be longer."""
         coded = ParquetFile(self._file, metadata=self.metadata, read_dictionary=[path])
         first = next(coded.iter_batches(1, [row_group], [path], use_threads=False), None)
-        return 0 if first is None else int(first.nbytes)
+        if first is None:
+            return 0
+        if not pa.types.is_dictionary(first[0].type):  # it is nested, so count the whole of it
+            return int(first.nbytes)
+        return int(pc.max(pc.binary_length(first[0].dictionary)).as_py() or 0)
 
 
 def open_parquet(file: pa.NativeFile) -> ParquetFile:
@@ -87,7 +92,7 @@ def _row_bytes(parquet: ParquetFile, number: int, columns: list[str]) -> int:
         if (path := chunk.path_in_schema).split(".")[0] in columns:
             total += _VALUE_BYTES * chunk.num_values + chunk.total_uncompressed_size
             if chunk.physical_type == "BYTE_ARRAY" and chunk.has_dictionary_page:
-                total += chunk.num_values * parquet.dictionary_bytes(number, path)
+                total += chunk.num_values * parquet.longest_bytes(number, path)
     return int(total // max(1, group.num_rows))
 
 
