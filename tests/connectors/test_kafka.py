@@ -154,6 +154,14 @@ def streaming(broker: Broker, topic: str, ids: range) -> Iterator[Graph]:
         producing.result()
 
 
+def leave_behind(slow: Connector, broker: Broker, topic: str) -> None:
+    """With removals of no edge. On a starved machine, `streaming` is slower than any connector."""
+    for partition in range(PARTITIONS):
+        produce(broker, topic, *[{"op": 1, "src": 999, "dst": 999}] * 3000, partition=partition)
+    before = slow.updates()
+    eventually(lambda: slow.updates() > before + 300)
+
+
 def test_kills_rebalances_a_zombie_and_an_outage_lose_and_double_nothing(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -171,11 +179,11 @@ def test_kills_rebalances_a_zombie_and_an_outage_lose_and_double_nothing(
             time.sleep(choices.uniform(0, 0.05))
             first.kill()
             first = start("first")
-        # It cannot keep up, so it always holds records when it is paused.
         zombie = connectors.start(
             mapping(broker.address, topic, 'client.id = "zombie"'), "--rate", 300
         )
         await_progress(zombie)
+        leave_behind(zombie, broker, topic)  # so that it holds records when it is paused
         zombie.process.send_signal(signal.SIGSTOP)
         time.sleep(SESSION_S)
         broker.expire(topic, "zombie")
