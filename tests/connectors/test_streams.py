@@ -193,6 +193,21 @@ def test_the_batch_before_counts_against_the_room_that_was_last_heard_of(
     assert scene.batches() == [[1, 2, 3], [4], [5], [6, 6]]
 
 
+@pytest.mark.xfail(reason="journal/bug-connector_batch_without_room_is_stuck.md", strict=True)
+def test_a_batch_whose_room_was_taken_after_its_bookmark_is_cut(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def what_is_left(_: Sender) -> int:
+        return 2
+
+    with scene.dying(is_sent=False):
+        feed(scene.open(), 0, 1, 2)
+    monkeypatch.setattr(Sender, "room", what_is_left)
+    monkeypatch.setattr(Sender, "last_room", 2)
+    feed(scene.open(), 0, 1, 2)
+    assert max(map(len, scene.batches())) <= 2
+
+
 def test_a_transaction_is_split_if_workers_would_pad_it_too_much(
     scene: Scene, monkeypatch: pytest.MonkeyPatch
 ) -> None:
