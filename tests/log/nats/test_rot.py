@@ -10,6 +10,7 @@ import pytest
 
 from graphtide.log.nats import scrub
 from graphtide.log.nats.disk import LogDisk
+from graphtide.log.nats.files import last_sequences
 from graphtide.log.nats.scrub import Scrubber
 from graphtide.log.registry import Registry
 from tests.log.failures import run
@@ -67,6 +68,13 @@ def test_a_block_that_is_replaced_twice_between_two_looks_has_not_changed(tmp_pa
         (blocks / "new").replace(block)
 
 
+async def delete_once_followed(cluster, block):
+    parent = psutil.Process(cluster.processes[NODE, "logserver"].pid)
+    while str(block) not in [each.path for each in parent.open_files()]:  # noqa: ASYNC110
+        await asyncio.sleep(0.05)
+    block.unlink()
+
+
 @pytest.mark.parametrize("streams", ["shard*", "registry"])
 def test_a_block_that_is_deleted_under_a_running_server_is_replaced(tmp_path, streams):
     async def scenario(cluster, history):
@@ -74,10 +82,22 @@ def test_a_block_that_is_deleted_under_a_running_server_is_replaced(tmp_path, st
         await history.write(10)
         await until_all_verified(cluster)
         block = largest(LogDisk(tmp_path / NODE), f"streams/{streams}/msgs/*.blk")
-        parent = psutil.Process(cluster.processes[NODE, "logserver"].pid)
-        while str(block) not in [each.path for each in parent.open_files()]:  # noqa: ASYNC110
-            await asyncio.sleep(0.05)
-        block.unlink()
+        await delete_once_followed(cluster, block)
+        await until_refilled(cluster)
+
+    run(tmp_path, scenario)
+
+
+def test_a_block_amid_the_registrys_gaps_may_go_only_once_its_keys_have(tmp_path):
+    async def scenario(cluster, history):
+        for key in "first", "middle", "often", "often", "often", "last":  # each fills a block
+            await Registry(history.log).put(key, key.encode().ljust(5 << 20))
+            await asyncio.sleep(0.5)
+        await until_all_verified(cluster)
+        blocks = (tmp_path / NODE).rglob("streams/registry/msgs/*.blk")
+        [block] = [each for each in blocks if b"registry.middle" in last_sequences(each)]
+        assert "is damaged" not in (tmp_path / f"{NODE}-logserver.log").read_text()
+        await delete_once_followed(cluster, block)
         await until_refilled(cluster)
 
     run(tmp_path, scenario)

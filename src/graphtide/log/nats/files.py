@@ -30,6 +30,7 @@ _ABSURD_TERM = 1 << 48  # no elections lead there, and after 2^64 - 1 there coul
 
 class _Record(NamedTuple):
     sequence: int  # with flags in its highest bits, if it is erased or a tombstone
+    subject: memoryview
     body: memoryview  # headers included
 
 
@@ -50,8 +51,9 @@ def checksummed_files(groups: Path) -> list[Path]:
     return [*blocks, *(path for path in snapshots if _SNAPSHOT_NAME.fullmatch(path.name))]
 
 
-def sequences_in(block: Path) -> list[int]:
-    return [record.sequence for record in _records(block)]
+def last_sequences(block: Path) -> dict[bytes, int]:
+    """By subject. Tombstones and erased records have none."""
+    return {bytes(each.subject): each.sequence for each in _records(block) if each.subject}
 
 
 def raise_terms(groups: Path, terms: Mapping[str, int]) -> None:
@@ -126,7 +128,7 @@ def _records(block: Path) -> Iterator[_Record]:
         body, end = start + RECORD.size + subject_bytes, start + (length & ~HAS_HEADERS)
         if not body + CHECKSUM_BYTES <= end <= len(data):
             return
-        yield _Record(sequence, data[body : end - CHECKSUM_BYTES])
+        yield _Record(sequence, data[start + RECORD.size : body], data[body : end - CHECKSUM_BYTES])
         start = end
 
 

@@ -70,12 +70,6 @@ class Holding(msgspec.Struct, frozen=True):
         """Whether records are gone from after the first. Only the registry's should be."""
         return self.messages > 0 and self.gone >= self.first_seq
 
-    def surely_has(self, sequence: int) -> bool:
-        """Among gaps, only the first and the last are known."""
-        if self.has_gaps:
-            return sequence in (self.first_seq, self.last_seq)
-        return self.messages > 0 and self.first_seq <= sequence <= self.last_seq
-
 
 class SyncTimes(msgspec.Struct, frozen=True, array_like=True):
     """How long a node's disk takes to sync a small write."""

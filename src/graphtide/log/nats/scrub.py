@@ -23,15 +23,16 @@ import xxhash
 
 from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.damage import is_damage, sound_length
-from graphtide.log.nats.files import checksummed_files, sequences_in
-from graphtide.log.nats.quorum import Holding
+from graphtide.log.nats.files import checksummed_files, last_sequences
+from graphtide.log.nats.streams import REGISTRY
 
 _BYTES_PER_S = 8 << 20
 _FOLLOW_INTERVAL_S = 0.2
 _CHUNK_BYTES = 1 << 20
 _NEW_BYTES = 64 << 20  # for each call: after a start, all of the log is new
 
-AskHoldings = Callable[[], Awaitable[Mapping[str, Holding]]]
+# Whether any of a stream's records, given as the last sequence of each subject, still counts.
+AreNeeded = Callable[[str, Mapping[bytes, int]], Awaitable[bool]]
 
 
 @dataclass
@@ -78,15 +79,15 @@ class Scrubber:
         self._groups = groups
         self._checked: dict[Path, _Beginning] = {}
         self._blocks: dict[Path, _Block] = {}
-        self._vanished: dict[Path, list[int]] = {}  # the sequences of their records
+        self._vanished: dict[Path, dict[bytes, int]] = {}  # with their last sequences
         self._due = deque[Path]()
         self._most_blocks = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
 
-    async def until_rot_is_found(self, ask_holdings: AskHoldings) -> str:
+    async def until_rot_is_found(self, are_needed: AreNeeded) -> str:
         """Returns what is wrong."""
         thread = ThreadPoolExecutor(1)
         try:
-            return await self._scrub(thread, ask_holdings)
+            return await self._scrub(thread, are_needed)
         except OSError as error:
             return f"it cannot be read: {error}"
         finally:
@@ -118,14 +119,13 @@ class Scrubber:
                     return path, read
         return None, read
 
-    async def _scrub(self, thread: ThreadPoolExecutor, ask_holdings: AskHoldings) -> str:
+    async def _scrub(self, thread: ThreadPoolExecutor, are_needed: AreNeeded) -> str:
         loop = asyncio.get_running_loop()
         due_s = loop.time()
         while True:
             with contextlib.suppress(NoAnswer, FileNotFoundError):  # a folder went as it was listed
                 await loop.run_in_executor(thread, self.follow)
-                held = await ask_holdings() if self._vanished else {}
-                if held and (lost := await loop.run_in_executor(thread, self._find_loss, held)):
+                if lost := await self._find_loss(are_needed):
                     return f"{lost} is gone"
                 if loop.time() >= due_s:
                     rotten, read = await loop.run_in_executor(thread, self.find_rot, _BYTES_PER_S)
@@ -165,25 +165,29 @@ class Scrubber:
         return self._blocks[path].hash_more(budget)
 
     def _let_go(self, vanished: set[Path]) -> None:
-        """A trim takes the oldest first, so only the newest of each stream is worth reading."""
+        """A trim takes the oldest first, so only its newest is read. The registry has no trims."""
         newest = {path.parent: path for path in sorted(vanished, key=lambda each: int(each.stem))}
-        for path in newest.values():
-            self._vanished[path] = sequences_in(Path(f"/dev/fd/{self._blocks[path].descriptor}"))
         for path in vanished:
+            descriptor = self._blocks[path].descriptor
+            if path == newest[path.parent] or _stream_of(path) == REGISTRY.name:
+                self._vanished[path] = last_sequences(Path(f"/dev/fd/{descriptor}"))
             os.close(self._blocks.pop(path).descriptor)
 
-    def _find_loss(self, holdings: Mapping[str, Holding]) -> Path | None:
-        """A vanished block with a record that the server has said since that it holds."""
-        vanished, self._vanished = self._vanished, {}
-        for path, sequences in vanished.items():
-            held = holdings.get(path.parents[1].name)
-            if held and any(map(held.surely_has, sequences)) and not path.exists():
+    async def _find_loss(self, are_needed: AreNeeded) -> Path | None:
+        for path, records in list(self._vanished.items()):
+            is_needed = await are_needed(_stream_of(path), records)
+            if is_needed and not await asyncio.to_thread(path.exists):  # a listing can miss one
                 return path
+            del self._vanished[path]
         return None
 
     def _close(self) -> None:
         while self._blocks:
             os.close(self._blocks.popitem()[1].descriptor)
+
+
+def _stream_of(block: Path) -> str:
+    return block.parents[1].name
 
 
 def _read_from_disk(path: Path) -> tuple[int, bytes]:

@@ -48,6 +48,7 @@ from graphtide.node.listener import raise_descriptor_limit
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver.elections import Steering
 from graphtide.node.logserver.gate import Gatekeeper
+from graphtide.node.logserver.losses import are_needed
 from graphtide.node.logserver.output import (
     Complaints,
     Trouble,
@@ -93,6 +94,7 @@ class LogServer:
     def __init__(self, config: ServerConfig, neighbours: Neighbours) -> None:
         self._config = config
         self._url = f"{config.host}:{config.port}"
+        self._log = Log([self._url], config.token)
         self._neighbours = neighbours
         self._now = asyncio.get_running_loop().time
         snapshots = Path(config.snapshot_folder) if config.snapshot_folder else None
@@ -179,7 +181,7 @@ class LogServer:
         return len(self._presence().hears) > len(self._config.peers)
 
     async def _keep_in_touch(self) -> None:
-        log = Log([self._url], self._config.token)
+        log = self._log
         with (
             watching_reports(log, lambda report: self._routes.note_report(report.node)),
             answering_place(log, place_of(self._disk.folder)),
@@ -413,8 +415,8 @@ class LogServer:
         """Not at once: before the server applies anything, it cuts each stream back in place."""
         while sum(group.applied > 0 for group in self._groups.values()) <= len(STREAMS):  # noqa: ASYNC110
             await asyncio.sleep(TICK_S)
-        ask_holdings = partial(holdings, system, self._config.node)
-        self._suspect(await self._disk.scrubber().until_rot_is_found(ask_holdings))
+        ask = partial(are_needed, self._log, system, self._config.node)
+        self._suspect(await self._disk.scrubber().until_rot_is_found(ask))
         self._has_rot = True
 
     def _suspect(self, damage: str) -> None:
