@@ -21,6 +21,8 @@ envelopes are written by hand: Debezium itself has not been run.
 A partition keeps up to 20,000 records' digests, and more of a long transaction. If a change is older than those, and from another database than the last
 or of a transaction that a predecessor began, the process reads up to a million records again, once.
 
+[More was mended later.](bug-debezium_changes_are_mistaken_for_repeats.md)
+
 **Still open.** Vitess and others give no place that we can order, and their times may fall in ordinary use. So a change that is older than all that are
 remembered is applied: refusing it would stop shards that merely lag. If it was a repeat, the connector stops when the repeats reach one that it remembers.
 `test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered` is expected to fail.

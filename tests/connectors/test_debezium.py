@@ -10,7 +10,7 @@ from graphtide import InvalidInput
 from graphtide.connectors.kafka import recent_changes
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter, Run
 from graphtide.connectors.kafka.partition import _Memo
-from graphtide.connectors.kafka.recent_changes import Horizon
+from graphtide.connectors.kafka.recent_changes import Horizon, Record
 from graphtide.connectors.streams import OffsetBookmark
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
 
@@ -51,19 +51,26 @@ def two_databases(dst: int, commit: int, number: int = 0) -> bytes:
 
 
 def new_among(
-    changes: list[bytes], has_key: bool = True, restarts: bool = False, is_kept: bool = True
+    changes: list[bytes],
+    has_key: bool = True,
+    restarts: bool = False,
+    is_kept: bool = True,
+    keys: list[bytes] | None = None,
+    start: int = 0,
 ) -> list[bytes]:
     """Raises at a complaint. `is_kept` says whether the topic still has what was applied."""
+    same_keys = [b"row" if has_key else None] * len(changes)
+    records = list(zip(range(len(changes)), keys or same_keys, changes, strict=True))
 
-    def reread(first: int, end: int) -> tuple[list[tuple[int, bytes]], bool]:
-        return list(enumerate(changes))[first:end] * is_kept, is_kept
+    def reread(first: int, end: int) -> tuple[list[Record], bool]:
+        return records[first:end] * is_kept, is_kept
 
-    repeats, new = RepeatFilter(Progress(), 0, reread, True), []
-    for offset, each in enumerate(changes):
+    repeats, new = RepeatFilter(Progress(), start, reread, True), []
+    for offset, key, each in records[start:]:
         if restarts:
             saved = msgspec.msgpack.decode(msgspec.msgpack.encode(repeats.progress), type=Progress)
             repeats = RepeatFilter(saved, offset, reread, True)
-        is_new, complaint = repeats.judge(offset, each, has_key)
+        is_new, complaint = repeats.judge(offset, key, each)
         if complaint:
             raise InvalidInput(complaint)
         new += [each] * is_new
@@ -202,10 +209,58 @@ def test_a_second_snapshot_is_refused_from_any_database_and_among_tables(form: C
             new_among([*changes, form(1, 8, op="r", table="follows")], restarts=True)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("op", "rc", ids=["snapshot", "COPY"])
+def test_rows_that_differ_only_in_their_keys_are_each_new_once(op: str, restarts: bool) -> None:
+    rows, keys = [change(op, dst, None, 5) for dst in (1, 1, 2, 2)], [b"a", b"b", b"c", b"d"]
+    assert new_among(rows * 2, restarts=restarts, keys=keys * 2) == rows
+
+
+def test_an_equal_row_of_a_snapshot_with_the_same_key_is_not_dropped_in_silence() -> None:
+    with pytest.raises(InvalidInput, match="primary key"):
+        new_among([change("r", dst, None, 5) for dst in (1, 2, 2)])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_snapshot_that_begins_again_at_the_same_place_is_never_doubled(
+    restarts: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rows = [mysql(dst, 4, op="r") for dst in range(9)]
+    assert new_among(rows[:5] + rows[:2] + rows, restarts=restarts) == rows
+    monkeypatch.setattr(recent_changes, "LEAST_RECORDS", 2)
+    with pytest.raises(InvalidInput, match="second snapshot"):
+        new_among(rows * 2, restarts=restarts)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_of_two_connectors_with_one_name_either_may_lag_or_go_back(restarts: bool) -> None:
+    def shard(lsn: int, *times: int) -> list[bytes]:
+        return [change("c", lsn + n, lsn + n, lsn + n, ts_ms=n) for n in times]
+
+    once = shard(900, 3, 4) + shard(100, 1, 2, 5)
+    assert new_among(once + shard(900, 3, 4) + shard(100, 2, 5), restarts=restarts) == once
+    with pytest.raises(InvalidInput, match="applied twice"):  # as if from another partition
+        new_among(shard(900, 3, 4) + shard(900, 2, 3), restarts=restarts)
+
+
+def test_a_repeat_from_postgresql_may_be_written_in_another_way() -> None:
+    again = change("c", 2, None, 10).replace(b'"a": 1', b'"a": "1"')
+    assert new_among([*HISTORY, again]) == HISTORY
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("form", [mysql, sql_server, vitess, two_tables])
+def test_changes_from_before_the_start_may_be_repeated_too(form: Callable, restarts: bool) -> None:
+    history = [form(dst, 5 + dst) for dst in range(6)]
+    for published in 3, 4:
+        changes = history[:published] + history[1:]
+        assert new_among(changes, restarts=restarts, start=3) == history[3:]
+
+
 def test_a_bookmark_from_before_there_were_several_tables_is_read() -> None:
     saved = msgspec.convert([3525660582, 0, (40, 45), 50, 3198200105, 2, 0], Progress)
     repeats = RepeatFilter(saved, 5, lambda *_: ([], False), True)
-    verdicts = [repeats.judge(5 + n, each, True).is_new for n, each in enumerate(HISTORY)]
+    verdicts = [repeats.judge(5 + n, b"row", each).is_new for n, each in enumerate(HISTORY)]
     assert verdicts == [False] * 5 + [True] * 2
 
 

@@ -7,15 +7,22 @@ or has failed over, goes back in its log too, but not to the same changes.
 Only a change that is older than those which are remembered is judged by its place alone. Repeats
 run on up to the last change that was new, so a wrong judgement shows, and is then reported.
 
-PostgreSQL's sequence never falls unless its times rise, so that is enough. But the rows of one COPY
-share a sequence and may be equal, so those are counted.
+PostgreSQL's sequence never falls unless its times rise, or two of Debezium's connectors have one
+name. But the rows of one COPY share a sequence and may be equal, so those are counted.
 """
 
 from enum import IntEnum
 from typing import NamedTuple
 
+from graphtide.connectors.kafka import recent_changes
 from graphtide.connectors.kafka.envelopes import Change, Order, Place, digest_of, read_change
-from graphtide.connectors.kafka.recent_changes import Horizon, LogEnd, RecentChanges, Reread
+from graphtide.connectors.kafka.recent_changes import (
+    Horizon,
+    LogEnd,
+    RecentChanges,
+    Reread,
+    changes_among,
+)
 
 
 class Run(IntEnum):
@@ -34,7 +41,9 @@ class Progress(NamedTuple):
     snapshot: int = 0  # the place in the log at which its rows were read, if they were
     place: Place = (0, 0)  # of the last that was new
     time_ms: int = 0  # the latest
-    mark: int = 0  # a short hash of that change. For PostgreSQL, of the first at its place.
+    # A short hash of that change. For PostgreSQL, of the first at its place. Until there has been
+    # a change, of the snapshot's first row.
+    mark: int = 0
     changes: int = 0  # how many had that place. For other databases, at most 1.
     due_again: int = 0  # how many of those have yet to be repeated
     log: int = 0  # that `place` is in. Older bookmarks have only a table.
@@ -67,9 +76,9 @@ class RepeatFilter:
 
     def __init__(self, progress: Progress, offset: int, reread: Reread, has_edges: bool) -> None:
         self._progress = progress
-        self._has_edges = has_edges
+        self._reread, self._has_edges = reread, has_edges
         self._saw_place_begin = False
-        now = Horizon(offset, progress.time_ms if progress.changes else -1)
+        now = Horizon(offset, progress.time_ms if progress.table else -1)
         first = progress.horizon_offset
         saved = None if first is None else Horizon(first, progress.horizon_ms)
         self._recent = RecentChanges(saved, now, reread)
@@ -83,9 +92,26 @@ class RepeatFilter:
             self._progress = self._progress._replace(horizon_offset=offset, horizon_ms=time_ms)
         return self._progress
 
-    def judge(self, offset: int, value: bytes | None, has_key: bool) -> Verdict:
-        if not (change := read_change(value)):
+    def judge(self, offset: int, key: bytes | None, value: bytes | None) -> Verdict:
+        if not (change := read_change(key, value)):
             return _NEW
+        if offset and change.op != "r" and not self._progress.table:
+            self._learn_earlier(offset, change)
+        return self._judge(offset, change)
+
+    def _learn_earlier(self, offset: int, first_change: Change) -> None:
+        """A graph that begins in the middle of a topic has the changes before that."""
+        first = max(0, offset - recent_changes.LEAST_RECORDS)
+        records, is_whole = self._reread(first, offset)
+        earlier = [(at, each) for at, each in changes_among(records) if each.op != "r"]
+        oldest = earlier[0][1] if earlier else first_change
+        horizon = Horizon(first, -1 if is_whole and not first else oldest.time_ms)
+        self._recent = RecentChanges(None, horizon, self._reread)
+        for at, each in earlier:
+            self._judge(at, each)
+
+    def _judge(self, offset: int, change: Change) -> Verdict:
+        has_key = bool(change.key)
         is_boundary = change.op == "r" or self._is_later(change) or self._is_ahead(change)
         self._recent.forget_old(offset, self._progress.time_ms, is_boundary)
         if change.op == "r":
@@ -111,8 +137,22 @@ class RepeatFilter:
         if not self._is_same_log(row):
             before = Progress(time_ms=before.time_ms)
         self._progress = before._replace(table=row.table, log=row.log, snapshot=place)
-        # A database that was idle gives a second snapshot the same place.
-        return _REPEAT if has_key and self._recent.has(row) else _NEW
+        verdict = self._judge_keyed_row(row) if has_key else _NEW
+        if before.snapshot != place and not before.changes:
+            self._progress = self._progress._replace(mark=row.digest >> 32)
+        return verdict
+
+    def _judge_keyed_row(self, row: Change) -> Verdict:
+        """A database that was idle gives a second snapshot the same place, and first row."""
+        if row.digest >> 32 == self._progress.mark:
+            return self._pass_over(Run.REPEATS)
+        is_known = self._recent.has(row)
+        if self._progress.run is not Run.REPEATS or self._progress.changes:
+            return _EQUAL_ROW if is_known else _NEW
+        if is_known or not self._would_be_remembered(row):
+            return _REPEAT if is_known else _SECOND_SNAPSHOT
+        self._progress = self._progress._replace(run=Run.NEW)
+        return _NEW
 
     def _is_second_snapshot(self, row: Change) -> bool:
         """Another table's first may come later, but not straight after a snapshot."""
@@ -122,26 +162,39 @@ class RepeatFilter:
 
     def _judge_counted(self, change: Change, has_key: bool) -> Verdict:
         before, is_same_log = self._progress, self._is_same_log(change)
-        if self._is_later(change) or self._is_ahead(change):
-            return self._advance(change, change.rows)
+        mark = (change.rows ^ change.key) % 2**32
+        if self._is_later(change) or (self._is_ahead(change) and not self._is_overtaken(change)):
+            return self._advance(change, mark)
         if is_same_log and change.place < before.place:
-            return self._expect_again(before.changes)
+            return self._judge_behind(change)
         if has_key and self._is_known(change):
             return self._expect_again(max(0, before.due_again - is_same_log))
         if not is_same_log:
             is_unclear = self._recent.has(change)
-            return _EQUAL_ROW if is_unclear else self._judge_other_log(change, change.rows)
+            return _EQUAL_ROW if is_unclear else self._judge_other_log(change, mark)
         if before.due_again:
             return self._expect_again(before.due_again - 1)
-        if change.rows == before.mark:
+        if before.mark == (mark if before.log else change.rows):  # older bookmarks had no keys
             is_unclear = change.op == "c" and not has_key
             return _EQUAL_ROW if is_unclear else self._expect_again(before.changes - 1)
         self._progress = before._replace(changes=before.changes + 1)
         return _NEW
 
+    def _is_overtaken(self, change: Change) -> bool:
+        """Whether it is a repeat, and only ahead of a namesake whose log is shorter."""
+        is_old = change.time_ms < self._progress.time_ms
+        return is_old and bool(change.key) and self._recent.has(change)
+
+    def _judge_behind(self, change: Change) -> Verdict:
+        """Without a key, the first time may have been in another partition."""
+        if not change.key or self._recent.has_like(change) or not self._would_be_remembered(change):
+            return self._expect_again(self._progress.changes)
+        self._progress = self._progress._replace(run=Run.SEEMED_NEW)
+        return _NEW
+
     def _expect_again(self, changes: int) -> Verdict:
         self._progress = self._progress._replace(due_again=changes)
-        return _REPEAT
+        return self._pass_over(Run.NEW)
 
     def _judge_change(self, change: Change, has_key: bool) -> Verdict:
         before, mark, is_ahead = self._progress, change.digest >> 32, self._is_ahead(change)
@@ -239,4 +292,4 @@ class RepeatFilter:
         return change.place > self._progress.place and self._is_ordered(change)
 
     def _is_later(self, change: Change) -> bool:
-        return change.time_ms > self._progress.time_ms
+        return change.time_ms > self._progress.time_ms or not self._progress.table

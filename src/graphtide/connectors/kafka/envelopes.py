@@ -45,6 +45,7 @@ class Change(msgspec.Struct, gc=False):
     order: Order
     place: Place
     time_ms: int  # by the database's clock, and not always in the order of the log
+    key: int  # a hash of its record's, or 0 for none. Its columns need not be in the rows.
     rows: int  # a short hash of the old and the new row
     digest: int  # of all that is the same when it is published again from the same log
     global_id: int  # as `digest`, but the same in a replica's log. 0 if there is none.
@@ -85,19 +86,20 @@ class _Envelope(msgspec.Struct, gc=False):
 
 _ENVELOPE = msgspec.json.Decoder(_Envelope)
 _SOURCE = msgspec.json.Decoder(_Source)
+_long_hash = xxhash.xxh3_64_intdigest
 
 
-def read_change(value: bytes | None) -> Change | None:
+def read_change(key: bytes | None, value: bytes | None) -> Change | None:
     """None if it does not say where it is from. Its format will judge whether it is valid."""
     try:
         envelope = _ENVELOPE.decode(value or b"{}")
-        return _change(envelope.payload or envelope)
+        return _change(envelope.payload or envelope, 0 if key is None else _long_hash(key))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
 
 
 def digest_of(*parts: object) -> int:
-    return xxhash.xxh3_64_intdigest(msgspec.json.encode(parts))
+    return _long_hash(msgspec.json.encode(parts))
 
 
 @lru_cache(1024)
@@ -105,7 +107,7 @@ def _short_hash(*names: object) -> int:
     return xxhash.xxh32_intdigest(repr(names).encode())
 
 
-def _change(envelope: _Envelope) -> Change | None:
+def _change(envelope: _Envelope, key: int) -> Change | None:
     source, op = _SOURCE.decode(envelope.source), envelope.op
     if not (found := _place(source, op) or _unordered(source, envelope.source)):
         return None
@@ -114,7 +116,7 @@ def _change(envelope: _Envelope) -> Change | None:
     rows = b"%b %b" % (envelope.before, envelope.after)
     # A snapshot's rows, and all of Db2's changes, have the time at which they were read.
     time_ms = 0 if op == "r" or source.connector == "db2" else source.ts_ms % 2**63
-    same = table, op, xxhash.xxh3_64_intdigest(rows), time_ms, source.row
+    same = table, op, key, _long_hash(rows), time_ms, source.row
     within = source.change_lsn, source.event_serial_no, source.scn, source.row_id, source.number
     return Change(
         op,
@@ -124,6 +126,7 @@ def _change(envelope: _Envelope) -> Change | None:
         order,
         place,
         time_ms,
+        key,
         xxhash.xxh32_intdigest(rows),
         digest_of(same, place, within, source.transaction),
         digest_of(same, source.gtid) if source.gtid and order is Order.BINLOG else 0,
@@ -147,4 +150,4 @@ def _unordered(source: _Source, whole: msgspec.Raw) -> tuple[Order, object, Plac
     """Without a field of its database's own, two changes could be alike by chance."""
     if not source.connector or msgspec.json.decode(whole).keys() <= _COMMON_FIELDS:
         return None
-    return Order.NONE, source.db, (0, xxhash.xxh3_64_intdigest(bytes(whole)))
+    return Order.NONE, source.db, (0, _long_hash(bytes(whole)))

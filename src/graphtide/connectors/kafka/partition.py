@@ -16,6 +16,7 @@ from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
+from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import (
@@ -273,7 +274,7 @@ class Partition:
             first = self._whole_until
 
     def _is_new(self, record: Message, offset: int) -> bool:
-        is_new, complaint = self._repeats.judge(offset, record.value(), record.key() is not None)
+        is_new, complaint = self._repeats.judge(offset, record.key(), record.value())
         if complaint:
             self.stream.reject(f"offset {offset}", complaint, record.value() or b"")
         elif not is_new and not self._is_repeating:
@@ -282,11 +283,11 @@ class Partition:
         self._remember(debezium=self._repeats.progress)
         return is_new
 
-    def _reread(self, first: int, end: int) -> tuple[Iterator[tuple[int, bytes | None]], bool]:
+    def _reread(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
         topics = self._group.topics
         is_whole = topics.start(self._key) <= first and not topics.may_be_compacted(self._key[0])
         records = reread(self._group.config, self._key, first, end)
-        return ((each.offset() or 0, each.value()) for each in records), is_whole
+        return ((each.offset() or 0, each.key(), each.value()) for each in records), is_whole
 
     def _apply(self, record: Message, offset: int) -> None:
         """Raises `InvalidInput`."""

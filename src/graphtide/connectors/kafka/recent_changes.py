@@ -15,8 +15,9 @@ _LONG_TRANSACTION = 25  # it is remembered whole, up to so many times that
 _SHORT_OFFSETS = 2**32
 _LONG_SEARCH = 100  # times that, for the last change from some log
 
-# Given a range of offsets: the offsets and values that are still there, and whether that is all.
-Reread = Callable[[int, int], tuple[Iterable[tuple[int, bytes | None]], bool]]
+Record = tuple[int, bytes | None, bytes | None]  # its offset, key and value
+# Given a range of offsets: the records that are still there, and whether that is all.
+Reread = Callable[[int, int], tuple[Iterable[Record], bool]]
 
 
 class Horizon(NamedTuple):
@@ -67,6 +68,8 @@ class RecentChanges:
         else:
             self._offsets[change.table] = offset
             self._note_end(change.log, LogEnd.at(change))
+            if change.order is Order.SEQUENCE:
+                self._offsets[_outline(change)] = offset
 
     def has(self, change: Change) -> bool:
         """A transaction is in one file of a log. So one in another file is from another server."""
@@ -75,6 +78,11 @@ class RecentChanges:
         if change.digest in self._offsets or (end and change.digest in end.digests):
             return True
         return bool(change.global_id) and self._has_elsewhere(change.global_id, change.place[0])
+
+    def has_like(self, change: Change) -> bool:
+        """For one from PostgreSQL. After a restart, its rows may be written in another way."""
+        self._read_earlier()
+        return _outline(change) in self._offsets
 
     def has_table_before(self, snapshot: Change) -> bool:
         """Whether that row's table has had changes, or another snapshot."""
@@ -88,7 +96,7 @@ class RecentChanges:
             first = max(0, self.horizon.offset - LEAST_RECORDS * _LONG_SEARCH)
             records, is_whole = self._reread(first, self.horizon.offset)
             with self._going_back():
-                for change in filter(None, (read_change(value) for _, value in records)):
+                for _, change in changes_among(records):
                     if change.op != "r":
                         self._note_end(change.log, LogEnd.at(change))
             self.has_every_log = not (first and is_whole)
@@ -131,9 +139,18 @@ class RecentChanges:
             return
         records, is_whole = self._reread(self.horizon.offset, end)
         with self._going_back():
-            for offset, value in records:
-                if change := read_change(value):
-                    self.add(change, offset)
+            for offset, change in changes_among(records):
+                self.add(change, offset)
         self._unread_until = self.horizon
         if not is_whole:
             self.horizon = self.horizon._replace(time_ms=max(time_ms, self.horizon.time_ms))
+
+
+def changes_among(records: Iterable[Record]) -> Iterator[tuple[int, Change]]:
+    """With their offsets."""
+    return ((at, change) for at, key, value in records if (change := read_change(key, value)))
+
+
+def _outline(change: Change) -> int:
+    """Not with the commit before it, which Debezium may not know after a restart."""
+    return hash((change.table, change.key, change.place[1], change.time_ms))
