@@ -3,16 +3,18 @@
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 
 import pytest
 
 from graphtide import InvalidInput
 from graphtide.cli.options import access, connected
 from graphtide.connectors import streams
+from graphtide.connectors.claims import Claims
 from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.follow import Options, open_destination
 from graphtide.connectors.streams import Destination, SourceError, Stream
-from graphtide.log.named_writers import forget_writers
+from graphtide.log.named_writers import followed_source, forget_writers, list_writers
 from graphtide.log.writer import LogWriter
 from graphtide.protocol import updates
 from graphtide.protocol.tokens import Role
@@ -244,3 +246,25 @@ def test_a_batch_that_is_repeated_begins_with_the_memo_that_it_first_had(scene: 
     with scene.dying(is_sent=False):
         feed(stream, 5)
     assert (scene.open().applied, scene.open().first_memo) == ((5, 0), [1])
+
+
+@pytest.mark.parametrize("writer", ["postgres/first", "kafka/first/topic/3"])
+def test_a_backup_may_hold_unclaimed_edges_only_from_a_stream_without_a_receipt(
+    destination: Destination, writer: str
+) -> None:
+    connector = writer.partition("/")[0]
+
+    def names(table: str) -> dict[str, str]:
+        return {f"claim/{connector}/{table}/3": table}
+
+    def is_refused(*streams: str) -> bool:
+        listed = destination.submit(list_writers(destination.sender.log)).result()
+        sources = map(followed_source, [*streams, *(each.name for each in listed)])
+        restored = replace(destination, restored=tuple(filter(None, sources)))
+        claims = Claims(restored, writer.replace("first", "new"), names("likes"))
+        return claims.are_restored(lambda source: source.startswith(connector))
+
+    Claims(destination, writer, {}).leave_receipt()  # it has only features
+    assert not is_refused(writer)
+    Claims(destination, writer, names("views")).take(lambda _: False, "")
+    assert is_refused(writer, writer.replace("first", "older"))

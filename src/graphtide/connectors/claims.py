@@ -4,6 +4,9 @@ A bookmark is found by the name of its slot or group, so a new name would begin 
 second copy of every edge. So before a stream's first update it takes a *claim* on its edges: a
 named writer that never writes, whose name is made from the source and the mapping, and whose
 bookmark names the stream. A backup records those names. Features may be set twice, and need none.
+
+A stream of an earlier release took no claims. So each now also leaves a *receipt*, another such
+name. One that has none may have applied any edges.
 """
 
 from collections.abc import Callable, Iterable
@@ -15,7 +18,13 @@ from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import Destination, SourceError
 from graphtide.log.named_writers import CLAIM_PREFIX, followed_source, move_bookmark
 
-APPLY_AGAIN = "apply_again"  # a setting, whose value is the name that is excused
+# A setting that is off by default. Its value is the name of the one slot or group that is excused.
+# It lets that one add edges which the cluster seems to have, and gains nothing else, so there was
+# nothing to measure. It is off because, if they are the same edges, each is doubled in silence: 20
+# for 10 rows. Turn it on for another shard with the same names, after removing the edges yourself,
+# or for other tables in a cluster that was restored from an earlier release's backup. See
+# journal/bug-connector_with_a_new_name_doubles_its_edges.md.
+APPLY_AGAIN = "apply_again"
 
 
 def claim_names(connector: str, source: object, entries: Iterable[Entry]) -> list[str]:
@@ -29,6 +38,12 @@ def claim_names(connector: str, source: object, entries: Iterable[Entry]) -> lis
     return [f"{CLAIM_PREFIX}{connector}/{digest}" for digest in digests]
 
 
+def _receipt(source: str) -> str:
+    """Given a slot, or a group and a topic. It has the form of a claim on a partition."""
+    digest = xxhash.xxh3_128_hexdigest(source.encode())
+    return f"{CLAIM_PREFIX}{source.partition('/')[0]}/{digest}/receipt"
+
+
 class Claims:
     """Those that one stream needs. Each has the words for its source."""
 
@@ -36,11 +51,11 @@ class Claims:
         self._destination, self._writer, self._names = destination, writer, names
 
     def are_restored(self, may_be_same: Callable[[str], bool]) -> bool:
-        """Whether the graph was loaded with their edges. An older backup names only its streams."""
+        """Whether the graph was loaded with their edges. An older stream's may be any."""
         restored = self._destination.restored
-        if any(each.startswith(CLAIM_PREFIX) for each in restored):
-            return any(followed_source(name) in restored for name in self._names)
-        return bool(self._names) and any(map(may_be_same, restored))
+        older = (each for each in restored if followed_source(_receipt(each)) not in restored)
+        is_claimed = any(followed_source(name) in restored for name in self._names)
+        return is_claimed or (bool(self._names) and any(map(may_be_same, older)))
 
     def check(self, is_excused: Callable[[str], bool], advice: str) -> None:
         """Raises `SourceError` if another stream has one, and `is_excused` does not hold of it."""
@@ -54,6 +69,12 @@ class Claims:
             owner = ""
             while (owner := self._move(name, owner, self._writer)) != self._writer:
                 self._require_free(name, owner, is_excused, advice)
+
+    def leave_receipt(self) -> None:
+        """Call this once the stream has claims on all the edges that it has applied."""
+        source = followed_source(self._writer)
+        if source and source not in self._destination.restored:  # or its past is not known
+            self._move(_receipt(source), "", self._writer)
 
     def _require_free(
         self, name: str, owner: str, is_excused: Callable[[str], bool], advice: str

@@ -104,6 +104,7 @@ class Partition:
         self._next = self.stream.applied[0]
         if self.stream.saved and self.stream.saved.first != self.stream.saved.end:
             self._take_claims()  # an earlier release took none
+        self._claims.leave_receipt()
         self._repeats = RepeatFilter(self._memo.debezium, self._next, self._reread, self._has_edges)
         return self._next
 

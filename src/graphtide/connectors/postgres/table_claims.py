@@ -33,17 +33,19 @@ class TableClaims:
         )
 
     def check(self) -> None:
-        """Raises `SourceError`."""
+        """Before the copy has begun. Raises `SourceError`."""
         if not self._is_excused and self._claims.are_restored(_is_slot):
             raise SourceError(
                 "this cluster was restored from a backup that holds what another slot had sent, "
                 f"and a new copy could double that. {self._advice}"
             )
         self._claims.check(lambda _: self._is_excused, self._advice)
+        self._claims.leave_receipt()
 
     def take(self) -> None:
         """Raises `SourceError`."""
         self._claims.take(lambda _: self._is_excused, self._advice)
+        self._claims.leave_receipt()
 
 
 def _is_slot(source: str) -> bool:
