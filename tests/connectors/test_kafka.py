@@ -468,6 +468,19 @@ def test_a_topic_without_an_id_is_known_to_be_another_once_retention_has_trimmed
     assert REMADE in connector.last_words()
 
 
+def test_a_record_before_the_start_that_is_dated_ahead_does_not_make_it_another_topic(
+    broker: Broker, connectors: Connectors
+) -> None:
+    topic, producer = broker.new_topic(), Producer(broker.settings)
+    producer.produce(topic, "{}", timestamp=int(time.time() + 600) * 1000)
+    producer.flush()
+    commit(broker, topic, 1)
+    connector = connectors.start(mapping(broker.address, topic, ONLY + 'start = "committed"'))
+    for end in 2, 3:
+        produce(broker, topic, {"src": 77, "dst": end})
+        eventually(lambda end=end: connector.check_running() or committed(broker, topic) == end)
+
+
 @pytest.mark.parametrize("partition", [0, 1], ids=["empty", "added"])
 def test_retention_is_noticed_in_a_partition_that_has_had_no_record(
     broker: Broker, connectors: Connectors, partition: int

@@ -244,7 +244,8 @@ class Partition:
             if _is_remade(self._memo.oldest, oldest) or self._is_too_young(*oldest):
                 raise another_source(self._name)
             self._remember(oldest=oldest)
-            latest_s = max(self._confirmed[1] - 1, time.time(), self._latest_ms / 1000)
+            latest_ms = max(self._latest_ms, oldest[1])  # which may be from before the start
+            latest_s = max(self._confirmed[1] - 1, time.time(), latest_ms / 1000)
             self._confirmed = max(self._next, self._confirmed[0]), int(latest_s) + 1
 
     def _is_too_young(self, offset: int, time_ms: int) -> bool:
