@@ -15,4 +15,8 @@ A table has two claims, so that it is known after a renaming, and on a new serve
 `test_another_group_begins_only_where_the_first_stopped` and the next in `tests/connectors/test_kafka.py`.
 
 **Cost.** Each entry of edges takes two of the 100,000 names for a table, and one for a partition. A new shard whose database and tables have the names of
-another's needs `apply_again`. A connector from an earlier release takes its claims when it next starts, so a slot that is lost before then has none.
+another's needs `apply_again`.
+
+**Still open.** A connector from an earlier release takes its claims when it next starts, even if its slot is lost. One that is never started again has none, so in
+that cluster a new name doubles its edges. We had a new stream look for such writers among all the cluster's names, and it waited for ever: the write token may not
+read those, and a connector has no other. `test_another_slot_does_not_copy_the_edges_that_only_an_earlier_release_followed` is expected to fail.

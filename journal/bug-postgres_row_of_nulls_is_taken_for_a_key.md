@@ -13,5 +13,9 @@ with that transaction. Only the partitions which that one changes can then be me
 
 **Test.** `test_a_row_of_nulls_is_not_taken_for_another_partitions_key`, and the next, in `tests/connectors/postgres/test_migrations.py`.
 
-**Cost.** A new connection, and half a second. If the row was indeed a key, there is no other until the changes so far have been read, so among those a row of
+**Cost.** A new connection, and half a second.
+
+**Still open.** If the row was indeed a key, there is no other new connection until the changes so far have been read, so among those a row of
 nulls is still a bad record. So it is in a transaction that also changes a partition which lacks the setting. Neither is silent.
+Within one transaction, the server sends the same bytes for both kinds of row.
+`test_a_row_of_nulls_may_share_a_transaction_with_a_partition_that_sends_keys` is expected to fail.

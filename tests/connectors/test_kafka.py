@@ -468,6 +468,27 @@ def test_a_topic_without_an_id_is_known_to_be_another_once_retention_has_trimmed
     assert REMADE in connector.last_words()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-kafka_remade_topic_is_skipped.md")
+def test_a_topic_without_an_id_is_known_to_be_another_even_if_it_has_the_same_times(
+    broker: Broker, connectors: Connectors
+) -> None:
+    topic, time_ms = broker.new_topic(), int(time.time()) * 1000
+
+    def follow(edges: list[dict]) -> Connector:
+        producer = Producer(broker.settings)
+        for edge in edges:
+            producer.produce(topic, json.dumps(edge), timestamp=time_ms)
+        producer.flush()
+        connector = connectors.start(mapping(broker.address, topic, ONLY))
+        eventually(lambda: connector.process.poll() or committed(broker, topic) == len(edges))
+        return connector
+
+    follow(edges_from(75, 2)).kill()
+    broker.admin.delete_topics([topic])[topic].result()
+    broker.new_topic(name=topic)
+    assert follow(edges_from(76, 3)).process.poll()
+
+
 def test_a_record_before_the_start_that_is_dated_ahead_does_not_make_it_another_topic(
     broker: Broker, connectors: Connectors
 ) -> None:

@@ -226,6 +226,18 @@ def test_a_row_of_nulls_is_not_taken_for_another_partitions_key(shop: Shop) -> N
     shop.assert_in_step(shop.start())
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-postgres_row_of_nulls_is_taken_for_a_key.md")
+def test_a_row_of_nulls_may_share_a_transaction_with_a_partition_that_sends_keys(
+    shop: Shop,
+) -> None:
+    shop.run("INSERT INTO views VALUES (99, 1)")
+    connector = shop.follow()
+    shop.run("CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert shop.catches_up(connector)
+    shop.run(f"{views(1)} {views(3)} UPDATE views SET a = v(1), b = v(2) WHERE n = 99")
+    assert shop.catches_up(connector), connector.output()
+
+
 def test_a_backlog_of_keys_is_set_aside_without_a_connection_for_each(
     shop: Shop, tmp_path: Path
 ) -> None:

@@ -1,5 +1,6 @@
 """Whose a slot and a copy are, and whether the database is still the one that was followed."""
 
+import asyncio
 import shutil
 import signal
 import subprocess
@@ -9,9 +10,18 @@ from pathlib import Path
 
 import pytest
 
+from graphtide.cli.options import access, connected
+from graphtide.cli.writers import forget
 from graphtide.connectors.postgres.connection import connect, read_url
+from graphtide.log.named_writers import CLAIM_PREFIX, list_writers
+from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually
-from tests.connectors.following import Connector, graph_of, open_connectors, restored_from
+from tests.connectors.following import (
+    Connector,
+    graph_of,
+    open_connectors,
+    restored_from,
+)
 from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, views
 from tests.e2e.rig import Rig, open_rig
 
@@ -136,6 +146,25 @@ def test_another_slot_does_not_copy_the_same_edges(shop: Shop, migration: str, t
     assert f"already has edges of {table}, from postgres/{shop.slot}," in renamed.last_words()
     assert shop.graph() == before
     assert not shop.run("SELECT FROM pg_replication_slots WHERE slot_name = 'SLOT_b'")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-connector_with_a_new_name_doubles_its_edges.md")
+def test_another_slot_does_not_copy_the_edges_that_only_an_earlier_release_followed(
+    shop: Shop,
+) -> None:
+    async def claims() -> set[str]:
+        async with connected(access(shop.rig.folder, None, None), Role.ADMIN) as log:
+            names = (each.name for each in await list_writers(log))
+            return {name for name in names if name.startswith(CLAIM_PREFIX)}
+
+    others = asyncio.run(claims())
+    shop.kill(shop.follow())
+    shop.drop_slot()
+    forget(list(asyncio.run(claims()) - others), shop.rig.folder, erase=True)  # it took none
+    text = with_another_slot(shop)
+    shop.slot += "_b"
+    shop.catches_up(shop.connectors.start(text))
+    assert shop.graph() == shop.tables()
 
 
 @pytest.mark.parametrize("kind", [0, 1], ids=["excused", "other edges"])
