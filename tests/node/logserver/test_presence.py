@@ -67,11 +67,11 @@ async def test_a_node_that_has_been_replaced_is_not_taken_for_its_successor() ->
 
 
 class Member:
-    """A log node's process, whose one peer is at that port. It speaks only when asked to."""
+    """A log node's process, whose peers are at those ports. It speaks only when asked to."""
 
     @classmethod
-    async def start(cls, name: str, port: int, peer: int) -> "Member":
-        own, peers = cls(), (("127.0.0.1", peer),)
+    async def start(cls, name: str, port: int, *peer_ports: int) -> "Member":
+        own, peers = cls(), tuple(("127.0.0.1", each) for each in peer_ports)
         config = ServerConfig(node=name, token="t", folder="", port=0, route_port=port, peers=peers)
         own.neighbours = await Neighbours.listen(config)
         own.resolving = asyncio.create_task(own.neighbours.keep_resolving())
@@ -101,4 +101,22 @@ async def test_a_node_is_left_out_once_another_has_its_name_but_not_by_its_own_p
     await talk_until(later.neighbours.longest_round_trip_s, later)
     assert not later.neighbours.is_left_out
     for each in peer, earlier, named, later:
+        each.resolving.cancel()
+
+
+@on_loop
+async def test_a_newcomer_that_takes_a_running_nodes_name_by_mistake_stops_only_itself() -> None:
+    """As one does that lists the log's hosts in another order."""
+    ports = free_ports(3)
+    rightful, other, mistaken = members = [
+        await Member.start(name, port, *(each for each in ports if each != port))
+        for name, port in zip(("log-0", "log-1", "log-0"), ports, strict=True)
+    ]
+    rightful.presence = replace(rightful.presence, is_started=True)
+    await talk_until(lambda: mistaken.neighbours.is_left_out, *members)
+    for turn in range(20):
+        said = rightful.presence = replace(rightful.presence, progress=turn + 1)
+        await talk_until(lambda said=said: said in other.neighbours.present(), *members)
+        assert [each.neighbours.is_left_out for each in members] == [False, False, True]
+    for each in members:
         each.resolving.cancel()

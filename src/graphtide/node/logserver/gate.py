@@ -147,7 +147,8 @@ class Gatekeeper:
         if self._neighbours.is_left_out:
             return (
                 f"an operator to switch this {own.node} off, since a log node has gone on with "
-                f"another {own.node}, as after a restore on other hosts"
+                f"another {own.node}, as after a restore on other hosts, or if this one lists the "
+                "log's hosts in another order"
             )
         if not self.gate.may_start:
             applied = ", ".join(f"{each.node} {each.progress:,}" for each in [own, *peers])

@@ -59,7 +59,8 @@ class Neighbours:
         self._now = asyncio.get_running_loop().time
         self._heard: dict[str, tuple[Presence, float]] = {}
         self._started_s = self._now()
-        self._echoes: dict[str, Echo] = {}  # by node, to the newest ping that it has returned
+        # To the newest ping that was returned. By node, and also by peer: two may use one name.
+        self._echoes: dict[str | int, Echo] = {}
         self._has_successor: dict[int, bool] = {}  # by peer, the last that it has said of this node
         self._told: Presence | None = None
         self._meters = defaultdict[str, LinkMeter](LinkMeter)
@@ -111,26 +112,30 @@ class Neighbours:
         return max((meter.round_trip_s for meter in self._meters.values()), default=0.0)
 
     def tell(self, presence: Presence) -> None:
-        """Ping all peers, and send it last: at first contact only the last datagram arrives."""
+        """Ping all peers, and send it last: at first contact only the last datagram arrives.
+
+        A node that is left out only pings, since it would speak under another's name.
+        """
         self._told, now_s = presence, self._now()
+        said = [] if self.is_left_out else [presence]
         for peer, address in self._addresses.items():
             uptime_s, place = now_s - self._started_s, self._peers.index(peer)
             ping = Ping(self._now(), presence.node, presence.heartbeat, uptime_s, place)
-            for message in [*[ping] * BURST_PINGS, presence]:
+            for message in [*[ping] * BURST_PINGS, *said]:
                 self._socket.send(message, address)
 
-    def _is_of_a_peer(self, presence: Presence) -> bool:
-        echo = self._echoes.get(presence.node)
-        return echo is not None and _is_one_run(presence.heartbeat, echo.heartbeat)
+    def _is_of_a_peer(self, message: Presence | Ping) -> bool:
+        echoes = (each for each in self._echoes.values() if each.node == message.node)
+        return any(_is_one_run(message.heartbeat, each.heartbeat) for each in echoes)
 
     def _finds_successor(self, ping: Ping, own: Presence) -> bool | None:
         """A process that was last heard before the sender began may be only its earlier run."""
-        if ping.node == own.node:
-            return True
+        if ping.node == own.node:  # a newcomer may have taken this name by mistake
+            return True if own.is_started else None
+        if self._is_of_a_peer(ping):
+            return False
         if (echo := self._echoes.get(ping.node)) is None:
             return None
-        if _is_one_run(ping.heartbeat, echo.heartbeat):
-            return False
         return True if self._now() - echo.sent_s < ping.uptime_s else None
 
     def _is_overtaken(self, presence: Presence) -> bool:
@@ -155,8 +160,9 @@ class Neighbours:
     def _note_echo(self, echo: Echo) -> None:
         """A replaced node that wakes returns the pings from before its name was moved."""
         self._meters[echo.node].note(echo, self._now())
-        if self._echoes.get(echo.node, echo).sent_s <= echo.sent_s <= self._now():
-            self._echoes[echo.node] = echo
+        for key in echo.node, echo.peer:
+            if self._echoes.get(key, echo).sent_s <= echo.sent_s <= self._now():
+                self._echoes[key] = echo
         if echo.has_successor is not None:
             self._has_successor[echo.peer] = echo.has_successor
 
