@@ -15,4 +15,5 @@ Watchers of the registry are too many for that, and they also poll.
 
 **Test.** `tests/log/nats/test_subscriptions.py`. The soak now also says what `status` was waiting for.
 
-**Cost.** A message between servers carries 13 more bytes for each node there that wants it.
+**Cost.** A message between servers carries 13 more bytes for each node there that wants it. The receiving server's work grows with their square:
+about 1 ms more for 333 subscribers, and 4 ms for 1,000. With 5,200 on one server, though not 4,900, the message ends the route.
