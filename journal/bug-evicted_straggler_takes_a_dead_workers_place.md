@@ -16,4 +16,4 @@ hold up every spare. A straggler's successor records whom it replaced, so the st
 `test_a_spare_is_held_back_by_living_peers_and_by_its_old_fault_but_not_by_dead_peers` in `tests/node/worker/assignments/test_search.py`.
 
 **Cost.** If every spare fails the test, as with under a tenth of a core, a takeover comes after 8 to 12 s. A holder that misses two
-heartbeats costs each spare 0.5 s of CPU and some 60 connections. A member's record in log-5 gains `replaced_node`.
+heartbeats costs each spare 0.5 s of CPU and some 60 connections. A member's record in log-6 gains `replaced_node`.

@@ -14,4 +14,4 @@ spare has passed, or the end of an outage would evict it. If the successor canno
 **Test.** `tests/node/worker/stragglers/test_bucket.py`, and `test_a_worker_that_reaches_its_peers_and_never_its_snapshot_is_named` in
 `test_watch.py` beside it.
 
-**Cost.** Two requests to S3 for each test, and one test for each load. While a spare [cannot read from S3](bug-slow_s3_holds_back_every_spare.md), it replaces no straggler. log-5 gains the cause.
+**Cost.** Two requests to S3 for each test, and one test for each load. While a spare [cannot read from S3](bug-slow_s3_holds_back_every_spare.md), it replaces no straggler. log-6 gains the cause.
