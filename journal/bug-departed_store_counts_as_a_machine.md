@@ -13,4 +13,4 @@ one address are on one machine, whatever their boot ids.
 
 **Test.** `test_a_store_that_left_before_the_last_boot_is_not_taken_for_a_second_machine`, and the next, in `tests/snapshots/test_placement.py`.
 
-**Cost.** Such a cluster is still degraded for 30 s after that boot.
+**Cost.** Such a cluster was still degraded for 30 s after that boot, until [a later fix](bug-earlier_boot_stops_snapshots.md).

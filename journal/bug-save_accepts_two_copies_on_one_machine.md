@@ -12,5 +12,5 @@ After 30 s the other machine's last store could also be reported lost, and then 
 
 **Test.** `test_of_two_machines_each_must_have_taken_a_snapshot_before_it_counts` in `tests/snapshots/test_placement.py`.
 
-**Cost.** While only one of two machines takes copies, nothing is saved, and the log grows. Containers of one computer can seem to be that, if a log
-node has not started since the computer booted.
+**Cost.** While only one of two machines takes copies, nothing is saved, and the log grows. Containers of one computer
+[could seem to be that](bug-earlier_boot_stops_snapshots.md).

@@ -15,6 +15,7 @@ from graphtide.cluster.replacement import Spares, Wish, replace_replicas
 from graphtide.log.registry import Registry
 from graphtide.metadata.stores import Store, StoreDirectory, choose, well_placed
 from graphtide.metadata.topology import Design, Layout, change_topology, current_topology
+from graphtide.node.linux import boot_id
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
@@ -152,6 +153,42 @@ def test_a_store_that_left_before_the_last_boot_is_not_taken_for_a_second_machin
     rig.load_onto_three_workers(MANY, lost_after_s=1)
     rig.run(lambda registry: StoreDirectory(registry).register(departed))
     eventually(lambda: all(each.is_whole() for each in rig.survey()))
+
+
+def test_a_log_node_that_is_not_back_after_a_boot_is_not_taken_for_a_second_machine(rig):
+    async def register(registry):
+        for n, address in enumerate([*rig.stores.addresses[:2], ("127.0.0.2", *free_ports(1))]):
+            earlier = Store(f"store-{n}", address, True, kernel="an earlier boot")
+            await StoreDirectory(registry).register(earlier)
+
+    def have_registered() -> bool:
+        found = rig.run(lambda registry: StoreDirectory(registry).list_all())
+        return all(store.kernel == boot_id() for store in found[:2])
+
+    rig.run(register)
+    rig.stores.start(0, 1)
+    eventually(have_registered)
+    assert rig.run(lambda registry: rig._snapshots(registry).save(0, random_image(1, 9)))
+
+
+def test_a_store_that_has_moved_between_machines_speaks_for_no_other(rig):
+    stores = [Store(f"store-{n}", (f"pod-{n}", 1), True, kernel=str(n // 2)) for n in range(3)]
+
+    async def move(registry):
+        directory = StoreDirectory(registry)
+        for store in stores:
+            await directory.register(store)
+        await directory.note_boot(stores[0]._replace(kernel="2"))
+        return await directory.list_all()
+
+    assert rig.run(move) == stores
+
+
+@pytest.mark.parametrize("departed", [1, 2])
+def test_stores_that_left_before_boot_ids_were_recorded_are_not_taken_for_machines(departed):
+    ring = [Store(f"{n:02}", (f"pod-{n}", 0), False, kernel="one") for n in range(MANY)]
+    ring += [Store(f"gone-{n}", (f"gone-{n}", 0), False) for n in range(departed)]
+    assert well_placed(ring, ["00", "01", "02"]) == ["00", "01", "02"]
 
 
 def test_boot_ids_at_one_address_are_of_one_machine():

@@ -52,6 +52,24 @@ class StoreDirectory:
     async def register(self, store: Store) -> None:
         await self._registry.put(_PREFIX + store.name, msgspec.json.encode(store))
 
+    async def note_boot(self, store: Store) -> None:
+        """Before it registers. If the only computer has booted again, it has for every store on it.
+
+        Or one that does not come back would pass for a second machine, and be waited for. A store
+        that runs after all puts its own record right.
+        """
+        own, host = await self.find([store.name]), store.address[0]
+        earlier = {each.kernel for each in own if each.address[0] == host} - {"", store.kernel}
+        if not earlier:
+            return
+        entries = await self._registry.entries(_PREFIX)
+        kernels = {each.kernel for each in _stores(entries) if not each.is_lost}
+        if kernels <= {*earlier, "", store.kernel}:
+            for key, entry in entries.items():
+                if (other := _stores({key: entry})[0]).kernel in earlier and other not in own:
+                    booted = msgspec.json.encode(other._replace(kernel=store.kernel))
+                    await self._registry.compare_and_set(key, booted, entry.revision)
+
     async def report_lost(self, store: Store) -> None:
         """Take it out of the ring, which would otherwise fill with machines that are long gone."""
         key, lost = _PREFIX + store.name, store._replace(is_lost=True)
@@ -157,7 +175,10 @@ def choose(
 
 
 def _real_machines(ring: Sequence[Store]) -> dict[str, str]:
-    return {store.name: store.machine or store.kernel or store.address[0] for store in ring}
+    """If others have a boot id, a store without has not run since an upgrade, and adds none."""
+    signs = {store.name: store.machine or store.kernel for store in ring}
+    any_known = min(filter(None, signs.values()), default="")
+    return {store.name: signs[store.name] or any_known or store.address[0] for store in ring}
 
 
 def _leave_a_machine_out(ring: Sequence[Store], names: Iterable[str]) -> bool:

@@ -75,6 +75,7 @@ class Upkeep:
 
         Raises `Superseded`, in a group.
         """
+        await self._directory.note_boot(self._store)
         await self._sweep()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat(self._sweep))
