@@ -96,11 +96,16 @@ async def back_up(
 
 def conventions_of(folder: Path) -> Conventions:
     """If it is a backup, those of the model that it was serving. Older backups record no others."""
+    model = trained_model_in(folder)
+    return schema_of(read_program(model), DEFAULT_FEATURE_LIMIT).conventions if model else ()
+
+
+def trained_model_in(folder: Path) -> bytes | None:
+    """If it is a backup, the model that it was serving, unless that was the stand-in."""
     if not ((folder / MANIFEST).exists() and (folder / MODEL).exists()):
-        return ()
-    if (model := (folder / MODEL).read_bytes()) == stand_in():
-        return ()
-    return schema_of(read_program(model), DEFAULT_FEATURE_LIMIT).conventions
+        return None
+    model = (folder / MODEL).read_bytes()
+    return None if model == stand_in() else model
 
 
 def followed_in(folder: Path) -> tuple[str, ...]:

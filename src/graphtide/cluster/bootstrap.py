@@ -174,7 +174,8 @@ def initialise(
         return
     if options.bucket is None:
         await_stores(access, shape.workers, patience)
-    load = Load(access, wanted, design, partial(patience.report, "loading the graph"))
+    progress = partial(patience.report, "loading the graph")
+    load = Load(access, wanted, design, progress, options.model is not None)
     if options.loaders is not None:
         load.from_loaders(options.loaders, patience.timeout_s)
     elif options.graph is not None:

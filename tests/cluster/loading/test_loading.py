@@ -284,6 +284,21 @@ def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatc
     assert asyncio.run(followed()) == ("a/slot",)
 
 
+def test_loaders_do_not_put_the_stand_in_in_place_of_a_backups_model(cluster, tmp_path):
+    def restore(model):
+        (source / backup.MODEL).write_bytes(model)
+        with loaders(load, [source] * 2, "--shared"):
+            load._replace(is_model_chosen=False).from_loaders(2, timeout_s=300)
+
+    _, _, load = cluster
+    write_graph(source := tmp_path / "backup", seed=4)
+    manifest = backup.BackupManifest(position=1, model="", feature_limit=9)
+    (source / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    with pytest.raises(InvalidInput, match="untrained stand-in"):
+        restore(stand_in(seed=1))
+    restore(stand_in())
+
+
 def test_files_in_s3_that_would_be_passed_over_are_refused(cluster, tmp_path, monkeypatch):
     """Some engines name their files without the suffix. That must not give a graph of no edges."""
     log, _, load = cluster

@@ -45,6 +45,7 @@ class Load(NamedTuple):
     description: Description  # that is wanted. An earlier attempt's identity and partitioner stay
     design: Design
     progress: Callable[[float], None]  # is told the fraction done
+    is_model_chosen: bool = True  # and not the stand-in for lack of one
 
     def from_folder(self, folder: Path, scratch: Path | None) -> None:
         """With loaders on this machine."""
@@ -98,7 +99,8 @@ class Load(NamedTuple):
             self.progress(min(standing.done(), 1.0))
 
         async def save(registry: Registry, layout: Layout, description: Description) -> None:
-            standing = await coordinate(registry, Orders(layout, loaders, description), watch)
+            orders = Orders(layout, loaders, description, is_model_chosen=self.is_model_chosen)
+            standing = await coordinate(registry, orders, watch)
             if description.founding and (followed := standing.followed()):
                 founding = replace(description.founding, followed=tuple(sorted(followed)))
                 await describe(registry, replace(description, founding=founding))

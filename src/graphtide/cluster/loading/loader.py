@@ -60,7 +60,6 @@ from graphtide.protocol.conventions import require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
-from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
@@ -225,10 +224,10 @@ class _Loader:
                     part.graph, schema, part.number, orders.loaders, folder, self._stop_if_over
                 )
                 self._bulletin.listing = listing
-                self._heed_backup(folder, schema)
+                self._heed_backup(folder, orders)
                 return self._spill(find_pieces(folder, schema), orders, spill)
         pieces = find_pieces(part.graph, schema)
-        self._heed_backup(part.graph, schema)
+        self._heed_backup(part.graph, orders)
         if part.is_shared:
             self._bulletin.listing = listing_of([(each.path.name, each.rows) for each in pieces])
             pieces = share_of(pieces, [each.rows for each in pieces], part.number, orders.loaders)
@@ -237,10 +236,13 @@ class _Loader:
             self._bulletin.claims = fingerprints([each for each in pieces if each.table == "edges"])
         return self._spill(pieces, orders, spill)
 
-    def _heed_backup(self, folder: Path, schema: Schema) -> None:
+    def _heed_backup(self, folder: Path, orders: Orders) -> None:
         """Whoever runs `init` need not see the graph, and so cannot know that it is a backup."""
         remedy = f"It is a backup: give its {backup.MODEL} as --model"
-        require_agreement(schema.conventions, backup.conventions_of(folder), remedy)
+        if not orders.is_model_chosen and backup.trained_model_in(folder):
+            raise InvalidInput(f"the graph would be served by the untrained stand-in. {remedy}")
+        needed = orders.description.schema.conventions
+        require_agreement(needed, backup.conventions_of(folder), remedy)
         self._bulletin.followed = backup.followed_in(folder)
 
     def _spill(self, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:

@@ -59,6 +59,7 @@ class Orders(msgspec.Struct, frozen=True):
     description: Description
     sources: Sources | None = None  # only for a loader that awaits them
     failure: Failure | None = None  # which ends the load
+    is_model_chosen: bool = True  # and not the stand-in for lack of one
 
 
 def bulletin_interval_s(loaders: int) -> float:
