@@ -15,9 +15,11 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
+from graphtide.log.sequencer_client import newest_position
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.metadata.topology import Design, Layout, change_topology
+from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates, check, encode
 from graphtide.snapshots.holds import gather_holds
@@ -27,7 +29,7 @@ from graphtide_lab.runners.simulator.trial import churn
 from tests.graph.test_attributes import TYPED, expected, multigraph
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
-from tests.log.rig import LogCluster
+from tests.log.rig import NODES, LogCluster
 from tests.snapshots.stores.servers import StoreCluster, eventually
 
 SAVED_AFTER = (5, 30, 17)  # batches, by partition
@@ -126,8 +128,34 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
     assert not list((tmp_path / "backup").glob("*.snapshot"))
 
 
+async def found_with_an_empty_snapshot(log, stores, token):
+    registry, schema = Registry(log), Schema(3)
+    await found_cluster(log, schema)
+    await registry.put("models.no-model", b"a model")
+    storage = open_storage(registry, stores.storage, token)
+    snapshots = Snapshots(registry, Layout(0, 1), storage, PARTITIONER)
+    await snapshots.save_first(0, take_image(Partition(schema, 1, 0, PARTITIONER), 0))
+
+
+def test_a_backup_gives_up_on_a_log_that_dies_after_the_snapshots_are_copied(tmp_path, monkeypatch):
+    async def die_before_the_next_position(log):
+        position = await newest_position(log)
+        cluster.kill(*NODES)
+        return position + 1000
+
+    async def main():
+        async with asyncio.timeout(90), cluster.connected() as log:
+            await found_with_an_empty_snapshot(log, stores, cluster.token)
+            with pytest.raises(ClusterError, match="did not answer for 5 s"):
+                await back_up(log, cluster.token, tmp_path / "backup", 5, lambda _: None)
+
+    monkeypatch.setattr(backup, "newest_position", die_before_the_next_position)
+    with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
+        asyncio.run(main())
+
+
 def test_a_backup_holds_the_log_while_it_copies(tmp_path, monkeypatch):
-    load, schema = Snapshots.load, Schema(3)
+    load = Snapshots.load
 
     async def load_once_the_hold_is_heard(snapshots, partition):
         while not (holds := await gather_holds(snapshots._log, 0.2)):
@@ -137,12 +165,7 @@ def test_a_backup_holds_the_log_while_it_copies(tmp_path, monkeypatch):
 
     async def main():
         async with cluster.connected() as log:
-            registry, graph = Registry(log), Partition(schema, 1, 0, PARTITIONER)
-            await found_cluster(log, schema)
-            await registry.put("models.no-model", b"a model")
-            storage = open_storage(registry, stores.storage, cluster.token)
-            snapshots = Snapshots(registry, Layout(0, 1), storage, PARTITIONER)
-            await snapshots.save_first(0, take_image(graph, 0))
+            await found_with_an_empty_snapshot(log, stores, cluster.token)
             await back_up(log, cluster.token, tmp_path / "backup", 20, lambda _: None)
 
     monkeypatch.setattr(Snapshots, "load", load_once_the_hold_is_heard)

@@ -10,6 +10,7 @@ import logging
 import secrets
 import shutil
 import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -187,11 +188,16 @@ class _Attempt(NamedTuple):
         reader = f"backup {secrets.token_hex(8)}"
         watching = [asyncio.create_task(each) for each in (feed.run(), self._watch_layout())]
         copying = asyncio.create_task(self._copy_snapshots(token, position, progress))
+        advanced_s = time.monotonic()
         try:
             with holding_log(self.log, lambda: Hold(position, reader=reader)):
                 while not copying.done() or position < copying.result()[0]:
-                    position = feed.offer().position
+                    earlier, position = position, feed.offer().position
                     await asyncio.to_thread(self.spill.write_from_log, feed.take(position))
+                    if position > earlier or not copying.done():  # which has its own patience
+                        advanced_s = time.monotonic()
+                    elif time.monotonic() - advanced_s > self.patience_s:
+                        raise TimeoutError
                     await asyncio.sleep(_POLL_S)
                     for task in filter(asyncio.Task.done, watching):
                         task.result()
