@@ -95,6 +95,11 @@ def test_a_plan_leaves_more_room_where_rows_are_wide():
     assert plan(demand, Machine(1, 3)).workers == 3
 
 
+@pytest.mark.parametrize("vertices", [1, 2])
+def test_the_smallest_graphs_need_one_machine(vertices):
+    assert plan(Demand(vertices, 100, 100, 100, 16), SMALL).workers == 1
+
+
 def test_what_no_fleet_could_carry_is_refused():
     with pytest.raises(InvalidInput, match="not even"):
         plan(shares(1000, load=100), SMALL)

@@ -108,7 +108,7 @@ def _mirrors_by_class(demand: Demand, workers: int) -> tuple[Float64s, Float64s]
 def _degree_classes(demand: Demand) -> tuple[Float64s, Float64s]:
     """How many vertices have each of some degrees: buyers, celebrities, then the other listings."""
     listings = max(2.0, demand.vertices * LISTING_FRACTION)
-    buyers = demand.vertices - listings
+    buyers = max(1.0, demand.vertices - listings)
     followers = min(demand.vertices * CELEBRITY_REACH, demand.edges / (2 * CELEBRITIES))
     ranks = np.unique(np.geomspace(1, listings + 1, _DEGREE_CLASSES).round()) - 0.5
     counts, mass = np.diff(ranks), np.diff(ranks ** (1 - ZIPF_EXPONENT))
