@@ -6,6 +6,7 @@ import logging
 import math
 import operator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 from queue import SimpleQueue
 
 import numpy as np
@@ -80,6 +81,11 @@ def in_slices(work):
     return forward
 
 
+def takes_turns(m, x, e):
+    h, heads = m.conv(x, e), cycle([m.head, torch.relu, torch.tanh])
+    return torch.cat([next(heads)(h[start : start + HUB]) for start in range(0, len(h), HUB)])
+
+
 def damps_in_a_thread(m, x, e):
     with ThreadPoolExecutor(1) as pool:
         return m.conv(x, e) * pool.submit(damping, degrees(x, e)).result()
@@ -127,6 +133,7 @@ def without_autocast(m, x, e):
 
 
 BRANCH, SIZE = "by a comparison in", "computes with the size"
+PIECES = "how many pieces"
 FROZEN = [
     (lambda m, x, e: m.conv(x, e) / (2 if len(x) > HUB else 1), BRANCH),
     (lambda m, x, e: m.conv(x, e[:, -2 * HUB :] if e.shape[1] > 2 * HUB else e), BRANCH),
@@ -165,6 +172,10 @@ FROZEN = [
     (lambda m, x, e: m.conv(x, e)[np.arange(1, len(x) + 1) - 1], "as a number"),
     (lambda m, x, e: m.conv(x, e) / (2 if len(x.split(HUB)) > HUB else 1), BRANCH),
     (lambda m, x, e: torch.cat([h + n for n, h in enumerate(m.conv(x, e).split(HUB))]), "split"),
+    (lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)[::-1]), PIECES),
+    (lambda m, x, e: m.conv(x, e) / len([each for each in x.split(HUB) if len(each)]), PIECES),
+    (takes_turns, PIECES),
+    (in_slices(lambda h, at, n: h[at : at + HUB] * (1 + (len(h[at : at + HUB]) < n))), PIECES),
     (lambda m, x, e: m.conv(x, e) / max(HUB, len(e.unbind(1))), "as a number"),
     (lambda m, x, e: m.conv(x, e) / max(3, len(str(len(x)))), "in text"),
     (lambda m, x, e: m.conv(x, e) / max(HUB, int(f"{len(x)}")), "in text"),

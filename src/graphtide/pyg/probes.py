@@ -12,6 +12,7 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.counts import Branch, is_guard
+from graphtide.pyg.tracing.sizes import SPLITTING
 from graphtide.pyg.tracing.symbols import Refused, leaves
 from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick
 from graphtide.pyg.trials import Trial
@@ -27,6 +28,10 @@ _BRANCHES = (
     "what it computes depends on the size of the graph, by a comparison in {}. Do the same at "
     "every size, or branch only if self.training"
 )
+_BY_PIECE = (
+    "what it computes depends on how many pieces a split or a loop over slices makes. Do the same "
+    "to each piece, and join them in their order"
+)
 _CANCELS = (
     "its message multiplies differences between the two ends' rows. That is served term by term, "
     "and the terms are too large to cancel exactly. Use just the square of a difference, bound the "
@@ -38,6 +43,7 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
     _check_other_threads(subject, trial)
     _check_branches(subject, program, trial, run)
+    _check_several_pieces(subject, program, trial, run)
     _check_on_a_gpu(subject, program, trial, run)
     _check_weights_of_zero(subject, program, run, limit)
     _check_terms_that_cancel(subject, program, run, limit)
@@ -96,15 +102,39 @@ def _is_the_same_without_edges(subject: Subject, program: Program, trial: Trial,
     for edge_types in {(*every,), *((each,) for each in every)}:
         empty = trials.without_edges(trial, subject.layout, edge_types)
         try:
-            results: Any = leaves(subject.invocation.chosen(subject.run_plainly(empty)))
-            outputs = {
-                type: Pick(pick.rows, results[run.places[type].leaf])
-                for type, pick in run.outputs.items()
-            }
-            subject.check(program, empty, run._replace(outputs=outputs))
-        except (InvalidInput, IndexError, TypeError, AttributeError):  # or its form is another
+            result = subject.invocation.chosen(subject.run_plainly(empty))
+        except InvalidInput:
+            return False
+        if not _is_served(subject, program, empty, run, result):
             return False
     return True
+
+
+def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, result: object) -> bool:
+    """Whether the program gives the embeddings that another call has, in the run's places."""
+    results: Any = leaves(result)
+    try:
+        outputs = {
+            type: Pick(pick.rows, results[run.places[type].leaf])
+            for type, pick in run.outputs.items()
+        }
+        subject.check(program, trial, run._replace(outputs=outputs))
+    except (InvalidInput, IndexError, TypeError, AttributeError):  # or its form is another
+        return False
+    return True
+
+
+def _check_several_pieces(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+    """Empty ones do not show their order, nor a loop that skips them."""
+    are_returned = all(place.leaf is not None for place in run.places.values())
+    if SPLITTING not in run.tracer.sizes.uses.branches or not are_returned:
+        return
+    try:
+        _, result = subject.call(trial, splits_finely=True)
+    except InvalidInput:  # it may rely on the size of a piece
+        return
+    if not _is_served(subject, program, trial, run, result):
+        raise run.tracer.refusal(Refused(_BY_PIECE))
 
 
 def _check_on_a_gpu(subject: Subject, program: Program, trial: Trial, run: Run) -> None:

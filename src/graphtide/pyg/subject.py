@@ -179,7 +179,8 @@ class Subject:
                 failures.append(failure)
         raise failures[0]
 
-    def trace(self, trial: Trial, is_random: bool = True, **pretences: Any) -> Run:
+    def call(self, trial: Trial, **pretences: Any) -> tuple[Tracer, object]:
+        """The tracer that has watched the model, and the result that is to be served."""
         tracer, offered = self._tracer(trial, **pretences), {}
         tensors = {slot: tensor.clone() for slot, tensor in trial.tensors.items()}
         for slot, tensor in tensors.items():
@@ -200,7 +201,10 @@ class Subject:
             for number, (type, count) in enumerate(trial.counts.items())
         }
         call = invocation.of(self._model, tensors, counts, offered)
-        result = invocation.chosen(tracer.run(call))
+        return tracer, invocation.chosen(tracer.run(call))
+
+    def trace(self, trial: Trial, is_random: bool = True, **pretences: Any) -> Run:
+        tracer, result = self.call(trial, **pretences)
         picks = embeddings(tracer, result, list(trial.counts.items()), is_random)
         outputs: Any = {tracer.builder.domains[pick.rows.value]: pick for pick in picks}
         numbers = {id(leaf): number for number, leaf in enumerate(leaves(result))}

@@ -63,6 +63,7 @@ class Uses:
 
     vertices: Collection[int]  # of each type
     flipped: Collection[Branch]  # which are made to take the side that they otherwise do not
+    splits_finely: bool = False  # so that a trial has several pieces, as a larger graph does
     branches: set[Branch] = field(default_factory=set)
     questions: dict[Branch, dict[Branch, None]] = field(
         default_factory=dict

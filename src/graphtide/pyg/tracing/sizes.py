@@ -46,7 +46,8 @@ _ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "on
 _ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
 _ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
 _EXTREMES = {"max", "min", "amax", "amin"}  # of a constant, whose rows are all alike
-_MANY_PIECES = 100
+_MANY_PIECES = 100  # that are empty
+_SEVERAL_PIECES = 7  # that are not
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
 _ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
 _OF_SIZE = (
@@ -113,7 +114,11 @@ class Sizes:
         is_of_constants = bool(counts_in(shapes)) and not any(map(self._symbol_of, tensors))
         if name in ("view", "reshape") and not args[0].numel() and -1 in leaves(plain(args[1:])):
             args = _with_the_rest(args, shapes[0])
-        return Step(name, args, kwargs, counts, shapes, is_of_constants)
+        step = Step(name, args, kwargs, counts, shapes, is_of_constants)
+        if name == "split" and type(args[1]) is int and asking_site() and not _is_within_rows(step):
+            rows = rows_of_a_piece(shapes[0][_axis_in(step)], args[1])
+            return step._replace(args=(args[0], rows, *args[2:]))
+        return step
 
     def after(self, step: Step, result: object, is_pygs: bool) -> Iterator[tuple[Tensor, str]]:
         """Notes the lengths of a function's results. Gives those to be refused, with the reason."""
@@ -227,9 +232,18 @@ class Sizes:
         return _UP_TO_AN_EDGE if is_guessed and not edges.arcs.is_matrix else ""
 
 
+SPLITTING = shared_branch(Sizes.split)
+
+
 def empty_pieces(uses: Uses) -> int:
     """How many more pieces a `split` of vertices or arcs is given in this call."""
-    return _MANY_PIECES if uses.decide(shared_branch(Sizes.split), False) else 0
+    return _MANY_PIECES if uses.decide(SPLITTING, False) else 0
+
+
+def rows_of_a_piece(count: Count, asked: int) -> int:
+    """How many a `split` of so many vertices or arcs puts in each, in this call."""
+    few = max(1, math.ceil(count.value / _SEVERAL_PIECES))
+    return min(asked, few) if count.uses.splits_finely else asked
 
 
 def takes_every_row(key: object) -> bool:

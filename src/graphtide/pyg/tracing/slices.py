@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 
 from graphtide.pyg.tracing.counts import Count, Listing, Site
-from graphtide.pyg.tracing.sizes import empty_pieces
+from graphtide.pyg.tracing.sizes import empty_pieces, rows_of_a_piece
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -55,7 +55,8 @@ class Starts(Listing):
 
     def __iter__(self) -> Iterator[Bound]:
         (_, count, step), taken = self.lengths, set[int]()
-        for place in range(len(self.value) + empty_pieces(count.uses)):
+        starts = range(0, count.value, rows_of_a_piece(count, step))
+        for place in range(len(starts) + empty_pieces(count.uses)):
             yield Bound(count, step, place, self.site, taken)
             if place not in taken:  # so the loop only counts
                 self.note_a_read()

@@ -104,6 +104,7 @@ class Tracer(TorchFunctionMode):
     `dtype` is that of the weights as they were trained. The model is made to take the other side of
     the `flipped` branches, and may be told that it `is_on_a_gpu`. To see other threads, it
     `watches_threads` by giving tensors another class, which a model could notice.
+    If it `splits_finely`, the model's results are right, but are not rows that can be served.
     """
 
     def __init__(
@@ -115,9 +116,11 @@ class Tracer(TorchFunctionMode):
         flipped: Collection[Branch] = (),
         is_on_a_gpu: bool = False,
         watches_threads: bool = False,
+        splits_finely: bool = False,
     ) -> None:
         super().__init__()
-        self.sizes = Sizes(Uses(counts.values(), flipped), self._symbol_of, self._type_of)
+        uses = Uses(counts.values(), flipped, splits_finely)
+        self.sizes = Sizes(uses, self._symbol_of, self._type_of)
         self.has_asked_for_device, self._is_on_a_gpu = False, is_on_a_gpu
         self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
         self._dtype = torch.promote_types(dtype, torch.float32)
