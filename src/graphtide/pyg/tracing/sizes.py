@@ -5,7 +5,7 @@ and of what is refused, are followed from function to function.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from itertools import islice
 from typing import Any, NamedTuple
 
@@ -83,6 +83,8 @@ class Sizes:
         self.has_counted_by_edges = False  # the highest id may have been taken for the last one
         self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
+        self._vague: Any = WeakIdKeyDictionary()  # of which any length may grow
+        self._whole = set(uses.vertices)  # and the numbers of arcs that have been seen
 
     def shape_of(self, tensor: Tensor) -> Shape:
         """With counts for the lengths that grow."""
@@ -111,6 +113,7 @@ class Sizes:
             self.uses.reads.discard(site)  # it was torch's parser that read them
         tensors = [each for each in leaves([args, kwargs]) if isinstance(each, Tensor)]
         shapes = [self.shape_of(each) for each in tensors]
+        self._whole.update(each.value for each in (*counts, *counts_in(shapes)) if each.is_whole)
         is_of_constants = bool(counts_in(shapes)) and not any(map(self._symbol_of, tensors))
         if name in ("view", "reshape") and not args[0].numel() and -1 in leaves(plain(args[1:])):
             args = _with_the_rest(args, shapes[0])
@@ -124,8 +127,12 @@ class Sizes:
         """Notes the lengths of a function's results. Gives those to be refused, with the reason."""
         changed = step.args[0] if step.name == "setitem" else result
         self.uses.has_cut_rows |= _cuts_rows(step)
+        is_vague = self._is_vague(step)
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
-            if step.counts or counts_in(step.shapes):
+            if is_vague and self._axis_of(tensor) is None:
+                self._lengths[tensor], self._vague[tensor] = {*tensor.shape}, True
+                yield tensor, _OF_SIZE
+            elif step.counts or counts_in(step.shapes):
                 self._lengths[tensor] = _growing_lengths(step, tensor)
                 if step.name in _ADDING_LOOPS and (reason := self._wrong_with_loops(step)):
                     yield tensor, reason
@@ -154,6 +161,17 @@ class Sizes:
             empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(_MANY_PIECES))
             return Pieces([*islice(empty, _MANY_PIECES - 1), *result, *empty])
         return Pieces(result)
+
+    def _is_vague(self, step: Step) -> bool:
+        """Lengths are told apart by their values, which fails for those that are small in a trial.
+
+        Such are those of `torch.ones(count // 1000 + 1)` and of `x[::1000]`.
+        """
+        if step.name.startswith("new_"):
+            return False
+        lengths = {each.value for each in counts_in(step.shapes)} - self._whole
+        small = min(self.uses.vertices) if step.is_of_constants else 2 * self.uses.has_cut_rows
+        return any(each < small for each in lengths) or _is_given(step, self._vague)
 
     def _axis_of(self, tensor: Tensor) -> int | None:
         """That of its vertices or arcs, if it has a symbol that says."""
@@ -201,8 +219,7 @@ class Sizes:
         return keeps_a_length and (step.name in _ON_EACH_ROW or _is_pointwise(step.name))
 
     def _is_numbered(self, step: Step) -> bool:
-        given = leaves([step.args, step.kwargs])
-        return any(isinstance(each, Tensor) and each in self._numberings for each in given)
+        return _is_given(step, self._numberings)
 
     def _takes_first_rows_of_a_constant(self, step: Step) -> bool:
         """Whose later ones differ, and would be reached on a larger graph."""
@@ -252,6 +269,11 @@ def takes_every_row(key: object) -> bool:
     are_plain = all(each is None or each is ... or isinstance(each, int | slice) for each in rest)
     is_all = isinstance(first, slice) and first == slice(None)
     return are_plain and (is_all or (first is ... and rest == [None]))
+
+
+def _is_given(step: Step, tensors: Container[Tensor]) -> bool:
+    """Whether one of them is among its arguments."""
+    return any(isinstance(x, Tensor) and x in tensors for x in leaves([step.args, step.kwargs]))
 
 
 def _with_the_rest(args: Any, shape: Shape) -> Any:
