@@ -130,6 +130,15 @@ def test_an_image_that_gets_the_originals_device_number_is_in_another_place(tmp_
     assert place_with_disk(7) == place_with_disk(7) != place_with_disk(8)
 
 
+@pytest.mark.xfail(reason="journal/bug-image_in_the_originals_slot.md", strict=True)
+def test_so_is_one_on_a_system_that_does_not_count_its_disks(tmp_path):
+    """To `stat`, such an image is the same folder with other contents."""
+    (tmp_path / "log").write_text("the original's")
+    original = place_of(tmp_path, system=tmp_path)
+    (tmp_path / "log").write_text("the image's")
+    assert place_of(tmp_path, system=tmp_path) != original
+
+
 def test_garbage_still_goes_while_log_nodes_move_one_at_a_time(tmp_path, bucket):
     with LogCluster(tmp_path, sequencers=False) as log:
         cluster = Cluster(log, bucket)
