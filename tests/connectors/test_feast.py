@@ -22,6 +22,7 @@ from graphtide.protocol.certificates import new_admin_token
 from tests.cluster.test_commands import IDS, Expected, nodes, send
 from tests.cluster.waiting import eventually
 from tests.docs.pages import blocks
+from tests.keys import PARTITIONER
 
 ROOT = Path(__file__).parents[2]
 PYTHON = ROOT / ".venv/feast/bin/python"
@@ -171,6 +172,32 @@ def test_no_store_goes_below_what_another_in_its_process_has_read(tmp_path: Path
             client.add_edges([7], [8])
         first, second = subprocess.check_output([PYTHON, "-c", TWO_STORES, folder]).split()
     assert first == second
+
+
+# A store for each cluster reads a vertex in turn.
+A_STORE_FOR_EACH = """
+import sys, types
+from feast.protos.feast.types.EntityKey_pb2 import EntityKey
+from graphtide.connectors.feast_store import GraphtideOnlineStore
+key, view = EntityKey(entity_values=[{"int64_val": 7}]), types.SimpleNamespace(tags={})
+for target in sys.argv[1:]:
+    settings = types.SimpleNamespace(target=target, token_file=None, timeout_s=60)
+    config = types.SimpleNamespace(online_store=settings)
+    [(_, row)] = GraphtideOnlineStore().online_read(config, view, [key], ["position"])
+    print(row["position"].int64_val)
+"""
+
+
+def test_a_store_does_not_wait_for_what_was_read_in_another_cluster(tmp_path: Path) -> None:
+    """The two have one key, as when a copy has been given an identity of its own."""
+    folders = [tmp_path / "shop", tmp_path / "copy"]
+    options = local.Options(cores=1, compact=True, partitioner=PARTITIONER)
+    with local.running(folders[0], options), local.running(folders[1], options):
+        with graphtide.connect(folders[0]) as client:
+            client.read([7], at_least=max(client.add_edges([7], [8]) for _ in range(20)))
+        output = subprocess.check_output([PYTHON, "-c", A_STORE_FOR_EACH, *folders])
+    ahead, behind = map(int, output.split())
+    assert behind < ahead
 
 
 # It forks at each line that a read runs in the store. Each child reads, and must time out.

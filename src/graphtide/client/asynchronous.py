@@ -117,7 +117,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
     def __init__(self, access: Access, description: Description, session: _Session) -> None:
         self.schema = description.schema
         self.partitioner = description.partitioner
-        self._identity = description.identity
+        self.cluster_identity = description.identity
         self._access = access
         self._role = role_claimed(access.token)
         self._session = session
@@ -229,7 +229,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         else:
             abandon(session)
             log = Log(self._access.urls, self._access.token)
-            bind(log, self._identity)
+            bind(log, self.cluster_identity)
             directory = Directory(Registry(log), self.partitioner)
             self._session = _Session(log, session.follower.forked(directory))
         return self._session

@@ -44,6 +44,7 @@ class Client(Methods[int, ReadResult]):
             self._thread.stop()
             raise
         self.schema = self._client.schema
+        self.cluster_identity = self._client.cluster_identity
 
     @property
     def embedding_width(self) -> int:

@@ -131,8 +131,8 @@ class _Connection:
 @contextmanager
 def _sharing_positions(client: Client, target: str) -> Iterator[None]:
     """There is no lock for a fork to inherit: a token is dropped only once a newer one is there."""
-    _, _, cluster = client.seen().partition(".")  # which the oldest clusters do not name
-    tokens = _seen_in.setdefault(cluster or target, set())
+    _, _, key = client.seen().partition(".")  # which a copy shares, and the oldest clusters lack
+    tokens = _seen_in.setdefault(client.cluster_identity + key or target, set())
     for seen in (adopted := tokens.copy()):
         client.adopt(seen)
     yield
