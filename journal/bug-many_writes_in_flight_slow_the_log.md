@@ -1,17 +1,23 @@
 # With 1,200 writes in flight, less was saved, and refusals came late
 
 **How it showed.** Forty clients in one process kept 30 writes of 20,000 rows each in flight, on full cores. In three runs, 58, 38 and 111% as much was
-saved as with 16 in flight, and a refusal took up to 9 s. At `4293658` it was 62%. Nothing was lost or doubled.
+saved as with 16 in flight, and a refusal took up to 11 s. At `4293658` it was 62%. Nothing was lost or doubled.
 
-**Found by.** The check of the promises (P38 and P39).
+**Found by.** The check of the promises (P38 and P39), and a tester of the first fix.
 
 **Cause.** A client went on storing its queue after the sequencer had said to wait, and then refused those writes: 36 to 44% of all that it stored.
-Its waits added up, 2 s for the workers and 5 s for each time in the queue. And workers that are behind take writes in bursts, up to 7 s apart,
-so what a short run counts depends on where it ends.
+Its waits added up, 2 s for the workers and 5 s for each time in the queue. Its rests before repeating an unanswered append had no limit at all.
 
-**Fix.** A queued write that is being held back returns to the gate, unstored. One allowance of 5 s covers both waits.
-On the same two cores, 14 to 17% was then stored in vain, and over 36 s the flood saved 95% as much.
+**Fix.** A queued write that is being held back returns to the gate, unstored. One allowance of 5 s covers all three waits.
+In 16 runs with the cluster on two cores and the clients on a third, the flood saved 71 to 101% as much, 88% on average, and the slowest refusal took 5.6 to 7.0 s.
+What is over 5 s is spent on requests to the log, which the allowance leaves out so that an outage refuses nothing. With other tests on those cores it was 9.7 s.
 
-**Test.** The last three of `tests/log/test_congestion.py`, and `tests/e2e/test_many_writes.py`.
+**Test.** The last five of `tests/log/test_congestion.py`, and `tests/log/test_many_writes.py`. That runs the real writers and sequencer against a model of
+the servers and workers, on a clock that jumps. It gives 56% and 8.0 s without the first fix, and 92% and 5.4 s with both.
 
-**Cost.** A write that has waited for the workers has that much less time in the queue.
+It replaces a test on real processes with the same load and limits, which could not be steady. Workers that are behind take writes in bursts, up to 7 s apart,
+so its count over 10 s ranged from 445 to 975 with no flood at all. It also charged the cluster for the clients' own CPU, 6 of 42 core-seconds, and
+for their event loop's stalls of up to 1.2 s. `overload_keeps_the_pace` in `checks/strict/bounds.py` still runs that load on real processes.
+
+**Cost.** A write that has waited for the workers has that much less time in the queue. Among more than eight writers, one whose appends go unanswered
+is refused after 5 s of rests, like those that are queued behind it.
