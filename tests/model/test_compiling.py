@@ -1,3 +1,4 @@
+import errno
 import fcntl
 import importlib
 import os
@@ -6,10 +7,17 @@ import sys
 from pathlib import Path
 
 import pytest
-from numba.core.caching import Cache
+from numba.core.caching import Cache, IndexDataCacheFile
 
 from graphtide.cluster.local.processes import server_environment
-from graphtide.model.compiling import CACHED_VERSIONS, _cache_folder, _made_private, kernel
+from graphtide.model.compiling import (
+    CACHED_VERSIONS,
+    _cache_folder,
+    _made_private,
+    c_function,
+    kernel,
+    typed_kernel,
+)
 
 
 def test_nobody_else_can_write_to_the_cache(tmp_path):
@@ -58,6 +66,18 @@ def test_no_other_process_saves_a_kernel_at_the_same_time(monkeypatch):
     monkeypatch.setattr(Cache, "save_overload", save)
     assert kernel(lambda number: number + 1)(1) == 2
     assert saved
+
+
+def test_a_kernel_runs_though_the_disk_is_full_and_no_index_names_its_code(monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(IndexDataCacheFile, "_save_data", refuse)
+    doubled = kernel(lambda number: 2 * number)
+    assert doubled(2) == 4
+    assert not doubled._cache._cache_file._load_index()
+    assert typed_kernel(lambda number: 3 * number, "int64(int64)")(2) == 6
+    assert c_function(lambda number: 4 * number, "int64(int64)").ctypes(2) == 8
 
 
 def test_tests_leave_the_users_cache_alone(tmp_path):

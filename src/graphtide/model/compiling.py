@@ -24,6 +24,8 @@ from typing import Any, TypeVar, cast
 import numba
 import numpy.ma  # noqa: F401 - or a kernel's first call would, and two threads may race for it
 import xxhash
+from numba.core.ccallback import CFunc
+from numba.core.sigutils import normalize_signature
 
 CACHED_VERSIONS = 16
 
@@ -53,12 +55,25 @@ def brief_kernel(function: _Function) -> _Function:
 
 def typed_kernel(function: _Function, signature: Any) -> _Function:
     """A `kernel` that is compiled now, and raises `TypeError` for arguments of any other type."""
-    return cast(_Function, _cached(numba.njit(signature, cache=True, **_OPTIONS), function))
+    dispatcher = _cached(numba.njit(cache=True, **_OPTIONS), function)
+    dispatcher.compile(signature)
+    dispatcher.disable_compile()
+    return cast(_Function, dispatcher)
 
 
 def c_function(function: Callable[..., Any], signature: Any) -> Any:
     """Compile a function that is called by its `address`, and keep the result on disk."""
-    return _cached(numba.cfunc(signature, cache=True, error_model="numpy", _nrt=False), function)
+
+    def prepare(function: Callable[..., Any]) -> Any:
+        """As `numba.cfunc`, which would save it before `_cached` had a say."""
+        options = {"error_model": "numpy", "_nrt": False}
+        prepared = CFunc(function, normalize_signature(signature), {}, options)
+        prepared.enable_caching()
+        return prepared
+
+    compiled = _cached(prepare, function)
+    compiled.compile()
+    return compiled
 
 
 def inline(function: _Function) -> _Function:
@@ -128,7 +143,11 @@ def _saving_in_turn(dispatcher: Any, source: str) -> Any:
     def save_in_turn(*given: Any) -> None:
         with Path(source).open("rb") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            save(*given)
+            try:
+                save(*given)
+            except OSError:  # as on a full disk. The index may now name a file of older code.
+                with suppress(OSError):
+                    Path(dispatcher._cache._cache_file._index_path).unlink()
 
     dispatcher._cache.save_overload = save_in_turn
     return dispatcher
