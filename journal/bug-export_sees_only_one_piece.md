@@ -11,4 +11,7 @@ exported. At 3,500 vertices the file computed something else. So it was with a l
 
 **Test.** The four cases of `test_a_decision_that_no_trial_crosses_is_refused` that expect "how many pieces", in `tests/pyg/test_decisions.py`.
 
-**Cost.** One more call of a model that splits. It shows nothing if the model fails with smaller pieces, or returns only a decoder's scores.
+**Cost.** One more call of a model that splits.
+
+**Still open.** That shows nothing if the model fails with smaller pieces, or returns only a decoder's scores. No fix has been tried yet.
+`test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too` is expected to fail.

@@ -163,6 +163,10 @@ FROZEN = [
     (lambda m, x, e: m.conv(x.half().to(x.dtype) if x.is_cuda else x, e), "rounds to fewer"),
     (with_autocast, "autocast"),
     (lambda m, x, e: m.conv(x, e) / len(x.split(HUB)), SIZE),
+    (lambda m, x, e: m.conv(x[torch.arange(len(x)).to(torch.int8).long()], e), SIZE),
+    (lambda m, x, e: m.conv(x[torch.arange(len(x)).float().long()], e), SIZE),
+    (lambda m, x, e: m.conv(x, e)[np.arange(len(x), dtype=np.int16)], "as a number"),
+    (lambda m, x, e: m.conv(x, e)[np.arange(len(x), dtype=np.float16).astype(int)], "as a number"),
     (in_slices(lambda h, start, n: h[start : start + HUB - 1]), "as a number"),
     (in_slices(lambda h, start, n: h[start:n]), "as a number"),
     (in_slices(lambda h, start, n: h[start : start + HUB] * (1 + (start > 0))), "as a number"),
@@ -492,6 +496,17 @@ STILL_REFUSED = [
 @pytest.mark.parametrize("forward", STILL_REFUSED)
 def test_any_other_harmless_use_of_a_size_is_served(forward):
     served(model_with(forward), graph())
+
+
+@pytest.mark.xfail(reason="journal/bug-export_sees_only_one_piece.md", strict=True)
+def test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too():
+    def forward(m, x, e):
+        h = torch.cat(m.conv(x, e).split(HUB)[::-1])
+        pairs = utils.negative_sampling(e, len(x), e.size(1))
+        return (h[pairs[0]] * h[pairs[1]]).sum(dim=1)
+
+    with pytest.raises(graphtide.InvalidInput):
+        served(model_with(forward), graph())
 
 
 def test_a_decoder_may_sample_pairs_and_scale_by_their_width():

@@ -242,7 +242,14 @@ class Listing:
         return func(*args, **kwargs)
 
     def astype(self, dtype: Any) -> "Listing":
+        if self.is_range and not self.is_numbering:
+            self.note_a_read()
         return self.converted(lambda each: each.astype(dtype))
+
+    @property
+    def is_numbering(self) -> bool:
+        """Whether it is a range of integers that are wide enough for any graph."""
+        return self.is_range and np.asarray(self.unit).dtype in (np.int32, np.int64)
 
     def converted(self, convert: Callable[[Any], Any]) -> "Listing":
         value, unit = convert(self.value), convert(self.unit)

@@ -235,7 +235,8 @@ class Sizes:
             self._numberings[result] = True
             named = (step.kwargs[each] for each in ("start", "end", "step") if each in step.kwargs)
             bounds, end = plain((*args, *named)), result.numel()
-            return name != "arange" or bounds in ((end,), (0, end), (0, end, 1))
+            is_plain = name != "arange" or bounds in ((end,), (0, end), (0, end, 1))
+            return is_plain and result.dtype in (torch.int32, torch.int64)  # others would overflow
         return name in _LOOKING_UP and (args[0] in self._numberings) == (name == "embedding")
 
     def _wrong_with_loops(self, step: Step) -> str:

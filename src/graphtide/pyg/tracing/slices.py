@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from functools import partialmethod
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor
 
@@ -84,7 +83,7 @@ def least(*args: Any, **kwargs: Any) -> Any:
 def in_torch(tensor: Tensor, key: Any) -> tuple[Tensor, Any]:
     """The same lookup, with a tensor for a range of rows, and a piece for its bounds."""
     first, *rest = key if type(key) is tuple and key else (key,)
-    if is_a_range(first) and np.asarray(first.unit).dtype.kind == "i":
+    if isinstance(first, Listing) and first.is_numbering:
         return tensor, (torch.arange(*first.lengths), *rest)
     if _is_a_piece(first) and first.start.count.equals_at_any_size(tensor.size(0)):
         first.start.taken.add(first.start.place)
