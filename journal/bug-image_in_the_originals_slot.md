@@ -11,6 +11,7 @@ Back on its own disk, the original could never load its partition again.
 
 **Still open.** Linux before 5.15, and NFS, offer neither. There an image must not be mounted in the original's stead without a reboot. A mount's id is given
 out again too, and changes whenever a container starts. `test_so_is_one_on_a_system_that_does_not_count_its_disks` is expected to fail.
+The same goes for [a node that may not read `diskseq`](bug-unreadable_sys_stops_a_log_node.md).
 
 **Test.** `test_an_image_that_gets_the_originals_device_number_is_in_another_place`. The case itself was run again with loop devices.
 

@@ -139,6 +139,13 @@ def test_so_is_one_on_a_system_that_does_not_count_its_disks(tmp_path):
     assert place_of(tmp_path, system=tmp_path) != original
 
 
+def test_a_node_that_may_not_read_the_count_of_disks_has_a_place_all_the_same(tmp_path):
+    place, number = place_of(tmp_path, system=tmp_path), tmp_path.stat().st_dev
+    device = tmp_path / "dev" / "block" / f"{os.major(number)}:{os.minor(number)}"
+    (device / "diskseq").mkdir(parents=True)  # which not even root can read
+    assert place_of(tmp_path, system=tmp_path) == place
+
+
 def test_garbage_still_goes_while_log_nodes_move_one_at_a_time(tmp_path, bucket):
     with LogCluster(tmp_path, sequencers=False) as log:
         cluster = Cluster(log, bucket)

@@ -61,10 +61,7 @@ def bound_to_this_process() -> Callable[[], None]:
 
 def boot_id() -> str:
     """What all processes under this kernel share, in whichever container. Empty if it is hidden."""
-    try:
-        return (PROC / "sys/kernel/random/boot_id").read_text().strip()
-    except OSError:
-        return ""
+    return _unless_hidden(PROC / "sys/kernel/random/boot_id")
 
 
 def place_of(folder: Path, system: Path = SYS) -> str:
@@ -75,6 +72,14 @@ def place_of(folder: Path, system: Path = SYS) -> str:
     """
     status = folder.stat()
     device = system / "dev/block" / f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
-    counts = (disk / "diskseq" for disk in (device, device / ".."))  # a partition has none
-    count = next((path.read_text().strip() for path in counts if path.exists()), "")
+    # A partition has no count of its own.
+    count = _unless_hidden(device / "diskseq") or _unless_hidden(device / ".." / "diskseq")
     return f"{boot_id()}/{status.st_dev}/{count}/{os.statvfs(folder).f_fsid}/{status.st_ino}"
+
+
+def _unless_hidden(path: Path) -> str:
+    """Empty if the kernel has no such file, or this process is confined and may not read it."""
+    try:
+        return path.read_text().strip()
+    except OSError:
+        return ""
