@@ -15,9 +15,11 @@ What is over 5 s is spent on requests to the log, which the allowance leaves out
 **Test.** The last five of `tests/log/test_congestion.py`, and `tests/log/test_many_writes.py`. That runs the real writers and sequencer against a model of
 the servers and workers, on a clock that jumps. It gives 56% and 8.0 s without the first fix, and 92% and 5.4 s with both.
 
-It replaces a test on real processes with the same load and limits, which could not be steady. Workers that are behind take writes in bursts, up to 7 s apart,
-so its count over 10 s ranged from 445 to 975 with no flood at all. It also charged the cluster for the clients' own CPU, 6 of 42 core-seconds, and
-for their event loop's stalls of up to 1.2 s. `overload_keeps_the_pace` in `checks/strict/bounds.py` still runs that load on real processes.
+**Still open.** `tests/e2e/test_many_writes.py` runs that load on real processes, with the clients on the cluster's two cores, and is expected to fail.
+The model cannot stand in for it: it has no real servers, charges nothing for the clients' CPU, and counts until the last write is applied.
+With both fixes it failed six runs of seven. In four the flood saved 56 to 68% as much, where it asks for 70%. In two a refusal took 7.0 and 7.2 s, where it asks for under 7.
+How much of that is the cluster's doing is not known. Workers that are behind take writes in bursts, up to 7 s apart, so its count over 10 s ranged from 445 to 975 with no flood at all.
+The clients use 6 of 42 core-seconds, and their event loop stalls for up to 1.2 s. `overload_keeps_the_pace` in `checks/strict/bounds.py` gives them a core of their own.
 
 **Cost.** A write that has waited for the workers has that much less time in the queue. Among more than eight writers, one whose appends go unanswered
 is refused after 5 s of rests, like those that are queued behind it.
