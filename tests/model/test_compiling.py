@@ -2,6 +2,7 @@ import errno
 import fcntl
 import importlib
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 from numba.core.caching import Cache, IndexDataCacheFile
 
+import graphtide
 from graphtide.cluster.local.processes import server_environment
 from graphtide.model.compiling import (
     CACHED_VERSIONS,
@@ -80,8 +82,35 @@ def test_a_kernel_runs_though_the_disk_is_full_and_no_index_names_its_code(monke
     assert c_function(lambda number: 4 * number, "int64(int64)").ctypes(2) == 8
 
 
+BORROWER = """
+from graphtide.model.compiling import kernel
+from graphtide.model.lender import RELEASE
+
+release = kernel(lambda: RELEASE)
+print(release(), len(release.stats.cache_hits))
+"""
+
+
+@pytest.mark.parametrize("is_kept", [True, False], ids=["beside the code", "nowhere"])
+def test_no_kernel_of_an_earlier_release_runs_where_the_cache_cannot_be_written(tmp_path, is_kept):
+    """A file is in each folder's way, since permissions would not stop root."""
+    package, caches = tmp_path / "graphtide", tmp_path / "caches"
+    shutil.copytree(graphtide.__path__[0], package, ignore=shutil.ignore_patterns("__pycache__"))
+    (package / "model/borrower.py").write_text(BORROWER)
+    for folder in [caches] if is_kept else [caches, package / "model/__pycache__"]:
+        folder.touch()
+
+    def run(release):
+        (package / "model/lender.py").write_text(f"RELEASE = {release}")
+        command = [sys.executable, "-B", "-m", "graphtide.model.borrower"]
+        user = os.environ | {"XDG_CACHE_HOME": str(caches)}
+        return subprocess.check_output(command, cwd=tmp_path, env=user, text=True).split()
+
+    assert [run(1), run(2), run(2)] == [["1", "0"], ["2", "0"], ["2", str(int(is_kept))]]
+
+
 def test_tests_leave_the_users_cache_alone(tmp_path):
-    """Merely importing a kernel makes its folder in the cache."""
+    """Merely importing a kernel makes its version's folder in the cache."""
     user = os.environ | {"HOME": str(tmp_path), "XDG_CACHE_HOME": str(tmp_path)}
     inner = f"{__file__}::{test_a_process_that_a_test_starts_shares_its_cache.__name__}"
     command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", inner]

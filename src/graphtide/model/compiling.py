@@ -13,6 +13,7 @@ import secrets
 import shutil
 import stat
 import sys
+import tempfile
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
@@ -24,6 +25,7 @@ from typing import Any, TypeVar, cast
 import numba
 import numpy.ma  # noqa: F401 - or a kernel's first call would, and two threads may race for it
 import xxhash
+from numba.core import caching
 from numba.core.ccallback import CFunc
 from numba.core.sigutils import normalize_signature
 
@@ -33,7 +35,8 @@ _VERSION_PATTERN = "[0-9a-f]" * 16
 _UNTRUSTED = stat.S_IWGRP | stat.S_IWOTH | stat.S_ISVTX  # the last is set while it is being emptied
 _LENDERS = (
     *("protocol/updates.py", "protocol/reads.py", "node/reads/system_calls.py"),
-    "node/reads/openssl.py",
+    *("node/reads/openssl.py", "node/reads/source.py", "node/reads/threads.py"),
+    *("node/exchange/transfer.py", "protocol/schema.py", "protocol/partition.py"),
     *("model/*.py", "graph/*.py", "dataflow/**/*.py"),
 )
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -44,18 +47,19 @@ _frozen_functions: set[Callable[..., Any]] = set()
 
 def kernel(function: _Function) -> _Function:
     """Compile a function that Python calls, and keep the result on disk."""
-    return cast(_Function, _without_literals(_cached(numba.njit(cache=True, **_OPTIONS), function)))
+    dispatcher = numba.njit(**_OPTIONS)(function)
+    return cast(_Function, _without_literals(_cached(dispatcher, function)))
 
 
 def brief_kernel(function: _Function) -> _Function:
     """A `kernel` that keeps the GIL. On a crowded host, getting it back takes longer than this."""
-    compiler = numba.njit(cache=True, **_OPTIONS | {"nogil": False})
-    return cast(_Function, _without_literals(_cached(compiler, function)))
+    dispatcher = numba.njit(**_OPTIONS | {"nogil": False})(function)
+    return cast(_Function, _without_literals(_cached(dispatcher, function)))
 
 
 def typed_kernel(function: _Function, signature: Any) -> _Function:
     """A `kernel` that is compiled now, and raises `TypeError` for arguments of any other type."""
-    dispatcher = _cached(numba.njit(cache=True, **_OPTIONS), function)
+    dispatcher = _cached(numba.njit(**_OPTIONS)(function), function)
     dispatcher.compile(signature)
     dispatcher.disable_compile()
     return cast(_Function, dispatcher)
@@ -63,15 +67,8 @@ def typed_kernel(function: _Function, signature: Any) -> _Function:
 
 def c_function(function: Callable[..., Any], signature: Any) -> Any:
     """Compile a function that is called by its `address`, and keep the result on disk."""
-
-    def prepare(function: Callable[..., Any]) -> Any:
-        """As `numba.cfunc`, which would save it before `_cached` had a say."""
-        options = {"error_model": "numpy", "_nrt": False}
-        prepared = CFunc(function, normalize_signature(signature), {}, options)
-        prepared.enable_caching()
-        return prepared
-
-    compiled = _cached(prepare, function)
+    options = {"error_model": "numpy", "_nrt": False}
+    compiled = _cached(CFunc(function, normalize_signature(signature), {}, options), function)
     compiled.compile()
     return compiled
 
@@ -126,31 +123,53 @@ def _names_in(code: CodeType) -> set[str]:
     return set(code.co_names).union(*inner)
 
 
-def _cached(compiler: Callable[[Any], Any], function: Callable[..., Any]) -> Any:
+def _cached(compiled: Any, function: Callable[..., Any]) -> Any:
     _freeze_globals(function)
-    previous, numba.config.CACHE_DIR = numba.config.CACHE_DIR, _cache_folder()
-    try:
-        return _saving_in_turn(compiler(function), function.__code__.co_filename)
-    finally:
-        numba.config.CACHE_DIR = previous
+    compiled._cache = _Cache(function)
+    return compiled
 
 
-def _saving_in_turn(dispatcher: Any, source: str) -> Any:
-    """Numba gives a kernel's code the first free number in its index, and takes no lock. Two
-    processes that save it for different types could leave one's code under the other's types."""
-    save = dispatcher._cache.save_overload
+class _Locator(caching.UserProvidedCacheLocator):  # type: ignore[misc]
+    """Numba's own would fall back on a folder that all versions of the code share."""
 
-    def save_in_turn(*given: Any) -> None:
-        with Path(source).open("rb") as lock:
+    @classmethod
+    def from_function(cls, function: Callable[..., Any], source: str) -> "_Locator":
+        return cls(function, source)
+
+    def get_cache_path(self) -> str:
+        return str(Path(_cache_folder(), self.get_suitable_cache_subpath(self._py_file)))
+
+
+class _Located(caching.CompileResultCacheImpl):  # type: ignore[misc]
+    _locator_classes = (_Locator,)
+
+
+class _Cache(caching.FunctionCache):  # type: ignore[misc]
+    """What cannot be loaded is compiled, and what cannot be saved runs all the same."""
+
+    _impl_class = _Located
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        if not isinstance(self._impl.locator, _Locator):  # by NUMBA_CACHE_LOCATOR_CLASSES
+            self.disable()
+
+    def _load_overload(self, *given: Any) -> Any:
+        try:
+            return super()._load_overload(*given)
+        except OSError:
+            return None
+
+    def save_overload(self, *given: Any) -> None:
+        """Numba gives a kernel's code the first free number in its index, and takes no lock. Two
+        processes that save it for different types could leave one's code under the other's."""
+        with Path(self._py_func.__code__.co_filename).open("rb") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             try:
-                save(*given)
+                super().save_overload(*given)
             except OSError:  # as on a full disk. The index may now name a file of older code.
                 with suppress(OSError):
-                    Path(dispatcher._cache._cache_file._index_path).unlink()
-
-    dispatcher._cache.save_overload = save_in_turn
-    return dispatcher
+                    Path(self._cache_file._index_path).unlink()
 
 
 def _without_literals(dispatcher: Any) -> Any:
@@ -172,14 +191,25 @@ def _cache_folder() -> str:
             digest.update(source.read_bytes())
     caches = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     folder = _made_private(caches / "graphtide") / digest.hexdigest()
+    beside_the_code = Path(__file__).parent / "__pycache__" / folder.name
+    folder = next(filter(_is_writable, (folder, beside_the_code)), folder)
     with suppress(OSError):  # it may be read-only, or another process may be doing the same
         _evict_old_versions(folder)
     return str(folder)
 
 
+def _is_writable(folder: Path) -> bool:
+    try:
+        folder.parent.mkdir(mode=0o755, exist_ok=True)
+        folder.mkdir(mode=0o755, exist_ok=True)
+        tempfile.TemporaryFile(dir=folder).close()
+    except OSError:
+        return False
+    return True
+
+
 def _evict_old_versions(current: Path) -> None:
     """Keep the versions that were used last. A process that loses its cache compiles again."""
-    current.mkdir(exist_ok=True)
     os.utime(current)
     versions = sorted(current.parent.glob(_VERSION_PATTERN), key=os.path.getmtime)
     for old in versions[:-CACHED_VERSIONS]:
@@ -191,7 +221,7 @@ def _made_private(folder: Path) -> Path:
     if not folder.exists():
         try:
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        except OSError:  # then Numba cannot write there either, and keeps its cache beside the code
+        except OSError:  # then no kernel can be written there either
             return folder
     folder = folder.resolve()  # or whoever made a link could point it elsewhere later
     if folder.stat().st_uid != os.geteuid():
