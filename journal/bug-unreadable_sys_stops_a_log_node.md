@@ -11,4 +11,4 @@
 
 **Test.** `test_a_node_that_may_not_read_the_count_of_disks_has_a_place_all_the_same` in `tests/snapshots/test_twins.py`. The case itself was run again.
 
-**Cost.** Such a node tells an image from its disk no better than one on Linux before 5.15.
+**Cost.** Such a node cannot tell an image from its disk, and so [takes it for one at each start](bug-image_in_the_originals_slot.md).

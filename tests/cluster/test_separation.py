@@ -8,6 +8,7 @@ from tests.cluster.test_commands import Expected, write_graph
 from tests.cluster.test_replacing import trimmed_position
 from tests.cluster.waiting import eventually
 from tests.snapshots.stores.servers import objects_of, s3_server
+from tests.snapshots.test_twins import is_on_a_counted_disk
 
 
 def test_a_copy_that_runs_on_leaves_the_original_its_snapshots(tmp_path):
@@ -30,4 +31,4 @@ def test_a_copy_that_runs_on_leaves_the_original_its_snapshots(tmp_path):
         moved = original.rename(tmp_path / "moved")
         original.symlink_to(moved)  # which keeps its ports reserved
         with local.running(moved):
-            assert objects() == before
+            assert objects() == before if is_on_a_counted_disk(moved) else objects() > before

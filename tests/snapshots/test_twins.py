@@ -11,6 +11,7 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, describe, new_identity
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import Layout
+from graphtide.node import linux
 from graphtide.node.linux import place_of
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.catalogue import Catalogue
@@ -78,6 +79,13 @@ def count_blobs(bucket: Bucket) -> int:
     return len({each["path"].split("/")[2] for each in objects_of(bucket).list().collect()})
 
 
+def is_on_a_counted_disk(folder) -> bool:
+    """If not, as in a container's overlay, a log that restarts there may be its own image."""
+    number = folder.stat().st_dev
+    device = linux.SYS / "dev" / "block" / f"{os.major(number)}:{os.minor(number)}"
+    return any((each / "diskseq").exists() for each in (device, device / ".."))
+
+
 def test_older_clusters_spare_each_others_snapshots_even_of_the_same_graph(tmp_path, bucket):
     with contextlib.ExitStack() as stack:
         ours, theirs = (
@@ -109,12 +117,12 @@ def test_an_image_spares_the_snapshot_that_it_starts_from_and_all_later_ones(tmp
 
             log.start(*NODES)
             assert original.loaded_position() == 1
-            assert not original.wants_another()
+            assert original.wants_another() != is_on_a_counted_disk(tmp_path)
             original.save(2, 3, 4)
             assert image.loaded_position() == 3
             image.save(5, 6)
             assert original.loaded_position() == 4
-            assert count_blobs(bucket) == 2
+            assert count_blobs(bucket) == (2 if is_on_a_counted_disk(tmp_path) else 3)
 
 
 @pytest.mark.parametrize("device", ["sdb", "sdb/sdb1"])
@@ -130,7 +138,6 @@ def test_an_image_that_gets_the_originals_device_number_is_in_another_place(tmp_
     assert place_with_disk(7) == place_with_disk(7) != place_with_disk(8)
 
 
-@pytest.mark.xfail(reason="journal/bug-image_in_the_originals_slot.md", strict=True)
 def test_so_is_one_on_a_system_that_does_not_count_its_disks(tmp_path):
     """To `stat`, such an image is the same folder with other contents."""
     (tmp_path / "log").write_text("the original's")
@@ -140,10 +147,44 @@ def test_so_is_one_on_a_system_that_does_not_count_its_disks(tmp_path):
 
 
 def test_a_node_that_may_not_read_the_count_of_disks_has_a_place_all_the_same(tmp_path):
-    place, number = place_of(tmp_path, system=tmp_path), tmp_path.stat().st_dev
+    number = tmp_path.stat().st_dev
     device = tmp_path / "dev" / "block" / f"{os.major(number)}:{os.minor(number)}"
     (device / "diskseq").mkdir(parents=True)  # which not even root can read
-    assert place_of(tmp_path, system=tmp_path) == place
+    assert "" != place_of(tmp_path, system=tmp_path) != place_of(tmp_path, system=tmp_path)
+
+
+def test_a_count_of_disks_proves_nothing_where_the_boot_id_is_hidden(tmp_path, monkeypatch):
+    number = tmp_path.stat().st_dev
+    (device := tmp_path / "dev" / "block" / f"{os.major(number)}:{os.minor(number)}").mkdir(
+        parents=True
+    )
+    (device / "diskseq").write_text("7\n")
+    monkeypatch.setattr(linux, "PROC", tmp_path)
+    assert place_of(tmp_path, system=tmp_path) != place_of(tmp_path, system=tmp_path)
+
+
+def test_a_worker_that_outlives_the_log_spares_its_snapshot_from_an_image(tmp_path, bucket):
+    def restart_on_other_disks(put_away: str, taken: str) -> None:
+        for node in NODES:
+            (tmp_path / node).rename(tmp_path / f"{put_away}-{node}")
+            (tmp_path / f"{taken}-{node}").rename(tmp_path / node)
+        log.start(*NODES)
+
+    async def step(snapshots, *_):
+        assert await snapshots.save(0, random_image(0, 9))
+        log.kill(*NODES)
+        for node in NODES:
+            shutil.copytree(tmp_path / node, tmp_path / f"image-{node}")
+        restart_on_other_disks("original", "image")
+        for position in 1, 2:
+            assert await snapshots.save(0, random_image(position, 9))
+
+    with LogCluster(tmp_path, sequencers=False) as log:
+        (cluster := Cluster(log, bucket)).run(step)
+        log.kill(*NODES)
+        restart_on_other_disks("image", "original")
+        assert cluster.loaded_position() == 0
+    assert count_blobs(bucket) == 2
 
 
 def test_garbage_still_goes_while_log_nodes_move_one_at_a_time(tmp_path, bucket):

@@ -2,7 +2,8 @@
 
 A *place* is one folder on one attached disk, under one boot of one kernel, so a copy never runs in
 a place of the original's. A reboot gives a node another place too: the same place proves something,
-and another proves nothing. Where someone else runs the servers, the sequencers' nodes stand in.
+and another proves nothing. So a node that cannot identify its disk has a new place at each start.
+Where someone else runs the servers, the sequencers' nodes stand in.
 """
 
 from contextlib import AbstractContextManager
@@ -20,13 +21,15 @@ def answering_place(log: Log, place: str) -> AbstractContextManager[None]:
     return answering(log, _SUBJECT, place.encode)
 
 
-async def ask_places(log: Log, timeout_s: float) -> frozenset[str]:
-    """Those of the nodes that answer in time."""
+async def ask_places(
+    log: Log, timeout_s: float, sought: frozenset[str] = frozenset()
+) -> frozenset[str]:
+    """Those of the nodes that answer in time, or until one of the `sought` has."""
     places = set[str]()
 
     def take(answer: bytes) -> bool:
         places.add(answer.decode())
-        return len(places) == COPIES
+        return len(places) == COPIES or bool(places & sought)
 
     await canvass(log, [_SUBJECT], take, timeout_s, _REPEAT_AFTER_S)
     return frozenset(places)

@@ -5,6 +5,7 @@ Supervisors use it, so it imports nothing of ours.
 
 import ctypes
 import os
+import secrets
 import signal
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -68,13 +69,16 @@ def place_of(folder: Path, system: Path = SYS) -> str:
     """What no copy of the folder has, even on an image of its disk. A reboot changes it too.
 
     A device's number goes to whatever is attached next. But the kernel counts each disk that it has
-    seen, and a clone that has no disk of its own, as in ZFS or Btrfs, has another file system id.
+    seen since its boot. Without that count, as on NFS, nothing shows that the disk is the one that
+    was there before, and so each call gives a new place.
     """
     status = folder.stat()
     device = system / "dev/block" / f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
     # A partition has no count of its own.
     count = _unless_hidden(device / "diskseq") or _unless_hidden(device / ".." / "diskseq")
-    return f"{boot_id()}/{status.st_dev}/{count}/{os.statvfs(folder).f_fsid}/{status.st_ino}"
+    if not (count and (boot := boot_id())):
+        return secrets.token_hex(16)
+    return f"{boot}/{status.st_dev}/{count}/{os.statvfs(folder).f_fsid}/{status.st_ino}"
 
 
 def _unless_hidden(path: Path) -> str:

@@ -24,6 +24,7 @@ _PREFIX = "uploads."
 _LATEST_KEPT = 4  # even once deleted: a worker that was overtaken may still be sending parts
 _ASKING_S, _ASKING_AGAIN_S = 1.0, 5.0
 _PLACES_LIFE_S = 30.0
+_NO_PLACE = "no node says where the log runs, and so whose the blobs are"
 
 
 class Uploads(msgspec.Struct, frozen=True):
@@ -41,7 +42,6 @@ class OwnBlobs:
         self._registry = registry
         self._places = frozenset[str]()  # as last heard
         self._asked_s = -math.inf
-        self._all_places = set[str]()  # a process stays with one log, through any reboots of that
         self._missed = frozenset[str]()  # that were last waited for
         self._last_own: Blob | None = None
 
@@ -67,6 +67,7 @@ class OwnBlobs:
         return await self._bucket.is_safe(blob, stores)
 
     async def sweep(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
+        await self._confirm_places()
         if under:
             await self._sweep_partition(is_garbage, *under)
         else:
@@ -111,18 +112,26 @@ class OwnBlobs:
             await self._ask(_ASKING_S)
         if uploads.places and uploads.places != self._missed and not self._was_made_here(uploads):
             await self._ask(_ASKING_AGAIN_S)
-            if not self._all_places:
-                raise StorageError("no node says where the log runs, and so whose the blobs are")
+            if not self._places:
+                raise StorageError(_NO_PLACE)
             self._missed = uploads.places
+
+    async def _confirm_places(self) -> None:
+        """This process may have outlived the log, and be talking to an image of it."""
+        if self._places:
+            heard = await ask_places(self._registry.log, _ASKING_AGAIN_S, self._places)
+            if not heard:
+                raise StorageError(_NO_PLACE)
+            if heard.isdisjoint(self._places):
+                self._places = heard
 
     async def _ask(self, timeout_s: float) -> None:
         self._places = await ask_places(self._registry.log, timeout_s) or self._places
-        self._all_places |= self._places
         self._asked_s = time.monotonic()
 
     def _was_made_here(self, uploads: Uploads) -> bool:
         """Both are empty while a graph is loaded beside servers that have no sequencer yet."""
-        return bool(uploads.places & self._all_places) or uploads.places == self._all_places
+        return bool(uploads.places & self._places) or uploads.places == self._places
 
     async def _read(self, *under: int) -> Uploads:
         return _as_uploads(await self._registry.get(uploads_key(*under)))
