@@ -27,9 +27,9 @@ FORBIDDEN = [
     *(f"$JS.API.DIRECT.GET.{stream}" for stream in STREAMS[:3]),
     *("$JS.API.STREAM.LEADER.STEPDOWN.order", "$SYS.REQ.SERVER.PING", "$SYS.REQ.USER.INFO"),
     *("order.cut", "order.horizon", "registry.description", "registry.topology"),
-    *("sequencer.6.nodes", "log.health", "log.rollback", "log.advice", "stores.holdings"),
+    *("sequencer.7.nodes", "log.health", "log.rollback", "log.advice", "stores.holdings"),
 ]
-FOR_WRITERS = ["shard0.parcel", "shard1.parcel", "shard2.parcel", "sequencer.6.writers"]
+FOR_WRITERS = ["shard0.parcel", "shard1.parcel", "shard2.parcel", "sequencer.7.writers"]
 HEADERS = [
     b"",
     b"NATS/1.0\r\nNats-Rollup: all\r\n\r\n",
