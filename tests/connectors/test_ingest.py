@@ -390,6 +390,17 @@ def test_a_file_that_was_moved_or_copied_is_not_applied_again(rig: Rig, tmp_path
         assert "Ingested 299 rows" in ingest(rig, alike)
 
 
+def test_each_of_several_files_that_begin_alike_is_recognised(rig: Rig, tmp_path: Path) -> None:
+    same, tails = rig.batch(300), [rig.batch(rows) for rows in (2, 1, 2)]
+    days = [tmp_path / f"{day}.jsonl" for day in range(len(tails))]
+    for path, tail in zip(days, tails, strict=True):
+        path.write_bytes(b"".join(as_lines(same) + as_lines(tail)))
+    with applying_once(rig, *(part for tail in tails for part in (same, tail))):
+        assert "Ingested 905 rows" in ingest(rig, *days)
+        for path, rows in zip(days, (302, 301, 302), strict=True):
+            assert f"begins with the {rows} rows" in ingest(rig, path.rename(f"{path}.moved"))
+
+
 @pytest.mark.parametrize("start", ["a line", "no newline", "a blank"])
 def test_a_small_file_is_recognised_after_it_has_grown(
     rig: Rig, tmp_path: Path, start: str

@@ -3,6 +3,9 @@
 Beside its writer, a file has an *alias*: a second name, made from a sample of its bytes, whose
 bookmark is the name of that writer. An alias only says where to look. It is the writer's own
 bookmark that shows whether a file begins with the rows that were applied.
+
+Several files may have one sample. The newest has its alias, and each has a link to the one before
+it: another alias, made from the sample and its own writer. So the oldest can be forgotten first.
 """
 
 import asyncio
@@ -32,36 +35,50 @@ async def refuse_copy(ingester: Ingester, path: Path, name: str) -> None:
     if not sample.strip():  # files without updates are all alike
         return
     is_small = len(sample) < _SAMPLE_BYTES
-    earlier = await _writers_of_beginnings(ingester.log, sample) if is_new or is_small else set()
-    if is_new:
-        for other in sorted(earlier - {writer}):
-            await _require_other_rows(ingester, path, other)
-    if writer in earlier:  # or each growth takes a name
-        return
-    alias = _alias(sample)
-    original = await read_bookmark(ingester.log, alias)
-    while original != writer.encode():
-        if is_new and original:
-            await _require_other_rows(ingester, path, original.decode(errors="replace"))
-        original = await move_bookmark(ingester.log, alias, original, writer.encode())
+    samples = [sample, *(_beginnings(sample) if is_new or is_small else ())]
+    owners = await asyncio.gather(*(_owners(ingester.log, each) for each in samples))
+    known = set[str]().union(*owners)
+    if is_new and (others := known - {writer}):
+        await _require_other_rows(ingester, path, others)
+    if writer not in known:  # or each growth takes a name
+        await _take_alias(ingester.log, sample, writer)
 
 
-async def _writers_of_beginnings(log: Log, sample: bytes) -> set[str]:
+def _beginnings(sample: bytes) -> list[bytes]:
     """A file that was smaller than a sample got its alias from the lines that it had then."""
     if sample.startswith(MAGIC):
-        return set()
-    aliases = (_alias(sample[: end.end()]) for end in _END_OF_A_ROW.finditer(sample[:-1]))
-    writers = await asyncio.gather(*(read_bookmark(log, alias) for alias in aliases))
-    return {writer.decode(errors="replace") for writer in writers if writer}
+        return []
+    return [sample[: end.end()] for end in _END_OF_A_ROW.finditer(sample[:-1])]
 
 
-def _alias(sample: bytes) -> str:
-    return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
+async def _owners(log: Log, sample: bytes) -> set[str]:
+    """The writers of all the files that have had this sample."""
+    owners, owner = set[str](), ""
+    while owner := (await read_bookmark(log, _alias(sample, owner))).decode(errors="replace"):
+        if owner in owners:
+            break
+        owners.add(owner)
+    return owners
 
 
-async def _require_other_rows(ingester: Ingester, path: Path, original: str) -> None:
+async def _take_alias(log: Log, sample: bytes, writer: str) -> None:
+    """The link comes first, so that a crash hides no file."""
+    alias, link, own = _alias(sample), _alias(sample, writer), writer.encode()
+    last = await read_bookmark(log, alias)
+    while last != own:
+        if last:
+            await move_bookmark(log, link, await read_bookmark(log, link), last)
+        last = await move_bookmark(log, alias, last, own)
+
+
+def _alias(sample: bytes, after: str = "") -> str:
+    """Or the link from a writer to the one before it."""
+    return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(after.encode() + sample)
+
+
+async def _require_other_rows(ingester: Ingester, path: Path, originals: set[str]) -> None:
     with open_input(path) as source:
-        if rows := await ingester.rows_in_common(source, original):
+        if rows := await ingester.rows_in_common(source, originals):
             raise InvalidInput(
                 f"{path} begins with the {rows:,} rows that were ingested from another path. "
                 "To go on after them, put it back there. To apply them again, give a --writer"

@@ -147,14 +147,17 @@ class Ingester:
     async def has_begun(self, writer: str) -> bool:
         return bool(_decoded(await read_bookmark(self.log, writer)).rows)
 
-    async def rows_in_common(self, source: Input, writer: str) -> int:
-        """How many rows that writer has sent, if they are the first of this input. Or else 0."""
-        bookmark = _decoded(await read_bookmark(self.log, writer))
-        try:
-            batch = await self._read_up_to(_Reading(source, self._schema), bookmark, lambda _: None)
-        except InvalidInput:  # those rows were all valid
-            return 0
-        return 0 if batch is None else bookmark.first_row + bookmark.rows
+    async def rows_in_common(self, source: Input, writers: set[str]) -> int:
+        """How many rows one of those has sent, if they are the first of this input. Or else 0."""
+        bookmarks = [_decoded(await read_bookmark(self.log, writer)) for writer in writers]
+        ends = sorted((each.first_row + each.rows, each.checksum) for each in bookmarks)
+        reading, taken = _Reading(source, self._schema), 0
+        with contextlib.suppress(InvalidInput):  # those rows were all valid
+            for end, expected in ends:
+                taken += await self._skip(reading, end - taken, lambda _: None)
+                if taken == end > 0 and reading.checksum() == expected:
+                    return end
+        return 0
 
     async def _within_room(self, reading: _Reading, last: Bookmark, rows: int) -> _Part:
         """The batch after `last`. One that the workers have no room for would first be held."""
@@ -217,13 +220,19 @@ class Ingester:
         self, reading: _Reading, bookmark: Bookmark, on_rows: Callable[[int], None]
     ) -> Batch | None:
         """The bookmark's batch, peeked, or None if the input is not the same up to its end."""
-        to_skip = bookmark.first_row
-        while to_skip and (rows := await reading.gather(1, min(to_skip, self._batch_rows))):
-            await reading.take(rows)
-            to_skip -= rows
-            on_rows(rows)
+        if await self._skip(reading, bookmark.first_row, on_rows) < bookmark.first_row:
+            return None
         batch = await reading.peek(await reading.gather(bookmark.rows, bookmark.rows))
-        return None if to_skip or reading.checksum(batch) != bookmark.checksum else batch
+        return batch if reading.checksum(batch) == bookmark.checksum else None
+
+    async def _skip(self, reading: _Reading, most: int, on_rows: Callable[[int], None]) -> int:
+        """How many rows it went past. Fewer than `most` only at the end of the input."""
+        left = most
+        while left and (rows := await reading.gather(1, min(left, self._batch_rows))):
+            await reading.take(rows)
+            left -= rows
+            on_rows(rows)
+        return most - left
 
 
 async def _cut(reading: _Reading, writer: BookmarkedWriter | None, part: _Part, rows: int) -> _Part:
