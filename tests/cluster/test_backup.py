@@ -1,7 +1,9 @@
 """Backups of a graph with split vertices, from snapshots that lag the log by different amounts."""
 
 import asyncio
+import time
 
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -81,6 +83,13 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
             backed_up.apply(batch)
     assert (backed_up.features, backed_up.edges) == expected(written)[:2]
     assert {ids[0], ids[1]} <= {end for edge in written.edges for end in edge[:2]}
+
+
+def test_a_restored_cluster_is_later_than_its_original_whatever_the_clock_says(tmp_path):
+    ahead_s = time.time() + 1e6
+    manifest = backup.BackupManifest(position=1, model="", feature_limit=1, founded_s=ahead_s)
+    (tmp_path / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    assert backup.founding_time_s(None) < ahead_s < backup.founding_time_s(tmp_path)
 
 
 @pytest.mark.parametrize("step", ["_keep", "convert"], ids=["while copying", "while converting"])

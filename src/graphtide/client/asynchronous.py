@@ -118,6 +118,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         self.schema = description.schema
         self.partitioner = description.partitioner
         self.cluster_identity = description.identity
+        self._origin = description.origin
         self._access = access
         self._role = role_claimed(access.token)
         self._session = session
@@ -229,7 +230,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         else:
             abandon(session)
             log = Log(self._access.urls, self._access.token)
-            bind(log, self.cluster_identity)
+            bind(log, self._origin)
             directory = Directory(Registry(log), self.partitioner)
             self._session = _Session(log, session.follower.forked(directory))
         return self._session

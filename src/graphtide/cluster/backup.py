@@ -64,6 +64,7 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     model: str
     feature_limit: float
     followed: tuple[str, ...] = ()  # as `Founding.followed`
+    founded_s: float = 0.0  # as `Description.founded_s`
 
 
 class _Resized(Exception):
@@ -111,10 +112,21 @@ def trained_model_in(folder: Path) -> bytes | None:
 
 def followed_in(folder: Path) -> tuple[str, ...]:
     """The sources whose records a folder holds, if it is a backup. Raises `InvalidInput`."""
+    manifest = _manifest_in(folder)
+    return manifest.followed if manifest else ()
+
+
+def founding_time_s(graph: Path | None) -> float:
+    """For a new cluster. It follows the one that it restores, even if this clock is behind."""
+    manifest = _manifest_in(graph) if graph else None
+    return max(time.time(), manifest.founded_s + 1 if manifest else 1)
+
+
+def _manifest_in(folder: Path) -> BackupManifest | None:
     try:
-        return msgspec.json.decode((folder / MANIFEST).read_bytes(), type=BackupManifest).followed
+        return msgspec.json.decode((folder / MANIFEST).read_bytes(), type=BackupManifest)
     except FileNotFoundError:
-        return ()
+        return None
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInput(f"cannot read {folder / MANIFEST}: {error}") from error
 
@@ -144,9 +156,12 @@ async def _attempt_patiently(
                 continue
         async with asyncio.timeout(patience_s):
             followed = await _followed(log, description)
-        limit = description.schema.feature_limit
         return BackupManifest(
-            position=position, model=replica.model, feature_limit=limit, followed=followed
+            position=position,
+            model=replica.model,
+            feature_limit=description.schema.feature_limit,
+            followed=followed,
+            founded_s=description.founded_s,
         )
     raise ClusterError(
         "the log is trimmed, or the cluster is resized, faster than one process can read them"

@@ -150,6 +150,7 @@ def initialise(
     `scratch` is the folder in which loaders on this machine keep their nameless files.
     If a graph has been loaded already, this only checks that the options agree with the cluster.
     """
+    from graphtide.cluster.backup import founding_time_s
     from graphtide.cluster.loading.load import Load
     from graphtide.model.files import load_model, read_program
 
@@ -160,6 +161,7 @@ def initialise(
         partitioner=options.partitioner or Partitioner.random(),
         identity=new_identity(),
         founding=_founding(options, parsed.schema),
+        founded_s=founding_time_s(options.graph),
     )
     design = Design(
         shape.replicas,

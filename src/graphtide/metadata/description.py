@@ -12,7 +12,7 @@ from typing import NoReturn
 
 import msgspec
 
-from graphtide.log.nats.binding import Binding
+from graphtide.log.nats.binding import Binding, Origin
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log
 from graphtide.log.nats.streams import REGISTRY
 from graphtide.log.registry import Entry, Registry, change_record
@@ -51,7 +51,7 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     """What only an upgrade changes about a cluster, once its graph has been loaded.
 
     Its replicas are in `graphtide.metadata.topology`. Before format 5 there were none of the last
-    three fields, and a cluster from then keeps their defaults.
+    four fields, and a cluster from then keeps their defaults.
     """
 
     schema: Schema
@@ -61,26 +61,31 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     identity: str = ""  # tells the cluster from any other, even one with its address and token
     load: int | None = None  # the number of the layout into which its writer loads the graph
     founding: Founding | None = None
+    founded_s: float = 0.0  # since format 7; later than that of any cluster that it replaces
 
-
-class _Identified(msgspec.Struct):
-    identity: str = ""
+    @property
+    def origin(self) -> Origin:
+        return Origin(self.identity, self.founded_s)
 
 
 def new_identity() -> str:
     return secrets.token_hex(8)
 
 
-def identity_in(record: bytes) -> str:
+def origin_in(record: bytes) -> Origin:
     """That of a description, whatever its format."""
-    return msgspec.json.decode(record, type=_Identified).identity
+    return msgspec.json.decode(record, type=Origin)
 
 
-def bind(log: Log, identity: str) -> None:
+def bind(log: Log, origin: Origin) -> None:
     """From now on, let the connection use only the servers of this cluster."""
+    log.bind(_binding(origin))
+
+
+def _binding(origin: Origin) -> Binding:
     subject = f"{REGISTRY.name}.{DESCRIPTION_KEY}"
     question = msgspec.json.encode({"multi_last": [subject]})
-    log.bind(Binding(identity, REGISTRY.direct, question, f"stored.{subject}", identity_in))
+    return Binding(origin, REGISTRY.direct, question, f"stored.{subject}", origin_in)
 
 
 async def describe(registry: Registry, description: Description) -> Description:
@@ -99,7 +104,7 @@ async def describe(registry: Registry, description: Description) -> Description:
         )
 
     recorded = change(await change_record(registry, DESCRIPTION_KEY, _as_description, change))
-    bind(registry.log, recorded.identity)
+    bind(registry.log, recorded.origin)
     return recorded
 
 
@@ -146,7 +151,7 @@ async def is_own_log(registry: Registry) -> bool:
     if not registry.log.is_bound:
         return True
     entry = await registry.peek(DESCRIPTION_KEY)
-    return entry is not None and identity_in(entry.value) == registry.log.identity
+    return entry is not None and origin_in(entry.value).identity == registry.log.identity
 
 
 async def upgrade_format(registry: Registry) -> None:
@@ -173,11 +178,19 @@ async def _amend(registry: Registry, **fields: object) -> Description | None:
     return await change_record(registry, DESCRIPTION_KEY, _as_description, amended)
 
 
+async def _latest_record(registry: Registry) -> bytes:
+    """Of all the clusters that the connection's addresses lead to, unless it is bound to one."""
+    log, record = registry.log, await registry.constant(DESCRIPTION_KEY)
+    if not log.is_bound and await log.prefer_successor(_binding(origin_in(record))):
+        return await registry.constant(DESCRIPTION_KEY)
+    return record
+
+
 async def _read_draft(registry: Registry) -> Description:
-    description = _description(await registry.constant(DESCRIPTION_KEY))
+    description = _description(await _latest_record(registry))
     for _ in range(_READS_OF_AN_OLDER_FORMAT):  # one copy may lag behind an upgrade
         if description.format == LOG_FORMAT:
-            bind(registry.log, description.identity)
+            bind(registry.log, description.origin)
             return description
         await asyncio.sleep(RETRY_PAUSE_S)
         description = _description(await registry.constant(DESCRIPTION_KEY))

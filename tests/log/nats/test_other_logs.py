@@ -10,7 +10,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from graphtide.log.nats.connection import address_of, connect, connected, happens_within
+from graphtide.log.nats import connection
+from graphtide.log.nats.binding import Origin
+from graphtide.log.nats.connection import Log, address_of, connect, connected, happens_within
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import META_GROUP
 from graphtide.log.nats.route_login import RouteLogin, agreed_login
@@ -19,6 +21,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.rpc import canvass
 from graphtide.metadata.description import (
     Description,
+    bind,
     change_identity,
     describe,
     is_own_log,
@@ -28,7 +31,9 @@ from graphtide.metadata.description import (
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.protocol.access import Access
+from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.tokens import Role, narrow
 from graphtide.snapshots.copies import HOLDINGS_SUBJECT
 from graphtide_lab.faults import disks
 from tests.log import rig
@@ -230,9 +235,11 @@ def test_a_server_that_hung_while_both_others_were_restarted_gets_its_routes_bac
     run(tmp_path, scenario)
 
 
-async def found(cluster, identity):
+async def found(cluster, identity, founded_s=0.0):
     async with cluster.connected() as log:
-        description = Description(schema=Schema(4), storage=Stores(), identity=identity)
+        description = Description(
+            schema=Schema(4), storage=Stores(), identity=identity, founded_s=founded_s
+        )
         await describe(Registry(log), description)
 
 
@@ -255,21 +262,79 @@ def test_a_connection_to_the_servers_of_two_clusters_keeps_those_of_one(tmp_path
         asyncio.run(asyncio.wait_for(main(), 60))
 
 
-@pytest.mark.xfail(reason="journal/bug-unreached_old_log_node_captures_clients.md", strict=False)
-def test_an_old_node_that_reaches_no_new_one_leads_no_newcomer_to_its_log(tmp_path):
-    async def main():
-        await asyncio.gather(found(old, "old"), found(new, "new"))
-        old.kill(*NODES[:2])
-        for _ in range(20):
-            async with connected(Access([*new.urls[:2], old.urls[2]], old.token)) as log:
-                await join_cluster(Registry(log))
-                assert log.identity == "new"
+@pytest.fixture
+def old_and_new(tmp_path, monkeypatch):
+    """A log and its successor, whose nodes cannot reach each other."""
 
+    async def found_both():
+        await asyncio.gather(found(old, "old"), found(new, "new", founded_s=1.0))
+        await asyncio.gather(until_all_verified(old), until_all_verified(new))
+
+    monkeypatch.setattr(connection, "_SLOWEST_ADDRESS_S", 30.0)  # none hangs, but any may be slow
     with (
         LogCluster(tmp_path / "old", sequencers=False) as old,
         LogCluster(tmp_path / "new", sequencers=False) as new,
     ):
-        asyncio.run(asyncio.wait_for(main(), 60))
+        asyncio.run(asyncio.wait_for(found_both(), 60))
+        yield old, new
+
+
+@pytest.mark.parametrize("kept", [2, 1])
+def test_old_nodes_that_reach_no_new_one_lead_no_newcomer_to_their_log(old_and_new, kept):
+    async def main():
+        for token in [old.token, narrow(old.token, Role.WRITE)] * 10:
+            async with connected(Access([*new.urls[:kept], *old.urls[kept:]], token)) as log:
+                await join_cluster(Registry(log))
+                assert log.identity == "new"
+                assert await is_own_log(Registry(log))
+
+    old, new = old_and_new
+    old.kill(NODES[0])
+    asyncio.run(asyncio.wait_for(main(), 60))
+
+
+def test_whoever_was_with_two_old_nodes_stops_on_reaching_a_new_one(old_and_new):
+    async def main():
+        async with connected(Access(urls, old.token)) as log:
+            await join_cluster(Registry(log))
+            await Registry(log).put("before", b"")
+            new.start(NODES[0])
+            await log.is_replaced.wait()
+            with pytest.raises(AnotherCluster):
+                await Registry(log).put("after", b"")
+
+    old, new = old_and_new
+    urls = [new.urls[0], *old.urls[1:]]
+    new.kill(NODES[0])
+    asyncio.run(asyncio.wait_for(main(), 60))
+
+
+def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(old_and_new):
+    async def main():
+        for _ in range(10):
+            log = Log([new.urls[0], *old.urls[1:]], old.token)
+            bind(log, Origin("old"))
+            with pytest.raises(AnotherCluster):
+                await Registry(log).put("forked", b"")
+            await log.close()
+        async with old.connected() as log:
+            assert await Registry(log).get("forked") is None
+
+    old, new = old_and_new
+    asyncio.run(asyncio.wait_for(main(), 60))
+
+
+@pytest.mark.xfail(reason="journal/bug-unreached_old_log_node_captures_clients.md", strict=True)
+def test_two_old_nodes_acknowledge_nothing_to_one_who_reaches_no_new_one_either(old_and_new):
+    async def main():
+        async with connected(Access([new.urls[0], *old.urls[1:]], old.token)) as log:
+            await join_cluster(Registry(log))
+            with pytest.raises(AnotherCluster):
+                await Registry(log).put("lost", b"")
+
+    old, new = old_and_new
+    new.kill(NODES[0])
+    asyncio.run(asyncio.wait_for(main(), 60))
 
 
 def test_the_sequencer_and_the_store_of_a_log_node_end_with_their_cluster(tmp_path):

@@ -135,7 +135,7 @@ class _Loader:
     async def run(self, timeout_s: float) -> None:
         if (orders := await self._report(timeout_s)) is None:
             raise ClusterError("the cluster has loaded a graph already")
-        bind(self._log, orders.description.identity)
+        bind(self._log, orders.description.origin)
         self._bulletin.layout = orders.layout.number
         work = asyncio.create_task(self._work(orders))
         try:

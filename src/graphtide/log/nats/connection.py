@@ -9,6 +9,7 @@ A log node's URL is that of its proxy, which is all that readers and writers eve
 goes on to the server behind it. Someone else's servers only tell guests where the proxies are.
 
 Once it is bound to a cluster, it uses no new link until that has proved to lead to the same one.
+A link that leads to a later cluster ends it, even while others still lead to its own.
 
 Delivery is at most once: callers retry, and subscribers must be able to miss messages.
 """
@@ -50,6 +51,7 @@ _RECONNECT_PAUSE_S = 0.25
 _PING_INTERVAL_S = 2.0
 _PONG_TIMEOUT_S = 5.0
 _LEAST_STAY_S = 0.2
+_SLOWEST_ADDRESS_S = 0.25  # after the first: one that hangs must not hold up every newcomer
 _MOST_DISTANCE_S = 1.0
 _WARNING_INTERVAL_S = 10.0
 _NO_RESPONDERS = 503
@@ -153,6 +155,8 @@ class Log:
         self._requests: dict[str, _Request] = {}
         self._request_ids = itertools.count()
         self._first_contact: asyncio.Future[bool] = self._loop.create_future()
+        self._untried = set(servers)
+        self._all_tried = asyncio.Event()  # or waited for long enough
         random.shuffle(servers)  # the first to answer is used, and clients should spread out
         self._reconnectors = [asyncio.create_task(self._keep_linked(each)) for each in servers]
 
@@ -171,7 +175,7 @@ class Log:
     @property
     def identity(self) -> str:
         """Of the cluster that it is bound to, if any."""
-        return self._binding.identity if self._binding else ""
+        return self._binding.origin.identity if self._binding else ""
 
     @property
     def is_bound(self) -> bool:
@@ -184,8 +188,24 @@ class Log:
             for link in self._inboxes:
                 binding.guard(link)
                 self._reconnectors.append(asyncio.create_task(binding.end_unless_admitted(link)))
-        elif binding.identity != self.identity:
+        elif not self._binding.admits(binding.origin):
             raise AnotherCluster
+
+    async def prefer_successor(self, binding: Binding) -> bool:
+        """Call it before `bind`. If an address leads to a later cluster, bind to that, and say so.
+
+        The nodes of the earlier one may be unable to hear of it, and would acknowledge writes.
+        """
+        await self._all_tried.wait()
+        patience_s = _SLOWEST_ADDRESS_S + self._distance_s
+        found = await binding.origins_behind(self._inboxes, patience_s)
+        latest = max([binding.origin, *found.values()], key=lambda each: each.founded_s)
+        for link, origin in found.items():
+            if latest.succeeds(origin):
+                link.abort()
+        if has_successor := latest.succeeds(binding.origin):
+            self.bind(binding._replace(origin=latest))
+        return has_successor
 
     @property
     def sockets(self) -> list[socket.socket]:
@@ -251,6 +271,8 @@ class Log:
         A failure takes at least `RETRY_PAUSE_S`, so callers may retry in a plain loop. The
         timeout is stretched while answers on this subject have been coming late.
         """
+        if self._binding and self._current:
+            await self._all_tried.wait()  # another address may lead to a successor
         if self.is_replaced.is_set():
             raise AnotherCluster
         failure = "no server is reachable"
@@ -373,7 +395,7 @@ class Log:
             try:
                 link = await self._open_past_proxy(endpoint)
                 is_usable = link.proxy_port or self.role is Role.ADMIN
-                await (self._use(link) if is_usable else self._hear_referrals(link))
+                await (self._use if is_usable else self._hear_referrals)(link, endpoint)
             except Unauthorized:
                 self._note_first_contact(accepted=False)
             except ssl.SSLCertVerificationError as error:
@@ -381,7 +403,13 @@ class Log:
                 self._note_first_contact(accepted=False)
             except OSError as error:
                 logger.debug("no link to %s:%d: %r", host, port, error)
+            self._note_tried(endpoint)
             await asyncio.sleep(_RECONNECT_PAUSE_S)
+
+    def _note_tried(self, endpoint: Endpoint) -> None:
+        self._untried.discard(endpoint)
+        if not self._untried:
+            self._all_tried.set()
 
     async def _open_past_proxy(self, endpoint: Endpoint) -> Link:
         """An admin stays with a proxy only if a firewall or a tunnel keeps it from the server."""
@@ -414,13 +442,13 @@ class Log:
         if self._binding is None:
             return True
         self._binding.guard(link)
-        if await self._binding.admits(link):
+        if self._binding.admits(origin := await self._binding.origin_behind(link)):
             return True
-        if self._current is None:
+        if self._current is None or origin.succeeds(self._binding.origin):
             self.is_replaced.set()
         return False
 
-    async def _use(self, link: Link) -> None:
+    async def _use(self, link: Link, endpoint: Endpoint) -> None:
         """Offer a new link to requests until it ends, or stops answering pings."""
         try:
             self._note_first_contact(accepted=True)
@@ -429,6 +457,8 @@ class Log:
                 link.subscribe(f"{self._inboxes[link]}.*", self._on_answer)
                 link.subscribe(ADVICE_SUBJECT, functools.partial(self._take_advice, link))
                 self._move(None, link)
+                self._note_tried(endpoint)
+                self._loop.call_later(_SLOWEST_ADDRESS_S, self._all_tried.set)
                 await _until_dead(link)
         finally:
             link.abort()
@@ -438,7 +468,8 @@ class Log:
                 if request.link is link:
                     request.finish(link.error or "the link was lost")
 
-    async def _hear_referrals(self, link: Link) -> None:
+    async def _hear_referrals(self, link: Link, endpoint: Endpoint) -> None:
+        self._note_tried(endpoint)
         try:
             link.subscribe(PROXIES_SUBJECT, self._follow_referral)
             await _until_dead(link)

@@ -16,7 +16,7 @@ from typing import NoReturn
 from graphtide.log.nats.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
-from graphtide.metadata.description import DESCRIPTION_KEY, identity_in
+from graphtide.metadata.description import DESCRIPTION_KEY, origin_in
 from graphtide.metadata.stores import (
     COPIES,
     RETIRED_KEY,
@@ -122,7 +122,8 @@ class Upkeep:
         keys = {blob: manifest_key(blob.layout, blob.partition) for blob in self._folder.blobs()}
         wanted = [DESCRIPTION_KEY, TOPOLOGY_KEY, RETIRED_KEY, *set(keys.values())]
         found = await self._registry.peek_all(wanted)
-        identity = identity_in(found[DESCRIPTION_KEY].value) if DESCRIPTION_KEY in found else ""
+        described = found.get(DESCRIPTION_KEY)
+        identity = origin_in(described.value).identity if described else ""
         topology = as_topology(found.get(TOPOLOGY_KEY))
         layouts = {layout.number: layout for layout in topology.without("retiring").layouts}
         held, lent = list[Snapshot](), self._folder.lent()
