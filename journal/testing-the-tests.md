@@ -95,6 +95,28 @@ Two more had not struck yet. One run reserved 46% of all ports, and the folders 
 16% for each of the last three runs; now a passed test's folder is deleted. And outside CI,
 Hypothesis drew new examples each time, with a deadline of 200 ms for each.
 
+## Tests that had become less strict
+
+The review of `4293658` listed them. This is what became of each.
+
+| what had been let go | now |
+|---|---|
+| Relays never called themselves busy in the clients' tests. | They are real relays again, since [the bug](bug-relay_that_keeps_up_refuses_reads.md) that this hid is fixed. |
+| The sweep had a registry that never lags, and no long copy. | It has the real registry, and a copy that is held. |
+| No slow recovery, and no dead peer beside a starved one. | Each hid a bug, and has that bug's test. |
+| The median queue could be as long as the product's own constant. | It is pinned at 0.26 s, and measures 0.24 to 0.25. It was 0.2 until writers were [kept from starving](starved-writers.md), which cost that much. |
+| Taking over from a dead Kafka member, and a named one resuming. | Each has a test of its own. |
+| Backpressure with two threads and a late stall. | Still asserted only for an early stall: by a late one, all that is left may fit in the buffers. |
+| The flag of a lost maximum, under attention. | It may be raised needlessly, but must be raised for every loss. |
+| A plan's limits, and that memory is given back. | Restored. |
+| That the example's fresh embeddings beat those of a day ago. | Restored. That takes all 600 steps of training, and three minutes. |
+| A relay's first read could be sent twice. | It cannot be late, and so must be sent once. |
+| A watcher's first looks were not counted. | They are, for a watcher whose first copy did not lag. |
+| Two copies of a snapshot were enough. | Three are needed. |
+| Models were refused only at 15 sums, and at a feature limit of 1e39. | Those are the limits since rows may be float64. What is just inside each must now be exact. |
+| A client could first hear of the fresh replica. | Unchanged, since the old test raced with that news. The client must get it unprompted. |
+| A row's tolerance counts the row itself. | Unchanged: the contract counts every magnitude that the reference touches. |
+
 ## When the log has its copies
 
 In a chaos run, an overlapping fault comes as soon as the log has its copies, and the run fails if that

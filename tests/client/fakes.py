@@ -147,15 +147,6 @@ class FakeWorker(Proxied):
         self.server.notify_published()
 
 
-class SharedLoopRelay(RelayServer):
-    """It shares its loop with a whole test, so that loop's lateness is no sign of its own load.
-
-    Otherwise reads would be refused, in any test, whenever the machine is short of cores.
-    """
-
-    is_busy = False
-
-
 class FakeCluster(dict):
     """Workers by (replica, partition), any relays, and readers of them."""
 
@@ -177,7 +168,7 @@ class FakeCluster(dict):
         ).start()
 
     async def start_relay(self):
-        relay = Proxied(SharedLoopRelay(TOKEN))
+        relay = Proxied(RelayServer(TOKEN))
         relay.server.set_workers([self.replica_set], self.addresses)
         return await relay.start()
 

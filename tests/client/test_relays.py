@@ -239,9 +239,9 @@ async def test_a_relay_holds_only_so_many_ids_and_then_takes_more(monkeypatch):
 async def test_a_client_leaves_only_so_many_reads_open_at_a_relay(monkeypatch):
     monkeypatch.setattr("graphtide.client.read.relay_link.MAX_OPEN", 2)
     async with fake_cluster(1, relays=1) as cluster:
-        await cluster.read(np.array([1]))
-        [link] = cluster.readers[0]._route._links.values()
-        await until(lambda: not link.backlog.ids)  # if that read was late, it was sent twice
+        with monkeypatch.context() as patient:  # a read that is late is rightly sent again
+            patient.setattr("graphtide.client.read.relayed.RelayedRoute._patience_s", 60)
+            await cluster.read(np.array([1]))
         before = cluster.counters.messages
         cluster.relays[0].flowing.clear()
         waiting = asyncio.gather(*(cluster.read(np.arange(MAX_IDS)) for _ in range(6)))

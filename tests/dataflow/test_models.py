@@ -129,6 +129,15 @@ def test_sums_may_pass_the_range_of_float32_but_not_that_of_float64():
         load_model(save_chain(Chain(1, "both", [SUM] * 15)))
 
 
+@pytest.mark.parametrize("feature", [1e-30, 1e4])
+def test_the_deepest_sums_that_are_accepted_are_exact(feature):
+    """Each of the fourteen goes along 2^16 copies of an edge, there or back."""
+    stream = [features([0], [[feature]]), edges(0, 1, 1 << 16)]
+    served = serve(save_chain(Chain(1, "both", [SUM] * 14)), stream, np.arange(2))
+    expected = min(feature * 2.0 ** (14 * 16), float(np.finfo(np.float32).max))
+    assert served.ravel() == pytest.approx([expected, 0], rel=2e-7)
+
+
 def test_counting_degrees_for_gcn_takes_no_mirrors():
     smooth = Smooth(np.eye(16), np.zeros(16), self_loops=True)
     model = load_model(save_chain(Chain(16, "both", [smooth, smooth])))

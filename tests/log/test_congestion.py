@@ -77,7 +77,7 @@ def test_a_thousand_writers_keep_a_log_busy_and_its_queue_short(size_bytes):
         heapq.heapreplace(sends, (now_s + latency_s + rest_s, writer))
         latencies_s += [latency_s] * (now_s >= 10)
     assert len(latencies_s) * size_bytes / 20 > 0.9 * 30e6
-    assert statistics.median(latencies_s) < 0.3
+    assert statistics.median(latencies_s) < 0.26
     assert max(latencies_s) < 0.6
 
 

@@ -187,13 +187,11 @@ def test_a_watcher_among_many_looks_seldom_and_still_hears_of_a_change(cluster):
         await registry.put("crowded.key", b"old")
         registry.watchers, looks, changes = 100_000, [], registry._changes
         registry._changes = lambda *arguments: looks.append(arguments) or changes(*arguments)
-        watcher = registry.watch("crowded.")
-        while not await anext(watcher):  # the first copy that it asks may lag
-            pass
-        looks.clear()
+        while not await anext(watcher := registry.watch("crowded.")):  # it asked a lagging copy
+            looks.clear()
         news = asyncio.ensure_future(anext(watcher))
         await asyncio.sleep(0.2)
-        assert 0 not in [revision for _, revision in looks]
+        assert [revision for _, revision in looks].count(0) == 1
         revision = await registry.put("crowded.key", b"new")
         assert await news == {"crowded.key": (b"new", revision)}
 

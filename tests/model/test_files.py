@@ -53,9 +53,10 @@ def test_a_feature_limit_that_could_overflow_is_refused():
         load_model(stand_in(), feature_limit=1e39)
 
 
-def test_a_large_feature_limit_that_is_accepted_overflows_nothing():
+@pytest.mark.parametrize("limit", [2.0**40, 2.0**127])  # the second is over 1e38
+def test_a_large_feature_limit_that_is_accepted_overflows_nothing(limit):
     random, ids = np.random.default_rng(0), np.arange(30)
-    limit, (src, dst) = 2.0**40, random.integers(30, size=(2, 20_000))
+    src, dst = random.integers(30, size=(2, 20_000))
     features = random.choice([-limit, limit], (20_000, 16))
     updates = Updates(random.choice([0, 2], 20_000), src, dst, None, features)
     model, oracle = load_model(stand_in(), feature_limit=limit), Oracle(stand_in())
@@ -63,7 +64,9 @@ def test_a_large_feature_limit_that_is_accepted_overflows_nothing():
     replica.log.batches.append(check(updates, model.schema))
     replica.run_until_quiet()
     oracle.apply(updates)
-    assert not oracle.reference(ids).wrong(replica.workers[0].read(ids)[1]).any()
+    reference, largest = oracle.reference(ids), np.finfo(np.float32).max
+    reference.embeddings.clip(-largest, largest, out=reference.embeddings)  # as models.md says
+    assert not reference.wrong(replica.workers[0].read(ids)[1]).any()
 
 
 @pytest.mark.parametrize("aggr", [["max", "mean"], ["mean"], ["max"]])
