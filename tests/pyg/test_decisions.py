@@ -6,7 +6,7 @@ import logging
 import math
 import operator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import cycle
+from itertools import accumulate, cycle
 from queue import SimpleQueue
 
 import numpy as np
@@ -84,6 +84,25 @@ def in_slices(work):
 def takes_turns(m, x, e):
     h, heads = m.conv(x, e), cycle([m.head, torch.relu, torch.tanh])
     return torch.cat([next(heads)(h[start : start + HUB]) for start in range(0, len(h), HUB)])
+
+
+def in_reverse(h, rows=HUB):
+    return torch.cat(h.split(rows)[::-1])
+
+
+def scores(h, e):
+    pairs = utils.negative_sampling(e, len(h), e.size(1))
+    return (h[pairs[0]] * h[pairs[1]]).sum(dim=1)
+
+
+def needs_full_pieces(rows, order):
+    def forward(m, x, e):
+        pieces = m.conv(x, e).split(rows)
+        starts = accumulate(each.numel() // WIDTH for each in pieces[:-1] if each.numel())
+        assert not any(start % rows for start in [*starts][:-1])
+        return torch.cat(pieces[::order])
+
+    return forward
 
 
 def damps_in_a_thread(m, x, e):
@@ -179,6 +198,17 @@ FROZEN = [
     (lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)[::-1]), PIECES),
     (lambda m, x, e: m.conv(x, e) / len([each for each in x.split(HUB) if len(each)]), PIECES),
     (takes_turns, PIECES),
+    (needs_full_pieces(HUB, -1), PIECES),
+    (needs_full_pieces(10**8, -1), PIECES),
+    (lambda m, x, e: in_reverse(m.conv(x, e), torch.tensor(HUB)), PIECES),
+    (lambda m, x, e: m.conv(in_reverse(x) if len(x) > HUB else x, e), PIECES),
+    (lambda m, x, e: m.conv(in_reverse(x) if x.is_cuda else x, e), PIECES),
+    (lambda m, x, e: m.conv(x, e) / len(torch.unsafe_split(x, HUB)), "as a number"),
+    (lambda m, x, e: m.conv(x, e) * (2 if x.is_cuda and len(x) > HUB else 1), "would differ"),
+    (lambda m, x, e: m.conv(x.half().float() if len(x) > HUB and x.is_cuda else x, e), "rounds"),
+    (lambda m, x, e: m.conv(x / (1 + len(x) // HUB) if x.is_cuda else x, e), SIZE),
+    (lambda m, x, e: m.conv(x.sin() if x.is_cuda else x, e), "applies sin"),
+    (lambda m, x, e: damps_in_a_thread(m, x, e) if len(x) > HUB else m.conv(x, e), "thread"),
     (in_slices(lambda h, at, n: h[at : at + HUB] * (1 + (len(h[at : at + HUB]) < n))), PIECES),
     (lambda m, x, e: m.conv(x, e) / max(HUB, len(e.unbind(1))), "as a number"),
     (lambda m, x, e: m.conv(x, e) / max(3, len(str(len(x)))), "in text"),
@@ -410,6 +440,10 @@ def works_in_slices(m, x, e):
 
 HARMLESS = [
     works_in_slices,
+    needs_full_pieces(HUB, 1),
+    lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)),
+    lambda m, x, e: works_in_slices(m, x, e) if len(x) > HUB else m.head(m.conv(x, e)),
+    lambda m, x, e: m.conv(torch.lerp(x, x, 0.5) if x.is_cuda else x, e),
     in_slices(lambda h, start, n: h[start : min(start + HUB, n), :].relu()),
     lambda m, x, e: m.conv(x, e)[np.arange(len(x))],
     lambda m, x, e: m.conv(x, e)[list(range(len(x))), :2],
@@ -498,15 +532,20 @@ def test_any_other_harmless_use_of_a_size_is_served(forward):
     served(model_with(forward), graph())
 
 
-@pytest.mark.xfail(reason="journal/bug-export_sees_only_one_piece.md", strict=True)
-def test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too():
-    def forward(m, x, e):
-        h = torch.cat(m.conv(x, e).split(HUB)[::-1])
-        pairs = utils.negative_sampling(e, len(x), e.size(1))
-        return (h[pairs[0]] * h[pairs[1]]).sum(dim=1)
+@pytest.mark.parametrize("encode", [in_reverse, lambda h: max(h.split(HUB), key=len)])
+def test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too(encode):
+    with pytest.raises(graphtide.InvalidInput, match=PIECES):
+        served(model_with(lambda m, x, e: scores(encode(m.conv(x, e)), e)), graph())
 
-    with pytest.raises(graphtide.InvalidInput):
-        served(model_with(forward), graph())
+
+def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():
+    def forward(m, x, e):
+        h = torch.cat([each.relu() for each in m.conv(x, e).split(HUB)])
+        return torch.cat([(h[src] * h[dst]).sum(dim=1) for src, dst in e.split(HUB, dim=1)])
+
+    model, data = model_with(forward), graph()
+    own = in_float64(model.conv, data.x, data.edge_index).clip(min=0)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
 
 
 def test_a_decoder_may_sample_pairs_and_scale_by_their_width():

@@ -1,5 +1,6 @@
 """Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
 
+from collections.abc import Iterator
 from itertools import chain, islice
 from typing import Any
 
@@ -9,12 +10,13 @@ from graphtide.model.files import save_program
 from graphtide.model.program import Aggregate, Apply, Program
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg import trials
+from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.counts import Branch, is_guard
-from graphtide.pyg.tracing.sizes import SPLITTING
+from graphtide.pyg.tracing.results import picked_from
+from graphtide.pyg.tracing.sizes import OF_SIZE, SEVERAL_PIECES, SPLITTING
 from graphtide.pyg.tracing.symbols import Refused, leaves
-from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick
+from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick, Tracer
 from graphtide.pyg.trials import Trial
 
 _MOST_WAYS = 64  # through the branches on sizes
@@ -41,31 +43,36 @@ _CANCELS = (
 
 def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
-    _check_other_threads(subject, trial)
-    _check_branches(subject, program, trial, run)
-    _check_several_pieces(subject, program, trial, run)
-    _check_on_a_gpu(subject, program, trial, run)
+    has_asked_for_device = False
+    for way in chain([run], _other_ways(subject, program, trial, run)):
+        _check_other_threads(subject, trial, way)
+        _check_several_pieces(subject, program, trial, way, limit)
+        has_asked_for_device |= way.tracer.has_asked_for_device
+    if has_asked_for_device:
+        _check_on_a_gpu(subject, program, trial, run, limit)
     _check_weights_of_zero(subject, program, run, limit)
     _check_terms_that_cancel(subject, program, run, limit)
     _check_order_of_loops(subject, program)
 
 
-def _check_branches(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
-    """However its comparisons of sizes turn out, the model must do the same, or else raise."""
+def _other_ways(subject: Subject, program: Program, trial: Trial, run: Run) -> Iterator[Run]:
+    """A run for each other way that the model's comparisons of sizes may turn out.
+
+    On each, the model must do the same, or else raise.
+    """
     content, guards, uses = save_program(program), set[frozenset[Branch]](), run.tracer.sizes.uses
 
-    def other_branches(flipped: frozenset[Branch], is_affordable: bool = True) -> set[Branch]:
-        """Those that the model meets on this way, which must give the same program."""
+    def traced(flipped: frozenset[Branch], is_affordable: bool = True) -> Run | None:
         try:
             other = subject.trace(trial, flipped=flipped)
             if is_affordable and save_program(subject.program(other)) == content:
                 for branch, questions in other.tracer.sizes.uses.questions.items():
                     uses.questions.setdefault(branch, {}).update(questions)
-                return other.tracer.sizes.uses.branches
+                return other
         except InvalidInput as failure:
             if is_guard(failure.__cause__, flipped):
                 guards.add(flipped)
-                return set()
+                return None
         names = " and ".join(sorted({each.site.code.co_name for each in flipped}))
         raise run.tracer.refusal(Refused(_BRANCHES.format(names)))
 
@@ -74,20 +81,23 @@ def _check_branches(subject: Subject, program: Program, trial: Trial, run: Run) 
         branches = {each for each in branches if not each.is_for_no_edges}
     settled, ways = uses.branches - branches, [frozenset([x]) for x in branches]
     for flipped in ways:  # which grows
-        if not any(each <= flipped for each in guards):
-            met = other_branches(flipped, len(ways) <= _MOST_WAYS) - settled
+        is_guarded = any(each <= flipped for each in guards)
+        if not is_guarded and (other := traced(flipped, len(ways) <= _MOST_WAYS)):
+            met = other.tracer.sizes.uses.branches - settled
             ways += {flipped | {each} for each in met} - {*ways}
+            yield other
     # A loop or a helper asks several questions in one place, and their answers may differ.
     several = [[*each] for x, each in uses.questions.items() if x in branches and len(each) > 1]
     last = [each[-1] for each in several]  # which ends a search, such as `len(x) in range(1000)`
     for question in {*last, *islice(chain.from_iterable(several), _MOST_WAYS)}:
-        other_branches(frozenset([question]))
+        if other := traced(frozenset([question])):
+            yield other
 
 
-def _check_other_threads(subject: Subject, trial: Trial) -> None:
+def _check_other_threads(subject: Subject, trial: Trial, run: Run) -> None:
     """Any other failure comes from the watching."""
     try:
-        subject.trace(trial, watches_threads=True)
+        subject.trace(trial, watches_threads=True, flipped=run.tracer.sizes.uses.flipped)
     except InvalidInput as failure:
         if ELSEWHERE in str(failure):
             raise
@@ -124,30 +134,82 @@ def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, resul
     return True
 
 
-def _check_several_pieces(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+def _gives_the_same(
+    subject: Subject, program: Program, trial: Trial, run: Run, tracer: Tracer, result: object
+) -> bool:
+    """As `_is_served`, but the embeddings may be only what a decoder picks its rows from."""
+    if all(place.leaf is not None for place in run.places.values()):
+        return _is_served(subject, program, trial, run, result)
+    expected = [each for each in reference.forward(program, subject.graph_of(trial)) if each]
+    tensors = {id(each.tensor): each.tensor.numpy() for each in picked_from(tracer, result)}
+
+    def is_equal(own: Float64s, rows: reference.Rows) -> bool:
+        (type, count), width = [*trial.counts.items()][rows.type], rows.rows.shape[1]
+        return own.size == count * width and _is_within(
+            own.reshape(count, width)[trial.used[type]] - rows.rows, rows.tolerances
+        )
+
+    equal = np.array([[is_equal(tensor, rows) for rows in expected] for tensor in tensors.values()])
+    return bool(tensors and equal.any(axis=0).all() and equal.any(axis=1).all())
+
+
+def _check_several_pieces(
+    subject: Subject, program: Program, trial: Trial, run: Run, limit: float
+) -> None:
     """Empty ones do not show their order, nor a loop that skips them."""
-    are_returned = all(place.leaf is not None for place in run.places.values())
-    if SPLITTING not in run.tracer.sizes.uses.branches or not are_returned:
+    uses = run.tracer.sizes.uses
+    if SPLITTING not in uses.branches or any(x.site == SPLITTING.site for x in uses.flipped):
         return
-    try:
-        _, result = subject.call(trial, splits_finely=True)
-    except InvalidInput:  # it may rely on the size of a piece
-        return
-    if not _is_served(subject, program, trial, run, result):
-        raise run.tracer.refusal(Refused(_BY_PIECE))
+    # Only the same questions get the other answer, since those about pieces have other numbers.
+    asked = (each for branch in uses.flipped for each in uses.questions.get(branch, [branch]))
+    pretences = {"flipped": {*asked}, "is_on_a_gpu": run.tracer.is_on_a_gpu}
+    for each in _trials_with_pieces(subject, trial, run, limit):
+        try:
+            tracer, result = subject.call(each, splits_finely=True, is_lenient=True, **pretences)
+        except InvalidInput:  # it may rely on the size of a piece
+            continue
+        has_split = SPLITTING in tracer.sizes.uses.branches
+        if has_split and _gives_the_same(subject, program, each, run, tracer, result):
+            return
+        break
+    raise run.tracer.refusal(Refused(_BY_PIECE))
 
 
-def _check_on_a_gpu(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
-    """A model that asks where it is, is told that too. There it may need what this lacks."""
-    if not run.tracer.has_asked_for_device:
-        return
+def _trials_with_pieces(subject: Subject, trial: Trial, run: Run, limit: float) -> Iterator[Trial]:
+    """The trial, whose pieces are smaller than the model asks for, and then one where none are."""
+    yield trial
+    size = SEVERAL_PIECES * run.tracer.sizes.uses.longest_piece + 2
+    if subject.can_afford(run, size):
+        yield subject.random_trial(size, limit)
+
+
+def _check_on_a_gpu(
+    subject: Subject, program: Program, trial: Trial, run: Run, limit: float
+) -> None:
+    """A model that asks where it is, is told that too, on each way through its branches."""
+    ways = [frozenset[Branch]()]
+    for flipped in islice(ways, _MOST_WAYS):  # which grows
+        if other := _traced_on_a_gpu(subject, program, trial, run, flipped):
+            subject.check(program, trial, other)
+            _check_several_pieces(subject, program, trial, other, limit)
+            met = (each for each in other.tracer.sizes.uses.branches if not each.is_for_no_edges)
+            ways += {flipped | {each} for each in met} - {*ways}
+
+
+def _traced_on_a_gpu(
+    subject: Subject, program: Program, trial: Trial, run: Run, flipped: frozenset[Branch]
+) -> Run | None:
+    """None if it needs what this machine lacks, or gets the same rows by what is not served."""
     try:
-        on_a_gpu = subject.trace(trial, is_on_a_gpu=True)
+        return subject.trace(trial, flipped=flipped, is_on_a_gpu=True)
     except InvalidInput as failure:
-        if ROUNDED in str(failure):
+        if ROUNDED in str(failure) or OF_SIZE in str(failure):
             raise
-        return
-    subject.check(program, trial, on_a_gpu)
+        if failure.__cause__ is None:  # the model did not raise
+            call = subject.call(trial, flipped=flipped, is_on_a_gpu=True, is_lenient=True)
+            if not _gives_the_same(subject, program, trial, run, *call):
+                raise
+        return None
 
 
 def _check_weights_of_zero(subject: Subject, program: Program, run: Run, limit: float) -> None:

@@ -135,6 +135,11 @@ class Subject:
         is_small = rows * self._widest(run) <= numbers
         return self._has_a_graph() and is_small and self.directions.are_as_listed()
 
+    def can_afford(self, run: Run, size: int) -> bool:
+        """Whether a random trial can have so many vertices of each type."""
+        rows = size * (len(self.example.counts) + trials.EDGES_A_VERTEX * len(self.directions.of))
+        return not self.keeps_counts and rows * self._widest(run) <= _MOST_OWN_NUMBERS
+
     def _has_a_graph(self) -> bool:
         return not self.invocation.is_invented and all(self.example.counts.values())
 

@@ -14,7 +14,7 @@ from graphtide.pyg.example import Example, Owner, Slot
 from graphtide.pyg.layout import Layout
 
 _SIZES = (0.01, 1.0, np.inf)  # of the features of a graph's three parts; the last is near the limit
-_EDGES_A_VERTEX = 6
+EDGES_A_VERTEX = 6
 _COPIES = 8  # of each edge, in a crowded graph
 _WEIGHTLESS = 4  # where weights are 0, they are so at one vertex in this many
 
@@ -178,7 +178,7 @@ def _features(
 
 def _edges(random: np.random.Generator, senders: Int64s, receivers: Int64s, kinds: int) -> Int64s:
     """Each joins vertices of one part, so that large features hide no error in small ones."""
-    count = _EDGES_A_VERTEX * max(len(senders), len(receivers))
+    count = EDGES_A_VERTEX * max(len(senders), len(receivers))
     parts, ends = random.integers(len(_SIZES), size=count), []
     for vertices, skew in ((senders, 2), (receivers, 4)):
         places = (random.random(count) ** skew * 0.9 * len(vertices) / len(_SIZES)).astype(np.int64)

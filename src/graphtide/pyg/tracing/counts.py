@@ -70,6 +70,7 @@ class Uses:
     )  # each one's, in order
     reads: set[Site] = field(default_factory=set)
     flips: int = 0
+    longest_piece: int = 0  # that it has asked for
     has_cut_rows: bool = False  # as x[:1000] does, though in a trial it keeps them all
 
     def decide(self, branch: Branch, outcome: bool, *operands: Any) -> bool:
@@ -334,15 +335,15 @@ class LookAlike(type):
 
 
 def plain(nested: Any) -> Any:
-    """With numbers in place of counts."""
+    """With numbers in place of counts, and with lists and tuples of no other class."""
     if type(nested) is Count:
         return nested.value
     if type(nested) is slice:
         return slice(*plain((nested.start, nested.stop, nested.step)))
     if type(nested) is dict:
         return {key: plain(each) for key, each in nested.items()}
-    if type(nested) in (list, tuple, Shape):
-        return (list if type(nested) is list else tuple)(map(plain, nested))
+    if issubclass(type(nested), list | tuple) and type(nested) is not torch.Size:
+        return (list if isinstance(nested, list) else tuple)(map(plain, nested))
     return nested.original if type(nested) is LookAlike else nested
 
 

@@ -34,11 +34,11 @@ def embeddings(
     found, picked, refused, scores = list[Pick](), list[Pick](), list[Refused](), list[int]()
     sizes = {(count,) for _, count in counts}
     for tensor in (each for each in leaves(result) if isinstance(each, Tensor)):
-        symbol, picks, is_pick, is_paired, _ = tracer.note_of(tensor) or Note(Symbol())
+        symbol, picks, is_pick, *_ = note = tracer.note_of(tensor) or Note(Symbol())
         rows = tracer.as_rows(tensor, symbol) if isinstance(symbol, Table) else symbol
         if isinstance(rows, Rows) and tracer.is_of_vertices(rows):
             found.append(Pick(rows, tensor))
-        elif is_pick or (is_paired and len(picks) > 1):
+        elif _is_decoded(note):
             picked += picks
             if not (is_pick or any(pick.is_by_argument for pick in picks)):
                 scores += tensor.shape[:1]
@@ -55,6 +55,16 @@ def embeddings(
     if isinstance(result, dict):
         _check_keys(tracer, result, found, [name for name, _ in counts])
     return chosen
+
+
+def picked_from(tracer: Tracer, result: object) -> list[Pick]:
+    """What a decoder has picked rows from, for these results."""
+    notes = filter(None, map(tracer.note_of, leaves(result)))
+    return [pick for note in notes if _is_decoded(note) for pick in note.picks]
+
+
+def _is_decoded(note: Note) -> bool:
+    return note.is_pick or (note.is_paired and len(note.picks) > 1)
 
 
 def _check_keys(

@@ -46,11 +46,12 @@ _ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "on
 _ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
 _ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
 _EXTREMES = {"max", "min", "amax", "amin"}  # of a constant, whose rows are all alike
+_OTHER_SPLITS = ("unsafe_split", "unsafe_chunk", "split_copy", "unbind_copy")
 _MANY_PIECES = 100  # that are empty
-_SEVERAL_PIECES = 7  # that are not
+SEVERAL_PIECES = 7  # that are not
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
 _ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
-_OF_SIZE = (
+OF_SIZE = (
     "it computes with the size of the graph. Use a constant or the degree, and leave edge_index "
     "as it is"
 )
@@ -118,8 +119,13 @@ class Sizes:
         if name in ("view", "reshape") and not args[0].numel() and -1 in leaves(plain(args[1:])):
             args = _with_the_rest(args, shapes[0])
         step = Step(name, args, kwargs, counts, shapes, is_of_constants)
-        if name == "split" and type(args[1]) is int and asking_site() and not _is_within_rows(step):
-            rows = rows_of_a_piece(shapes[0][_axis_in(step)], args[1])
+        if (
+            name == "split"
+            and self._is_fixed(args[1])
+            and asking_site()
+            and not _is_within_rows(step)
+        ):
+            rows = rows_of_a_piece(shapes[0][_axis_in(step)], int(args[1]))
             return step._replace(args=(args[0], rows, *args[2:]))
         return step
 
@@ -131,7 +137,7 @@ class Sizes:
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
             if is_vague and self._axis_of(tensor) is None:
                 self._lengths[tensor], self._vague[tensor] = {*tensor.shape}, True
-                yield tensor, _OF_SIZE
+                yield tensor, OF_SIZE
             elif step.counts or counts_in(step.shapes):
                 self._lengths[tensor] = _growing_lengths(step, tensor)
                 if step.name in _ADDING_LOOPS and (reason := self._wrong_with_loops(step)):
@@ -141,10 +147,12 @@ class Sizes:
                 elif self._has_a_width_that_grows(
                     step, tensor, is_pygs
                 ) or not self._is_same_at_any_size(step, tensor, is_pygs):
-                    yield tensor, _OF_SIZE
+                    yield tensor, OF_SIZE
 
     def split(self, step: Step, result: Any) -> Any:
         """Its result. Where a larger graph has more pieces, empty ones must change nothing."""
+        if step.name in _OTHER_SPLITS and counts_in(step.shapes):
+            self.uses.note_a_read()
         if (
             step.name not in ("split", "chunk", "unbind")
             or _is_within_rows(step)
@@ -161,6 +169,12 @@ class Sizes:
             empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(_MANY_PIECES))
             return Pieces([*islice(empty, _MANY_PIECES - 1), *result, *empty])
         return Pieces(result)
+
+    def _is_fixed(self, length: object) -> bool:
+        """Whether it is one number, and the same for every graph."""
+        if isinstance(length, Tensor):
+            return not length.dim() and not self._symbol_of(length)
+        return type(length) is int
 
     def _is_vague(self, step: Step) -> bool:
         """Lengths are told apart by their values, which fails for those that are small in a trial.
@@ -260,7 +274,8 @@ def empty_pieces(uses: Uses) -> int:
 
 def rows_of_a_piece(count: Count, asked: int) -> int:
     """How many a `split` of so many vertices or arcs puts in each, in this call."""
-    few = max(1, math.ceil(count.value / _SEVERAL_PIECES))
+    count.uses.longest_piece = max(count.uses.longest_piece, asked)
+    few = max(1, math.ceil(count.value / SEVERAL_PIECES))
     return min(asked, few) if count.uses.splits_finely else asked
 
 

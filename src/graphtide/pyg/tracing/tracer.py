@@ -105,6 +105,7 @@ class Tracer(TorchFunctionMode):
     the `flipped` branches, and may be told that it `is_on_a_gpu`. To see other threads, it
     `watches_threads` by giving tensors another class, which a model could notice.
     If it `splits_finely`, the model's results are right, but are not rows that can be served.
+    If it `is_lenient`, a decoder's picks are followed even from such rows, to compare them.
     """
 
     def __init__(
@@ -117,11 +118,13 @@ class Tracer(TorchFunctionMode):
         is_on_a_gpu: bool = False,
         watches_threads: bool = False,
         splits_finely: bool = False,
+        is_lenient: bool = False,
     ) -> None:
         super().__init__()
         uses = Uses(counts.values(), flipped, splits_finely)
         self.sizes = Sizes(uses, self._symbol_of, self._type_of)
-        self.has_asked_for_device, self._is_on_a_gpu = False, is_on_a_gpu
+        self.has_asked_for_device, self.is_on_a_gpu = False, is_on_a_gpu
+        self._is_lenient = is_lenient
         self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
         self._dtype = torch.promote_types(dtype, torch.float32)
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
@@ -271,7 +274,7 @@ class Tracer(TorchFunctionMode):
         try:
             if name in devices.ON_A_GPU and asking_site():
                 self.has_asked_for_device = True
-                if self._is_on_a_gpu:
+                if self.is_on_a_gpu:
                     return devices.ON_A_GPU[name]
             step = self.sizes.before(name, args, kwargs)
             if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
@@ -491,14 +494,21 @@ class Tracer(TorchFunctionMode):
                 is_of_graph = any(_is_of_graph(note.symbol) for note in notes.values())
                 symbol = Refused(symbol.reason, symbol.place or self.place, is_of_rows, is_of_graph)
             if isinstance(tensor, Tensor) and symbol is not None:
-                is_free = not (self.is_of_vertices(symbol) or self._is_in_convolution())
+                is_free = not (self._whole_rows(tensor, symbol) or self._is_in_convolution())
                 self.mark(
                     tensor, symbol, **(self._picks(name, tensor, args, notes) if is_free else {})
                 )
 
+    def _whole_rows(self, tensor: Tensor, symbol: Symbol) -> Rows | None:
+        """If it has a row for each vertex. Those that are refused stand for no value."""
+        if self._is_lenient and isinstance(symbol, Refused) and symbol.is_of_rows:
+            is_whole = _is_float(tensor) and tensor.dim() and len(tensor) in self._counts.values()
+            return Rows(-1, tuple(tensor.shape)) if is_whole else None
+        return symbol if isinstance(symbol, Rows) and self.is_of_vertices(symbol) else None
+
     def _picks(self, name: str, result: Tensor, args: Any, notes: dict[int, Note]) -> Any:
-        first = notes[id(args[0])].symbol if args and id(args[0]) in notes else None
-        if name in PICKING and isinstance(first, Rows) and self.is_of_vertices(first):
+        given = notes.get(id(args[0])) if args else None
+        if name in PICKING and given and (first := self._whole_rows(args[0], given.symbol)):
             if first.axis or result.shape[result.dim() - len(first.shape) + 1 :] != first.shape[1:]:
                 return {}
             is_of_pairs = result.dim() > len(first.shape)
