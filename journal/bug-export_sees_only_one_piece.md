@@ -7,11 +7,13 @@ exported. At 3,500 vertices the file computed something else. So it was with a l
 
 **Cause.** A trial's rows fit in one piece, and the other pieces that it was given were empty.
 
-**Fix.** The model is also run with its rows in seven pieces, and must give the same embeddings.
+**Fix.** The model is also run with its rows in seven pieces, and must give the same embeddings. If it returns only scores, those are the rows that its decoder picks from.
+If it fails with smaller pieces, it is run on a graph with seven of the size that it asks for, and is refused if that is too large to try.
 
-**Test.** The four cases of `test_a_decision_that_no_trial_crosses_is_refused` that expect "how many pieces", in `tests/pyg/test_decisions.py`.
+**Test.** The cases of `test_a_decision_that_no_trial_crosses_is_refused` that expect "how many pieces", and
+`test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too`, in `tests/pyg/test_decisions.py`.
 
 **Cost.** One more call of a model that splits.
 
-**Still open.** That shows nothing if the model fails with smaller pieces, or returns only a decoder's scores. No fix has been tried yet.
-`test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too` is expected to fail.
+**Still open.** A model can count its pieces in plain Python, and treat only the ninth or the 200th differently.
+`test_a_model_that_counts_its_pieces_by_itself_is_refused` is expected to fail.

@@ -6,7 +6,7 @@ import logging
 import math
 import operator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import accumulate, cycle
+from itertools import accumulate, chain, cycle
 from queue import SimpleQueue
 
 import numpy as np
@@ -103,6 +103,15 @@ def needs_full_pieces(rows, order):
         return torch.cat(pieces[::order])
 
     return forward
+
+
+def over(divisor):
+    return lambda m, x, e: m.conv(x, e) / divisor(x, e)
+
+
+def elsewhere(function, argument):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(function, argument).result()
 
 
 def damps_in_a_thread(m, x, e):
@@ -233,6 +242,23 @@ FROZEN = [
     (lambda m, x, e: m.conv(x, e) / len(torch.ones(len(x) // HUB + 2, 2).repeat(2, 1)), SIZE),
     (lambda m, x, e: m.conv(x, e) / x[::HUB].reshape(1, -1).size(1), SIZE),
     (lambda m, x, e: m.conv(x, e) / len(x.unfold(0, 1, HUB)), SIZE),
+    (over(lambda x, e: len(torch.ones(len(x) // HUB + 200, 400).repeat(2, 1))), SIZE),
+    (over(lambda x, e: max(HUB, len(torch.cat([x @ x.t()] * 2)))), BRANCH),
+    (over(lambda x, e: torch.ones(len(x), len(x)).sum(1, keepdim=True).clamp(min=HUB)), SIZE),
+    (over(lambda x, e: functional.max_pool1d(x.t(), HUB, ceil_mode=True).size(1)), SIZE),
+    (over(lambda x, e: functional.one_hot(e[0] // HUB).size(1)), SIZE),
+    (over(lambda x, e: len(nn.global_mean_pool(x, torch.arange(len(x)) // HUB))), SIZE),
+    (over(lambda x, e: len(torch.arange(e.max() // HUB + 1))), SIZE),
+    (over(lambda x, e: torch.ones(9)[: e.max() // HUB + 1].sum()), SIZE),
+    (over(lambda x, e: len(x[0 : len(x) : HUB])), SIZE),
+    (over(lambda x, e: x.t()[None][..., ::HUB].size(2)), SIZE),
+    (over(lambda x, e: 1 + x.is_same_size(torch.empty(HUB, WIDTH))), BRANCH),
+    (over(lambda x, e: elsewhere(lambda n: (torch.ones(1) * n).clamp(min=HUB), len(x))), "number"),
+    (over(lambda x, e: elsewhere(lambda row: max(HUB, len(row)), torch.ones(len(x)))), "thread"),
+    (over(lambda x, e: 1 + (torch.cat(degrees(x, e).split(HUB)) > HUB)), "applies gt"),
+    (lambda m, x, e: m.conv(x, e.to(torch.int16).long()), "casts ids"),
+    (lambda m, x, e: m.conv(x, e.float().long()), "casts ids"),
+    (lambda m, x, e: m.conv(x, e)[torch.arange(len(x)) % HUB], "another vertex's"),
     (lambda m, x, e: m.conv(x, e) / (1 if len(x) in range(HUB) else 2), BRANCH),
     (lambda m, x, e: m.conv(x, e) * (torch.tensor(range(len(x))) < HUB)[:, None], SIZE),
     (lambda m, x, e: m.conv(x, e) / torch.tensor([1, 1] * (len(x) // HUB + 1)).sum(), SIZE),
@@ -270,6 +296,41 @@ def test_the_number_of_vertices_is_refused_though_it_is_written_into_the_model(t
     model = model_with(forward, table=torch.nn.Embedding(COUNT, WIDTH))
     with pytest.raises(graphtide.InvalidInput, match=SIZE):
         graphtide.export(model, tmp_path / "model", graph())
+
+
+def test_a_table_that_is_only_as_long_as_the_example_does_not_grow_with_the_graph(tmp_path):
+    def forward(m, x, e):
+        return m.conv(x, e) / (1 + (len(x) > len(m.table.weight)))
+
+    model = model_with(forward, table=torch.nn.Embedding(COUNT, WIDTH))
+    with pytest.raises(graphtide.InvalidInput, match=BRANCH):
+        graphtide.export(model, tmp_path / "model", graph())
+
+
+def test_whatever_the_example_has_for_each_edge_grows_with_them(tmp_path):
+    def forward(m, data):
+        return m.conv(data.x, data.edge_index) / max(HUB, len(data.edge_time))
+
+    with pytest.raises(graphtide.InvalidInput, match=BRANCH):
+        graphtide.export(
+            model_with(forward), tmp_path / "model", graph(edge_time=torch.rand(6 * COUNT))
+        )
+
+
+def test_edges_are_not_taken_for_vertices_where_a_trial_has_as_many(tmp_path):
+    def forward(m, x, e):
+        met.append(e.size(1))
+        return m.conv(x + m.table.weight, e) / (1 + (is_asked and e.size(1) > len(x)))
+
+    def export(count):
+        model = model_with(forward, table=torch.nn.Embedding(count, WIDTH))
+        graphtide.export(model, tmp_path / "model", graph(count).edge_subgraph(torch.arange(COUNT)))
+
+    met, is_asked = [], False
+    export(HUB)
+    is_asked = True
+    with pytest.raises(graphtide.InvalidInput, match=BRANCH):
+        export(int(met[0]))
 
 
 def test_the_number_of_vertices_is_followed_where_it_is_an_argument(tmp_path):
@@ -536,6 +597,16 @@ def test_any_other_harmless_use_of_a_size_is_served(forward):
 def test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too(encode):
     with pytest.raises(graphtide.InvalidInput, match=PIECES):
         served(model_with(lambda m, x, e: scores(encode(m.conv(x, e)), e)), graph())
+
+
+@pytest.mark.xfail(reason="journal/bug-export_sees_only_one_piece.md", strict=True)
+def test_a_model_that_counts_its_pieces_by_itself_is_refused():
+    def forward(m, x, e):
+        weights = chain([1] * HUB, cycle([0]))
+        return torch.cat([next(weights) * each for each in m.conv(x, e).split(HUB)])
+
+    with pytest.raises(graphtide.InvalidInput):
+        served(model_with(forward), graph())
 
 
 def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():

@@ -1,5 +1,6 @@
 """The copy of a model that is exported: tracing it on a trial, and comparing a program with it."""
 
+import re
 from collections.abc import Iterator, Sequence
 from itertools import islice, permutations
 from typing import Any, NamedTuple, cast
@@ -55,6 +56,7 @@ class Subject:
         self.example, self.directions = layout.example, layout.directions
         self._model = calling.for_inference(model, self.example.data)
         self._tables = [] if invocation.is_invented else list(calling.tables_of(self._model))
+        self._plain_tables: set[str] = set()  # that have proved to be of no vertices
         self._order: Sequence[int] = ()  # in which types of equal size are offered a table
         self._size_by_tables()
         # Whether the model, as it is, may fit only as many vertices as the example has.
@@ -92,6 +94,14 @@ class Subject:
     def _tables_of_vertices(self) -> list[Tensor]:
         counts = self.example.counts.values()
         return [x for _, x, is_embedding in self._tables if is_embedding or len(x) in counts]
+
+    def finds_plain_tables(self, run: Run, trial: Trial) -> bool:
+        """Whether more prove to be as long as the graph only by chance. Those will not grow."""
+        taken = {part for _, name in run.tracer.tables for part in re.split(" and | again", name)}
+        fitting = {name for name, table, _ in self._tables if len(table) in trial.counts.values()}
+        found = fitting - taken - self._plain_tables
+        self._plain_tables |= found
+        return bool(found)
 
     def check_when_doubled(self, program: Program, limit: float) -> None:
         """No other trial has shown that the number of vertices does not matter.
@@ -194,7 +204,8 @@ class Subject:
             if (weights := tensors.get(Slot(edge_type, "edge_weight"))) is not None:
                 tracer.weights_of_matrices[id(tensors[Slot(edge_type, "edge_index")])] = weights
         for name, table, _ in self._tables:
-            tracer.mark(table, Table(name))
+            if name not in self._plain_tables:
+                tracer.mark(table, Table(name))
         invocation = self.invocation
         optional = calling.Method(self._model, invocation.method).optional_names()
         for name in {*ATTRIBUTES, *optional} - {*invocation.omit}:
@@ -239,6 +250,7 @@ class Subject:
             )
             widths = example.attribute_widths(owner)
             if name == "edge_index":
+                tracer.sizes.note_edges(tensor)
                 return Index(arcs, (0, 1))
             if name == "edge_type" and owner is None:
                 return Kinds(

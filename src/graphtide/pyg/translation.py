@@ -91,6 +91,8 @@ def translate(
 def _translation(subject: Subject, limit: float) -> Translation:
     first, second = (subject.random_trial(size, limit) for size in SIZES)
     run = subject.trace_in_any_order(first)
+    if subject.finds_plain_tables(run, first):
+        return _translation(subject, limit)
     subject.check_attributes_are_used(run)
     program = subject.program(run)
     if subject.layout.choices.tables and not subject.keeps_counts:

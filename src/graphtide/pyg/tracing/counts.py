@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 import torch
 
+from graphtide.pyg.tracing.interception import is_heard
 from graphtide.pyg.tracing.symbols import is_library, leaves, mapped
 
 _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
@@ -141,6 +142,8 @@ class Count:
     @classmethod
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         """With this, torch's parser takes it wherever it would take a number."""
+        for count in () if is_heard() else counts_in([args, kwargs]):
+            count.uses.note_a_read()  # since no tracer sees what this thread makes of it
         return func(*plain(args), **plain(kwargs or {}))
 
     def __repr__(self) -> str:
@@ -191,7 +194,7 @@ class Count:
         if others := counts_in(other):
             is_settled = self.equals_at_any_size(others[0])
         else:
-            is_of_vertices = self.value in self.uses.vertices
+            is_of_vertices = self.owner is not None and self.value in self.uses.vertices
             fewest = _FEWEST_VERTICES if is_of_vertices else 1
             is_for_none = self.is_whole and _is_alike_from(fewest, function, other)
             is_settled = is_for_none and is_of_vertices

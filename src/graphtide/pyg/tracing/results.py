@@ -17,6 +17,10 @@ _IN_PARTS = (
     "Compute that on all rows at once, with functions that are served, or name what gives the "
     'embeddings, such as method="encoder"'
 )
+_REORDERED = (
+    "its result has a row for each vertex, which may be another vertex's. Return the rows in the "
+    'order of x, or name what gives the embeddings, such as method="encoder"'
+)
 _SEVERAL = (
     "it has several results for each vertex, and one can be served. Choose it, such as with "
     'output=0, or name what gives the embeddings, such as method="encoder"'
@@ -40,6 +44,8 @@ def embeddings(
             found.append(Pick(rows, tensor))
         elif _is_decoded(note):
             picked += picks
+            if is_pick and is_random and tensor.shape[:1] in sizes:  # it passes for embeddings
+                refused += [Refused(_REORDERED) for pick in picks if pick.is_by_graph]
             if not (is_pick or any(pick.is_by_argument for pick in picks)):
                 scores += tensor.shape[:1]
         elif isinstance(symbol, Refused) and (tensor is result or tensor.shape[:1] in sizes):

@@ -21,6 +21,7 @@ from graphtide.pyg.tracing.builder import Builder, Unsupported
 from graphtide.pyg.tracing.symbols import (
     WHOLE_GRAPH,
     Call,
+    Index,
     Infinite,
     Refused,
     Rows,
@@ -58,6 +59,10 @@ def _same(call: Call, input: Symbol, *args: object, **kwargs: object) -> Symbol:
     is_rounded = isinstance(input, Rows) and not call.result.is_floating_point()
     if is_rounded and call.function.__name__ in CASTS:
         raise Unsupported("it rounds rows to integers; do that before you write the features")
+    if isinstance(input, Index) and call.result.dtype not in (torch.int32, torch.int64):
+        raise Unsupported(
+            "it casts ids to a type that cannot hold those of a large graph; keep them int64"
+        )
     return input
 
 

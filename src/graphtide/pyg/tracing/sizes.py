@@ -26,9 +26,20 @@ from graphtide.pyg.tracing.counts import (
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
 from graphtide.pyg.tracing.row_functions import CASTS
-from graphtide.pyg.tracing.symbols import KEPT_INSIDE, Index, Refused, Rows, Symbol, Table, leaves
+from graphtide.pyg.tracing.scaling import lengths_that_grow
+from graphtide.pyg.tracing.symbols import (
+    KEPT_INSIDE,
+    Index,
+    Kinds,
+    Mask,
+    Refused,
+    Rows,
+    Symbol,
+    Table,
+    leaves,
+)
 
-ASKING = {"size", "shape", "len", "numel", "nelement"}
+ASKING = {"size", "shape", "len", "numel", "nelement", "is_same_size"}
 SHAPE_ONLY = {"zeros_like", "ones_like", "full_like", "new_zeros", "new_ones", "new_full"}
 SHAPE_ONLY |= {"empty_like", "new_empty"}
 # Torch's parser does not take a `Count` for the first of several lengths, so these are intercepted.
@@ -64,6 +75,7 @@ class Step(NamedTuple):
     """A call of a function, and its tensors as they were before it."""
 
     name: str
+    function: Callable[..., Any]
     args: Any
     kwargs: dict[str, Any]
     counts: list[Count]  # among its arguments
@@ -86,6 +98,11 @@ class Sizes:
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
         self._vague: Any = WeakIdKeyDictionary()  # of which any length may grow
         self._whole = set(uses.vertices)  # and the numbers of arcs that have been seen
+        self._given = set(uses.vertices)  # and the numbers of arcs that the model is given
+
+    def note_edges(self, edge_index: Tensor) -> None:
+        """Whatever else the example has for each of them grows with them."""
+        self._given.add(edge_index.shape[1])
 
     def shape_of(self, tensor: Tensor) -> Shape:
         """With counts for the lengths that grow."""
@@ -99,16 +116,20 @@ class Sizes:
             for n, length in enumerate(tensor.shape)
         )
 
-    def answer(self, name: str, tensor: Tensor, dim: int | None = None) -> Any:
+    def answer(self, name: str, tensor: Tensor, dim: Any = None) -> Any:
         """What a function that is `ASKING` gives."""
         shape = self.shape_of(tensor)
+        if name == "is_same_size":
+            return shape == self.shape_of(dim)
         if name == "len":  # which Python makes an int
             return int(shape[0])
         if name in ("numel", "nelement"):
             return shape.numel()
         return shape if dim is None else shape[dim]
 
-    def before(self, name: str, args: Any, kwargs: dict[str, Any]) -> Step:
+    def before(
+        self, name: str, function: Callable[..., Any], args: Any, kwargs: dict[str, Any]
+    ) -> Step:
         counts = counts_in([args, kwargs])
         if counts and (site := asking_site()):
             self.uses.reads.discard(site)  # it was torch's parser that read them
@@ -118,7 +139,7 @@ class Sizes:
         is_of_constants = bool(counts_in(shapes)) and not any(map(self._symbol_of, tensors))
         if name in ("view", "reshape") and not args[0].numel() and -1 in leaves(plain(args[1:])):
             args = _with_the_rest(args, shapes[0])
-        step = Step(name, args, kwargs, counts, shapes, is_of_constants)
+        step = Step(name, function, args, kwargs, counts, shapes, is_of_constants)
         if (
             name == "split"
             and self._is_fixed(args[1])
@@ -140,6 +161,8 @@ class Sizes:
                 yield tensor, OF_SIZE
             elif step.counts or counts_in(step.shapes):
                 self._lengths[tensor] = _growing_lengths(step, tensor)
+                if tensor is result and self._axis_of(tensor) is None:
+                    self._lengths[tensor] |= _hidden_lengths(step, tensor, is_pygs)
                 if step.name in _ADDING_LOOPS and (reason := self._wrong_with_loops(step)):
                     yield tensor, reason
                 elif self._takes_first_rows_of_a_constant(step):
@@ -148,6 +171,8 @@ class Sizes:
                     step, tensor, is_pygs
                 ) or not self._is_same_at_any_size(step, tensor, is_pygs):
                     yield tensor, OF_SIZE
+            elif tensor is result and self._is_of_graph(tensor):  # as `arange(edge_index.max())` is
+                self._lengths[tensor] = _hidden_lengths(step, tensor, is_pygs)
 
     def split(self, step: Step, result: Any) -> Any:
         """Its result. Where a larger graph has more pieces, empty ones must change nothing."""
@@ -176,6 +201,10 @@ class Sizes:
             return not length.dim() and not self._symbol_of(length)
         return type(length) is int
 
+    def _is_of_graph(self, tensor: Tensor) -> bool:
+        symbol = self._symbol_of(tensor)
+        return isinstance(symbol, Refused) and symbol.is_of_graph
+
     def _is_vague(self, step: Step) -> bool:
         """Lengths are told apart by their values, which fails for those that are small in a trial.
 
@@ -195,8 +224,10 @@ class Sizes:
                 return axis
             case Index():
                 return tensor.dim() - 1
-            case Table() | Refused(place=""):  # the model's, or the example's
+            case Table():
                 return 0 if is_of_vertices else None
+            case Refused(place=""):  # the example's
+                return 0 if tensor.dim() and len(tensor) in self._given else None
             case None | Refused():
                 return None
         return 0
@@ -204,10 +235,12 @@ class Sizes:
     def _owner(self, tensor: Tensor, length: int) -> object:
         """The type of its vertices. A table that may yet be that of several stands for itself."""
         types = [type for type, count in enumerate(self.uses.vertices) if count == length]
-        if len(types) < 2:
-            return types[0] if types else None
         symbol = self._symbol_of(tensor)
         type = self._type_of(symbol)
+        if isinstance(symbol, Index | Kinds | Mask) or (isinstance(symbol, Rows) and type is None):
+            return None  # they are arcs, and only as many by chance
+        if len(types) < 2:
+            return types[0] if types else None
         return symbol if type is None and isinstance(symbol, Table) else type
 
     def _has_a_width_that_grows(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
@@ -225,12 +258,13 @@ class Sizes:
             return self._may_number(step, result)
         if not step.is_of_constants or step.name in SHAPE_ONLY | _EXTREMES:
             return True
-        keeps_a_length = any(each.value in result.shape for each in counts_in(step.shapes))
         if step.name in ("getitem", "setitem"):
             return _takes_all_that_grows(step.args[1], step.shapes[0])
         if step.name in _PLACE_OF_AXIS:
             return _is_within_rows(step)
-        return keeps_a_length and (step.name in _ON_EACH_ROW or _is_pointwise(step.name))
+        return _keeps_what_grows(step, result) and (
+            step.name in _ON_EACH_ROW or _is_pointwise(step.name)
+        )
 
     def _is_numbered(self, step: Step) -> bool:
         return _is_given(step, self._numberings)
@@ -310,6 +344,14 @@ def _takes_all_that_grows(key: object, shape: Shape) -> bool:
     return all(part == slice(None) for part, length in given if type(length) is Count)
 
 
+def _keeps_what_grows(step: Step, result: Tensor) -> bool:
+    """Or else it may have added up along such a length, as `ones(n, n).sum(1)` does."""
+    growing = {each.value for each in counts_in(step.shapes)}
+    needed = [len(counts_in(shape)) for shape in step.shapes]
+    kept = sum(length in growing for length in result.shape)
+    return kept >= (sum(needed) if step.name in ("einsum", "tensordot") else max(needed))
+
+
 def _cuts_rows(step: Step) -> bool:
     """Whether it takes a slice of what grows."""
     if step.name != "getitem" or not any(type(each) is slice for each in leaves(step.args[1])):
@@ -363,6 +405,17 @@ def _growing_lengths(step: Step, result: Tensor) -> set[int]:
     if _cuts_rows(step):
         return others
     return growing & {*result.shape} or (others - {1} if growing else set())
+
+
+def _hidden_lengths(step: Step, result: Tensor, is_pygs: bool) -> set[int]:
+    """Those that grow though a trial need not show it. PyG's functions all need the numbers."""
+    is_by_size = step.name == "getitem" and not all(each.is_whole for each in step.counts)
+    if not (is_pygs or is_by_size):  # or its bounds would grow just as the rows do
+        given = step.args, step.kwargs
+        if (found := lengths_that_grow(step.function, given, step.shapes, result)) is not None:
+            return found
+    fixed = {each for each in leaves(step.shapes) if type(each) is int}
+    return {*result.shape} - fixed or {*result.shape[:1]}
 
 
 def _repeated_lengths(step: Step, result: Tensor) -> set[int]:

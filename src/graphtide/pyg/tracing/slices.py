@@ -91,6 +91,16 @@ def in_torch(tensor: Tensor, key: Any) -> tuple[Tensor, Any]:
     return tensor, key
 
 
+def with_numbers_for_bounds(key: Any) -> Any:
+    """Torch would read a tensor that bounds a slice unseen."""
+    if type(key) is tuple:
+        return tuple(map(with_numbers_for_bounds, key))
+    if type(key) is not slice:
+        return key
+    bounds = key.start, key.stop, key.step
+    return slice(*(each.item() if isinstance(each, Tensor) else each for each in bounds))
+
+
 def _is_a_piece(part: Any) -> bool:
     if type(part) is not slice or [*map(type, (part.start, part.stop))] != [Bound, Bound]:
         return False

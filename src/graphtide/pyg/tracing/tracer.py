@@ -85,6 +85,7 @@ class Pick:
     rows: Rows
     tensor: Tensor
     is_by_argument: bool = False  # the example says which, as with an edge_label_index
+    is_by_graph: bool = False  # they are chosen by its size or its rows
 
 
 class Note(NamedTuple):
@@ -126,6 +127,7 @@ class Tracer(TorchFunctionMode):
         self.has_asked_for_device, self.is_on_a_gpu = False, is_on_a_gpu
         self._is_lenient = is_lenient
         self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
+        self._in_view: list[Tensor] = []  # which have that class
         self._dtype = torch.promote_types(dtype, torch.float32)
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
@@ -149,8 +151,8 @@ class Tracer(TorchFunctionMode):
 
     def mark(self, tensor: Tensor, symbol: Symbol, **more: Any) -> None:
         self._notes[tensor] = Note(symbol, version=_version(tensor), **more)
-        if self._watched and type(tensor) is Tensor and _is_of_graph(symbol):
-            tensor.__class__ = self._watched
+        if _is_of_graph(symbol):
+            self._watch(tensor)
         if isinstance(symbol, Ids) and symbol.name == "x":  # the example's is marked first
             self._integer_widths.setdefault(symbol.type, tensor.shape[1:].numel())
         if _is_of_rows(symbol) and tensor.layout == torch.strided:
@@ -189,7 +191,7 @@ class Tracer(TorchFunctionMode):
                 "which the model can be called, and name any other method to call with method="
             ) from error
         finally:
-            for tensor in (each for each in self._notes if type(each) is self._watched):
+            for tensor in self._in_view:
                 tensor.__class__ = Tensor
         if self._revealed:
             raise self._revealed
@@ -211,9 +213,10 @@ class Tracer(TorchFunctionMode):
     def __torch_function__(
         self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
-        if _name(func) == "getitem" and not self._is_inside:
+        if _name(func) in ("getitem", "setitem") and not self._is_inside:
             with self:  # which torch has switched off
-                args = slices.in_torch(*args)
+                args = args[0], slices.with_numbers_for_bounds(args[1]), *args[2:]
+                args = slices.in_torch(*args) if _name(func) == "getitem" else args
         return self._follow(HANDLERS.get(_name(func)), func, *args, **(kwargs or {}))
 
     def _symbol_of(self, tensor: Tensor) -> Symbol | None:
@@ -264,6 +267,11 @@ class Tracer(TorchFunctionMode):
         """The copy's dtype is not the model's."""
         return function(self._dtype if dtype == torch.float64 else plain(dtype))
 
+    def _watch(self, tensor: Tensor) -> None:
+        if self._watched and type(tensor) is Tensor:
+            tensor.__class__ = self._watched
+            self._in_view.append(tensor)
+
     def _refuse_another_thread(self) -> None:
         self._revealed = self.refusal(Refused(ELSEWHERE))
 
@@ -276,7 +284,7 @@ class Tracer(TorchFunctionMode):
                 self.has_asked_for_device = True
                 if self.is_on_a_gpu:
                     return devices.ON_A_GPU[name]
-            step = self.sizes.before(name, args, kwargs)
+            step = self.sizes.before(name, function, args, kwargs)
             if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
                 return "tensor(...)"  # or it could be read back
             if name in sizes.ASKING and counts_in(step.shapes):
@@ -299,6 +307,8 @@ class Tracer(TorchFunctionMode):
             self.sizes.uses.note_a_read()
         for tensor, reason in self.sizes.after(step, result, handler is not HANDLERS.get(name)):
             self._refuse(tensor, reason)
+        if isinstance(result, Tensor) and self._watched and counts_in(self.sizes.shape_of(result)):
+            self._watch(result)
         return self.sizes.split(step, result)
 
     def _follow_rows(self, function: Function, handler: Any, args: Any, kwargs: Any) -> Any:
@@ -517,8 +527,11 @@ class Tracer(TorchFunctionMode):
                 for x in leaves(args[1:])
                 if id(x) in notes
             )
+            keys = (notes[id(x)].symbol for x in leaves(args[1:]) if id(x) in notes)
+            is_by_graph = any(isinstance(key, Refused) and key.is_of_graph for key in keys)
             picks = frozenset(
-                Pick(first, args[0].clone(), is_by_argument) for _ in range(1 + is_of_pairs)
+                Pick(first, args[0].clone(), is_by_argument, is_by_graph)
+                for _ in range(1 + is_of_pairs)
             )
             return {"picks": picks, "is_pick": True, "is_paired": is_of_pairs}
         is_of_vertices = any(self.is_of_vertices(note.symbol) for note in notes.values())
