@@ -5,6 +5,8 @@ import json
 import logging
 import math
 import operator
+import pickle
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, chain, cycle
 from queue import SimpleQueue
@@ -12,6 +14,7 @@ from queue import SimpleQueue
 import numpy as np
 import pytest
 import torch
+import torch.utils._device
 from numpy import ones
 from torch.nn import functional
 from torch_geometric import nn, utils
@@ -414,15 +417,42 @@ def test_another_thread_has_the_real_torch_during_an_export(tmp_path):
     in_another_thread(lambda: torch.ones(2).type(torch.LongTensor), tmp_path / "model")
 
 
-def knows_a_float():
+def counting(rows: torch.Tensor):
+    return torch.arange(len(rows))
+
+
+def test_another_thread_may_compile_torchs_factories_and_choose_their_device(tmp_path):
+    def work():
+        torch.jit.script(counting)
+        with torch.device("meta"):
+            assert torch.zeros(1).is_meta
+
+    torch.utils._device._device_constructors.cache_clear()  # as in a new process
+    in_another_thread(work, tmp_path / "model")
+    work()
+
+
+def knows_the_builtins():
+    class Rows(list):
+        pass
+
     assert (1 / HUB).__class__ is float
+    assert type(1 / HUB).__name__ == "float"
+    assert Rows().__class__ is Rows
+    assert b"graphtide" not in pickle.dumps(defaultdict(list))
 
 
-@pytest.mark.xfail(
-    reason="journal/bug-export_hides_builtin_classes.md", raises=graphtide.InvalidInput, strict=True
-)
 def test_another_thread_has_the_real_builtins_during_an_export(tmp_path):
-    in_another_thread(knows_a_float, tmp_path / "model")
+    in_another_thread(knows_the_builtins, tmp_path / "model")
+
+
+def test_so_has_the_model_though_its_calls_of_them_are_followed(tmp_path):
+    def forward(m, x, e):
+        knows_the_builtins()
+        count, width = map(int, x.shape)
+        return m.conv(x, e).view(int(count), {int: width, float: 1}[type(count)])
+
+    graphtide.export(model_with(forward), tmp_path / "model", graph())
 
 
 def checks_its_inputs(m, x, e):

@@ -319,7 +319,6 @@ class LookAlike(type):
 
     original: type
     make: Callable[..., Any]
-    dtype = np.dtype(int)  # for NumPy, where a class has no other
 
     def __call__(cls, *args: Any, **kwargs: Any) -> Any:
         return cls.make(*args, **kwargs)

@@ -15,6 +15,7 @@ from typing import Any
 
 import torch
 
+from graphtide.pyg.tracing.callees import CalledName
 from graphtide.pyg.tracing.symbols import is_library
 
 Function = Callable[..., Any]
@@ -37,7 +38,8 @@ def intercepted(
 ) -> Iterator[None]:
     """Have their listeners make this thread's calls. A listener is given the function first.
 
-    Each of the `shadows` hides its `original` under that name, in the author's modules.
+    Each of the `shadows` hides its `original` under that name, in the author's modules. It hides a
+    builtin only where this thread calls that.
     """
     threads = {threading.get_ident()}
 
@@ -55,6 +57,7 @@ def intercepted(
         undo.callback(threads.clear)
         undo.callback(_heard.clear)
         _heard.update(threads)
+        _introduce_to_torch(wrappers, undo)
         for (owner, name), listener in methods.items():
             original = getattr(owner, name)
             if name in vars(owner):
@@ -67,20 +70,30 @@ def intercepted(
                 originals = {name: each for name, each in namespace.items() if id(each) in wrappers}
                 undo.callback(namespace.update, originals)
                 namespace.update({name: wrappers[id(each)] for name, each in originals.items()})
-        for namespace in _namespaces_of_classes(model):
+        for namespace in {id(each): each for each in _namespaces_of_classes(model)}.values():
             if not is_library(namespace.get("__name__", "")):
                 _hide(namespace, shadows, undo)
         yield
 
 
+def _introduce_to_torch(wrappers: Mapping[int, Function], undo: ExitStack) -> None:
+    """It knows its own functions by their ids, in tables that it fills once, on first use."""
+    with torch.device("cpu"):
+        torch.empty(0)
+    operators = torch.jit._builtins._get_builtin_table()  # type: ignore[no-untyped-call]
+    for original in wrappers.keys() & operators.keys():
+        undo.callback(operators.pop, id(wrappers[original]))
+        operators[id(wrappers[original])] = operators[original]
+
+
 def _hide(namespace: dict[str, Any], shadows: Mapping[str, Any], undo: ExitStack) -> None:
     for name, shadow in shadows.items():
-        if namespace.get(name, vars(builtins).get(name)) is shadow.original:
-            if name in namespace:
-                undo.callback(namespace.update, {name: shadow.original})
-            else:
-                undo.callback(namespace.pop, name)
+        if namespace.get(name) is shadow.original:
+            undo.callback(namespace.update, {name: shadow.original})
             namespace[name] = shadow
+        elif name not in namespace and vars(builtins).get(name) is shadow.original:
+            undo.callback(namespace.pop, key := CalledName(name), None)
+            namespace[key] = shadow
 
 
 def _namespaces(model: torch.nn.Module) -> Iterator[dict[str, Any]]:

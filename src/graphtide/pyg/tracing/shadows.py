@@ -25,7 +25,6 @@ from graphtide.pyg.tracing.symbols import leaves, mapped
 
 class _Int(int, metaclass=LookAlike):
     original = int
-    __torch_function__ = Count.__torch_function__
 
     @staticmethod
     def make(*args: Any, **kwargs: Any) -> Any:
@@ -47,8 +46,7 @@ class _Size(metaclass=LookAlike):
 
 
 class _Float(float, metaclass=LookAlike):
-    original, dtype = float, np.dtype(float)
-    __torch_function__ = Count.__torch_function__
+    original = float
 
     @staticmethod
     def make(given: Any = 0.0) -> Any:
@@ -79,7 +77,7 @@ class _List(list[Any], metaclass=LookAlike):
 
 
 class _Type(type, metaclass=LookAlike):
-    """Or `type(2) is int` would be false."""
+    """Or `type(len(x)) is int` would be false."""
 
     original = type
 
@@ -87,7 +85,17 @@ class _Type(type, metaclass=LookAlike):
     def make(*args: Any, **kwargs: Any) -> Any:
         found = type(*args, **kwargs)
         found = type(args[0].value) if found in (Count, Listing, Starts) else found
-        return _Size if found is Shape else _CLASSES.get(found, found)
+        return _Size if found in (Shape, torch.Size) else found
+
+
+class _Map(metaclass=LookAlike):
+    original = map
+
+    @staticmethod
+    def make(function: Any, *iterables: Any, **kwargs: Any) -> Any:
+        """As in `map(int, x.shape)`, which calls that for the model."""
+        found = (each for each in _BUILTINS if each.original is function)
+        return map(next(found, function), *iterables, **kwargs)
 
 
 class _Module(ModuleType):
@@ -162,7 +170,7 @@ def _tensor_class(name: str) -> LookAlike:
     return LookAlike(name, (), {"original": original, "make": make, "dtype": original.dtype})
 
 
-_CLASSES = {each.original: each for each in (_Int, _Float, _Range, _List, _Type, _Size)}
+_BUILTINS: tuple[Any, ...] = (_Int, _Float, _Range, _List, _Type, _Map, _Min())
 _NUMPY = _Module(np, dict.fromkeys(("zeros", "ones", "full"), _filled) | {"arange": _numbered})
 _TORCH = _Module(
     torch,
@@ -171,7 +179,7 @@ _TORCH = _Module(
     Size=_Size,
     **{name: _tensor_class(name) for name in ("FloatTensor", "DoubleTensor", "LongTensor")},
 )
-SHADOWS: dict[str, Any] = {original.__name__: each for original, each in _CLASSES.items()}
-SHADOWS |= {"min": _Min(), "torch": _TORCH, "np": _NUMPY, "numpy": _NUMPY}
+SHADOWS: dict[str, Any] = {each.original.__name__: each for each in _BUILTINS}
+SHADOWS |= {"torch": _TORCH, "np": _NUMPY, "numpy": _NUMPY}
 SHADOWS["math"] = _Module(math, dict.fromkeys(("sqrt", "log", "log2", "log10"), _computed))
 SHADOWS["json"] = _Module(json, dict.fromkeys(("dump", "dumps"), _printed))

@@ -265,7 +265,7 @@ class Tracer(TorchFunctionMode):
 
     def _limits(self, function: Function, dtype: Any = torch.float32) -> Any:
         """The copy's dtype is not the model's."""
-        return function(self._dtype if dtype == torch.float64 else plain(dtype))
+        return function(self._dtype if dtype == torch.float64 else dtype)
 
     def _watch(self, tensor: Tensor) -> None:
         if self._watched and type(tensor) is Tensor:
