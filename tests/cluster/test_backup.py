@@ -146,6 +146,26 @@ async def found_with_an_empty_snapshot(log, stores, token):
     await snapshots.save_first(0, take_image(Partition(schema, 1, 0, PARTITIONER), 0))
 
 
+def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatch):
+    async def roll_out_first(log):
+        registry, design = Registry(log), Design(1, 1, "next-model", 4)
+        await registry.put("models.next-model", b"the next model")
+        topology = await change_topology(registry, lambda old: old.heading_for(design))
+        if joining := topology.in_state("joining"):
+            await change_topology(registry, lambda old: old.handed_over(joining))
+        return await newest_position(log)
+
+    async def main():
+        async with cluster.connected() as log:
+            await found_with_an_empty_snapshot(log, stores, cluster.token)
+            return await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
+
+    monkeypatch.setattr(backup, "newest_position", roll_out_first)
+    with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
+        assert asyncio.run(main()).model == "next-model"
+    assert (tmp_path / "backup" / backup.MODEL).read_bytes() == b"the next model"
+
+
 def test_a_backup_gives_up_on_a_log_that_dies_after_the_snapshots_are_copied(tmp_path, monkeypatch):
     async def die_before_the_next_position(log):
         position = await newest_position(log)

@@ -34,7 +34,13 @@ from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.description import Description, read_description
 from graphtide.metadata.split_list import read_split_list
-from graphtide.metadata.topology import Replica, read_model, read_topology, watch_topology
+from graphtide.metadata.topology import (
+    Replica,
+    current_topology,
+    read_model,
+    read_topology,
+    watch_topology,
+)
 from graphtide.model.checking import schema_of
 from graphtide.model.files import read_program, stand_in
 from graphtide.protocol.conventions import Conventions, lasting
@@ -67,8 +73,8 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     founded_s: float = 0.0  # as `Description.founded_s`
 
 
-class _Resized(Exception):
-    """The snapshots that were being copied are those of a size that the cluster no longer has."""
+class _Replaced(Exception):
+    """What was being copied is of a size or a model that the cluster no longer has."""
 
 
 async def back_up(
@@ -151,7 +157,7 @@ async def _attempt_patiently(
                     await asyncio.to_thread(attempt.convert, partition, listed)
                     done = (partition + 1) / replica.workers
                     progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * done)
-            except (Trimmed, Outdated, _Resized) as error:
+            except (Trimmed, Outdated, _Replaced) as error:
                 logger.warning("beginning again: %s", error)
                 continue
         async with asyncio.timeout(patience_s):
@@ -164,7 +170,7 @@ async def _attempt_patiently(
             founded_s=description.founded_s,
         )
     raise ClusterError(
-        "the log is trimmed, or the cluster is resized, faster than one process can read them"
+        "the log is trimmed, or the replicas are replaced, faster than one process can read them"
     )
 
 
@@ -220,6 +226,7 @@ class _Attempt(NamedTuple):
             copying.cancel()
             for task in watching:
                 task.cancel()
+        await self._require_same_model()
         return position, copying.result()[1]
 
     def convert(self, partition: int, listed: SplitList) -> None:
@@ -237,10 +244,17 @@ class _Attempt(NamedTuple):
         for batch in (_vertices(image), _edges(image, Ranks(listed.ids), Widths.of(schema))):
             write_batch(self.draft, f"{partition:05}", batch, schema)
 
+    async def _require_same_model(self) -> None:
+        """After a rollout, the graph may hold the rows of another model's tables."""
+        async with asyncio.timeout(self.patience_s):
+            topology = await current_topology(Registry(self.log))
+        if topology.serving[0].model != self.replica.model:
+            raise _Replaced("another model has been rolled out")
+
     async def _watch_layout(self) -> None:
         async for topology in watch_topology(Registry(self.log)):
             if topology.has_dropped(self.replica.layout.number):
-                raise _Resized("the cluster has been resized")
+                raise _Replaced("the cluster has been resized")
 
     async def _copy_snapshots(
         self, token: str, oldest: int, progress: Callable[[float], None]
