@@ -243,6 +243,24 @@ def test_a_first_up_that_fails_or_is_interrupted_can_be_repeated(
     Expected().check_and_write(folder)
 
 
+def load_beside(up: subprocess.Popen[str], folder: Path, graph: Path) -> None:
+    """Be the one loader of `up --loaders 1`, which reports how that ends."""
+    settings = folder / "loaders.toml"
+    eventually(lambda: settings.exists() or up.poll() is not None, 180)
+    start("load", "--config", settings, "--part", 0, "--graph", graph).communicate()
+
+
+def test_up_does_not_put_the_stand_in_in_place_of_a_backups_model(
+    folder: Path, tmp_path: Path
+) -> None:
+    backup = write_graph(tmp_path / "backup")
+    (backup / "backup.json").write_text('{"position": 1, "model": "", "feature_limit": 9}')
+    (backup / "model.safetensors").write_bytes(stand_in(seed=1))
+    load_beside(up := start("up", "--dir", folder, "--loaders", 1), folder, backup)
+    assert "untrained stand-in" in up.communicate()[1]
+    assert "give its --model" in refusal("up", "--dir", folder, "--graph", backup)
+
+
 def test_a_bare_up_is_small_says_that_it_is_untrained_and_loses_nothing(folder: Path) -> None:
     assert "untrained" in succeed(start("up", "--dir", folder))
     before = nodes(folder)

@@ -83,12 +83,18 @@ class Patience:
         return task.result()
 
 
+def model_or_stand_in(model: Path | None) -> bytes:
+    from graphtide.model.files import stand_in
+
+    return read_model_file(model) if model else stand_in()
+
+
 def checked_model(model: Path | None, graph: Path | None, feature_limit: float | None) -> bytes:
     """The model file's contents, once it and the graph's files have passed a quick check."""
     from graphtide.cluster import backup
-    from graphtide.model.files import load_model, stand_in
+    from graphtide.model.files import load_model
 
-    content = read_model_file(model) if model else stand_in()
+    content = model_or_stand_in(model)
     try:
         schema = load_model(content, _limit(feature_limit)).schema
     except InvalidInput as error:

@@ -3,7 +3,7 @@
     cluster.json          the configuration, with credentials
     client.json           what a client needs
     tokens/ROLE           the read, write and admin tokens, to hand out
-    cluster.safetensors   the model, until the graph is loaded; from then on only the log has it
+    cluster.safetensors   the model that was given, until the graph is loaded and the log has it
     loaders.toml          with `--loaders`, how they reach the log, until the graph is loaded
     operator.lock         held by whichever command is starting or stopping nodes
     origin.json           which graph the cluster starts from, and whether it has been loaded

@@ -300,7 +300,10 @@ def _create(folder: ClusterFolder, options: Options) -> Origin:
     among = PORTS_BESIDE_RAY if options.ray else PORTS
     with reserve_ports(folder.config_file, options.node_count, among) as ports:
         save_config(options.lay_out(ports), folder.config_file)
-    write_private(folder.model_file, model)
+    if options.model:
+        write_private(folder.model_file, model)
+    else:
+        folder.model_file.unlink(missing_ok=True)
     graph = str(options.graph.resolve()) if options.graph else None
     origin = Origin(graph, loaded=False, loaders=options.loaders)
     write_private(folder.origin_file, msgspec.json.encode(origin))
@@ -330,7 +333,8 @@ def _start(
         patience = patience.checking(keep_running)
         keep_running()
         if not origin.loaded:
-            model, options = folder.model_file.read_bytes(), _existing_options(folder, origin)
+            options = _existing_options(folder, origin)
+            model = bootstrap.model_or_stand_in(options.model)
             if origin.loaders:
                 settings = f'log = "{",".join(config.urls)}"\ntoken = "{config.token}"\n'
                 write_private(folder.loaders_file, settings.encode())
@@ -421,5 +425,5 @@ def _graph_of(origin: Origin) -> Path | None:
 
 
 def _existing_options(folder: ClusterFolder, origin: Origin) -> Options:
-    model = None if origin.loaded else folder.model_file
+    model = None if origin.loaded or not folder.model_file.exists() else folder.model_file
     return Options.of(load_config(folder.config_file), model, _graph_of(origin), origin.loaders)
