@@ -18,7 +18,16 @@ from graphtide.metadata.membership import read_membership
 from graphtide.metadata.topology import model_name
 from graphtide.model.files import save_program, stand_in
 from graphtide.protocol.errors import ClusterError
-from tests.cluster.test_commands import IDS, Expected, nodes, refusal, start, succeed, write_graph
+from tests.cluster.test_commands import (
+    IDS,
+    Expected,
+    load_beside,
+    nodes,
+    refusal,
+    start,
+    succeed,
+    write_graph,
+)
 from tests.cluster.waiting import eventually, processes_naming
 from tests.programs import sage
 from tests.snapshots.stores.servers import export_keys, objects_of, s3_server
@@ -170,7 +179,10 @@ def test_up_starts_no_cluster_that_would_refuse_its_first_edge(folder: Path):
         assert client.add_edges([1], [2], timeout=60)
 
 
-def test_a_backup_is_restored_even_if_it_fills_its_workers(folder: Path, tmp_path: Path):
+@pytest.mark.parametrize("by_loaders", [False, True])
+def test_a_backup_is_restored_even_if_it_fills_its_workers(
+    folder: Path, tmp_path: Path, by_loaders: bool
+):
     with local.running(tmp_path / "old", local.Options(workers=1, cores=1)):
         with graphtide.connect(tmp_path / "old") as client:
             position = client.add_edges([1], [2], timeout=60)
@@ -178,6 +190,9 @@ def test_a_backup_is_restored_even_if_it_fills_its_workers(folder: Path, tmp_pat
         succeed(start("backup", "--dir", tmp_path / "old", backup := tmp_path / "backup"))
     saved = "--graph", backup, "--model", backup / "model.safetensors"
     small = "--workers=2", "--cores=15", "--memory-limit=800MiB"
-    succeed(start("up", "--dir", folder, *saved, *small))
+    up = start("up", "--dir", folder, *saved, *small, *["--loaders=1"] * by_loaders)
+    if by_loaders:
+        load_beside(up, folder, backup)
+    succeed(up)
     with graphtide.connect(folder) as client:
         assert np.array_equal(client.read([1, 2], timeout=60).embeddings, rows)

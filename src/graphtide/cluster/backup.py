@@ -102,6 +102,10 @@ async def back_up(
     return manifest
 
 
+def is_backup(folder: Path) -> bool:
+    return (folder / MANIFEST).exists()
+
+
 def conventions_of(folder: Path) -> Conventions:
     """If it is a backup, those of the model that it was serving. Older backups record no others."""
     model = trained_model_in(folder)
@@ -110,7 +114,7 @@ def conventions_of(folder: Path) -> Conventions:
 
 def trained_model_in(folder: Path) -> bytes | None:
     """If it is a backup, the model that it was serving, unless that was the stand-in."""
-    if not ((folder / MANIFEST).exists() and (folder / MODEL).exists()):
+    if not (is_backup(folder) and (folder / MODEL).exists()):
         return None
     model = (folder / MODEL).read_bytes()
     return None if model == stand_in() else model

@@ -100,16 +100,10 @@ def checked_model(model: Path | None, graph: Path | None, feature_limit: float |
     except InvalidInput as error:
         raise InvalidInput(f"{model or 'the stand-in model'}: {error}") from error
     if graph is not None:
-        if model is None and is_backup(graph):
+        if model is None and backup.is_backup(graph):
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
         _agreed_schema(content, schema, graph)
     return content
-
-
-def is_backup(graph: Path | str | None) -> bool:
-    from graphtide.cluster import backup
-
-    return graph is not None and Path(graph, backup.MANIFEST).exists()
 
 
 def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
@@ -228,15 +222,17 @@ def require_room(access: Access, patience: Patience, nodes: int | None, *, is_ne
     """Raise if a healthy cluster would refuse its first edge for lack of memory.
 
     One that has filled up in use must still start, to be read, emptied or resized. So must its
-    backup, which is not `is_new`.
+    backup.
     """
 
     async def find_full() -> WorkerStatus | None:
         async with connected(access) as log:
+            founding = (await wait_for_description(Registry(log))).founding
+            may_be_full = not is_new or (founding is not None and founding.is_restored)
             full, deadline_s = None, time.monotonic() + SETTLING_S
             while time.monotonic() < deadline_s:
                 workers = [w for w in await gather_status(log, nodes, _ANSWER_S) if w.serving]
-                if not is_new and any(each.counters.vertices for each in workers):
+                if may_be_full and any(each.counters.vertices for each in workers):
                     return None
                 full = without_room(workers)
                 if full is None and all(each.room is not None for each in workers):
@@ -287,12 +283,14 @@ def _limit(feature_limit: float | None) -> float:
 
 
 def _founding(options: Options, schema: Schema) -> Founding:
-    from graphtide.cluster.backup import followed_in
+    from graphtide.cluster.backup import followed_in, is_backup
     from graphtide.cluster.graph_files import find_pieces, fingerprint
 
-    graph = fingerprint(find_pieces(options.graph, schema)) if options.graph else None
-    followed = followed_in(options.graph) if options.graph else ()
-    return Founding(options.shape.workers, options.shape.replicas, options.loaders, graph, followed)
+    size, folder = (options.shape.workers, options.shape.replicas, options.loaders), options.graph
+    if folder is None:
+        return Founding(*size)
+    graph = fingerprint(find_pieces(folder, schema))
+    return Founding(*size, graph, followed_in(folder), is_backup(folder))
 
 
 async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:

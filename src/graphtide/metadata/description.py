@@ -45,6 +45,7 @@ class Founding(msgspec.Struct, frozen=True):
     loaders: int | None = None
     graph: int | None = None  # the fingerprint of a folder's files
     followed: tuple[str, ...] = ()  # if that was a backup, the sources whose records it holds
+    is_restored: bool = False  # whether it was a backup
 
 
 class Description(msgspec.Struct, frozen=True, kw_only=True):

@@ -75,6 +75,9 @@ class Standing:
     def has_saved(self) -> bool:
         return sum(each.has_saved for each in self._bulletins.values()) == self._orders.loaders
 
+    def is_backup(self) -> bool:
+        return any(each.is_backup for each in self._bulletins.values())
+
     def followed(self) -> set[str]:
         return {source for each in self._bulletins.values() for source in each.followed}
 

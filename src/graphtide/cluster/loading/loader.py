@@ -243,6 +243,7 @@ class _Loader:
             raise InvalidInput(f"the graph would be served by the untrained stand-in. {remedy}")
         needed = orders.description.schema.conventions
         require_agreement(needed, backup.conventions_of(folder), remedy)
+        self._bulletin.is_backup = backup.is_backup(folder)
         self._bulletin.followed = backup.followed_in(folder)
 
     def _spill(self, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:

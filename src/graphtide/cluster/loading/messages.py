@@ -36,6 +36,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     layout: int | None = None  # that it is loading, once it has had orders
     claims: dict[int, str] = {}  # its own files of edges, by fingerprint; until it is answered
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
+    is_backup: bool = False  # whether its folder is
     followed: tuple[str, ...] = ()  # if its folder is a backup, as `Founding.followed`
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them

@@ -216,8 +216,7 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         )
         if is_cold:
             nodes = len(config.worker_nodes) or None
-            is_new = not (origin.loaded or bootstrap.is_backup(origin.graph))
-            bootstrap.require_room(config.access, patience, nodes, is_new=is_new)
+            bootstrap.require_room(config.access, patience, nodes, is_new=not origin.loaded)
     except BaseException:
         if is_cold:
             _stop_all(folder)
