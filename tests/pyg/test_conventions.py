@@ -12,8 +12,10 @@ from torch_geometric import nn
 from torch_geometric.data import Data
 
 import graphtide
-from graphtide.cluster import backup, replacement
+from graphtide.cluster import backup, bootstrap, replacement
 from graphtide.cluster.bootstrap import _agreed_schema, checked_model
+from graphtide.cluster.loading.load import Load
+from graphtide.cluster.local.options import Options
 from graphtide.metadata.topology import Design
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
@@ -190,3 +192,14 @@ def test_where_a_cluster_or_a_backup_records_nothing_its_model_has_the_say():
     with pytest.raises(graphtide.InvalidInput, match="accepting edges without one"):
         require_same_graph(exported(rgcn(), example(PAIRS, has_kinds=True)), cluster)
     up()  # which is the way that the refusal advises
+
+
+def test_a_cluster_is_founded_on_a_directed_graph_with_the_untrained_model(monkeypatch):
+    graphtide.save_graph(example(PAIRS[1:]), GRAPH)
+    monkeypatch.setattr(bootstrap, "_prepare_log", AsyncMock(return_value=True))
+    monkeypatch.setattr(bootstrap, "await_stores", Mock())
+    monkeypatch.setattr(Load, "from_folder", lambda load, *_: loads.append(load))
+    loads, patience = [], bootstrap.Patience(60, bootstrap.report_nothing)
+    bootstrap.initialise(Mock(), Options(graph=GRAPH), stand_in(), None, patience)
+    [load] = loads
+    assert ("edges", "directed") in load.description.schema.conventions

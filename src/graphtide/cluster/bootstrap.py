@@ -155,12 +155,13 @@ def initialise(
     from graphtide.model.files import load_model, read_program
 
     parsed, shape = load_model(model, _limit(options.feature_limit)), options.shape
+    schema = _agreed_schema(model, parsed.schema, options.graph)
     wanted = Description(
-        schema=_agreed_schema(model, parsed.schema, options.graph),
+        schema=schema,
         storage=options.bucket or Stores(),
         partitioner=options.partitioner or Partitioner.random(),
         identity=new_identity(),
-        founding=_founding(options, parsed.schema),
+        founding=_founding(options, schema),
         founded_s=founding_time_s(options.graph),
     )
     design = Design(
