@@ -70,6 +70,8 @@ class Options:
 
     def over(self, earlier: "Options") -> "Options":
         """These options, with the earlier ones wherever these say nothing."""
+        if self.graph or self.loaders:  # either says where the graph comes from
+            earlier = replace(earlier, graph=None, loaders=None)
         return replace(earlier, **self._chosen(_ALL))
 
     def check_agrees_with(self, existing: "Options") -> None:
