@@ -12,9 +12,10 @@ server's own checksums. A file that fails makes the copy suspect, and it is repl
 judged only if it reads the same twice, and may end within a record unless a sound one follows.
 
 Those checksums do not show a lost end, nor cover the lengths of a subject and of headers. So a stream's bytes are also hashed within about 0.2 s of
-their being written. In that moment alone, nothing guards those two lengths. Readers have checksums of their own.
+their being written. That left the two lengths unguarded until then, so they are now compared with the bytes: headers end at their first blank line,
+and a record without any has one of six known subjects. Readers have checksums of their own.
 
-**Test.** `tests/log/nats/test_rot.py`. Besides, 40 GB were checked without pause beside three servers that were written to, trimmed,
+**Test.** `tests/log/nats/test_rot.py`, where `test_so_is_a_length_that_no_checksum_covers` changes each such length in turn. Besides, 40 GB were checked without pause beside three servers that were written to, trimmed,
 paused and killed for 150 s, and no file was called rotten.
 
 **Cost.** Each log node reads what it stores once more from memory, and up to 8 MiB/s from its disk. The checksums are HighwayHash, compiled by LLVM in 0.13 s

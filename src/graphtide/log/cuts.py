@@ -16,6 +16,7 @@ from graphtide.log.messages import HEARTBEAT_S, Cut, decode_cut
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, happens_within
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import (
+    CUT_KEY,
     ORDER,
     PATIENCE_S,
     READ_PATIENCE_S,
@@ -26,7 +27,6 @@ from graphtide.log.nats.streams import (
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.rollback import RolledBack
 
-CUT_KEY = "cut"
 LOG_START_KEY = "horizon"
 
 _SCAN_CUTS = 500

@@ -22,13 +22,12 @@ from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
 from graphtide.log.nats.connection import MOST_PATIENCE_S, Log, NoAnswer, Patience, happens_within
 from graphtide.log.nats.link import Message
-from graphtide.log.nats.streams import PATIENCE_S, SHARDS, Refused, as_record
+from graphtide.log.nats.streams import PATIENCE_S, RECORD_BATCH_KEY, SHARDS, Refused, as_record
 from graphtide.log.shared_requests import Group
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import count_additions, decode
 
-RECORD_BATCH_KEY = "parcel"
 MAX_WAIT_S = 5.0  # of one write, in the queue and held back, together
 FULL_RECORD_BATCH_BYTES = 256 << 10  # beyond this, sharing saves next to nothing
 

@@ -21,10 +21,16 @@ import msgspec
 
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, happens_within
 from graphtide.log.nats.link import Message
-from graphtide.log.nats.streams import PATIENCE_S, REGISTRY, Conflict, Record, as_record
+from graphtide.log.nats.streams import (
+    BARRIER_KEY,
+    PATIENCE_S,
+    REGISTRY,
+    Conflict,
+    Record,
+    as_record,
+)
 
 _ID_HEADER = "Nats-Msg-Id"
-_BARRIER_KEY = "barrier"
 _DELETED_KEY = "deleted"
 _DELETED_PREFIXES_LISTED = 512
 _LEAST_POLL_S = 0.5  # announcements can be lost
@@ -183,7 +189,7 @@ class Registry:
 
     async def _barrier(self) -> int:
         """A revision above those of all writes that have ended."""
-        return await self._write(_BARRIER_KEY, b"", {})
+        return await self._write(BARRIER_KEY, b"", {})
 
     async def _write(self, key: str, value: bytes, headers: dict[str, str]) -> int:
         """JetStream recognises a repeat by its `Nats-Msg-Id`, and returns the first revision."""
@@ -197,10 +203,10 @@ class Registry:
 
     async def _read(self, patterns: list[str], barrier: int = 0) -> dict[str, Record]:
         """Read from a copy that has reached the revision `barrier`."""
-        read = functools.partial(REGISTRY.latest, self.log, [*patterns, _BARRIER_KEY])
+        read = functools.partial(REGISTRY.latest, self.log, [*patterns, BARRIER_KEY])
         while True:
             found = _by_key(await _insist(read))
-            last_barrier = found.pop(_BARRIER_KEY, None)
+            last_barrier = found.pop(BARRIER_KEY, None)
             if (last_barrier.sequence if last_barrier else 0) >= barrier:
                 return found
             await asyncio.sleep(0.002)

@@ -10,7 +10,7 @@ import pytest
 
 from graphtide.log.nats import scrub
 from graphtide.log.nats.disk import LogDisk
-from graphtide.log.nats.files import last_sequences
+from graphtide.log.nats.files import HAS_HEADERS, RECORD, last_sequences
 from graphtide.log.nats.scrub import Scrubber
 from graphtide.log.registry import Registry
 from tests.log.failures import run
@@ -161,6 +161,37 @@ def test_a_block_that_rots_before_it_is_first_hashed_is_found(disk, pattern):
         flip(path, offset)
         assert first_found(disk) == path
         flip(path, offset)
+
+
+@pytest.mark.parametrize("streams", ["shard*", "order", "registry"])
+def test_so_is_a_length_that_no_checksum_covers(disk, streams):
+    path, start = largest(disk, f"streams/{streams}/msgs/*.blk"), 0
+    whole = path.read_bytes()
+    while start < len(whole):
+        length, _, _, subject_bytes = RECORD.unpack_from(whole, start)
+        subjects_length, headers_length = start + 20, start + RECORD.size + subject_bytes
+        for offset in [subjects_length, headers_length][: 2 if length & HAS_HEADERS else 1]:
+            flip(path, offset)
+            assert first_found(disk) == path
+            flip(path, offset)
+        start += length & ~HAS_HEADERS
+    assert first_found(disk) is None
+
+
+@pytest.mark.parametrize("pattern", ["msgs/*.blk", "snapshots/snap.*"])
+def test_a_raft_file_that_is_deleted_under_a_running_server_is_replaced(tmp_path, pattern):
+    async def scenario(cluster, history):
+        await stop_cleanly(cluster, NODE)  # which saves snapshots
+        cluster.start(NODE)
+        await until_all_verified(cluster)
+        await history.write(10)
+        output = tmp_path / f"{NODE}-logserver.log"
+        assert "is damaged" not in output.read_text()
+        for path in list((tmp_path / NODE).rglob(f"_js_/S-*/{pattern}")):
+            path.unlink(missing_ok=True)
+        await until_refilled(cluster)
+
+    run(tmp_path, scenario)
 
 
 def test_a_raft_snapshot_that_is_cut_to_nothing_is_found(disk):

@@ -14,8 +14,7 @@ from graphtide.cluster.status import survey
 from graphtide.log.nats.connection import SYSTEM_USER, NoAnswer, connect
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.raft import hand_over_streams, raft_groups
-from graphtide.log.nats.streams import SHARDS
-from graphtide.log.record_batches import RECORD_BATCH_KEY
+from graphtide.log.nats.streams import RECORD_BATCH_KEY, SHARDS
 from graphtide.log.rpc import if_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import Access

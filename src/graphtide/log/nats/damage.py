@@ -5,17 +5,21 @@ read may end within a record, or be of two minds. Only a file that reads the sam
 """
 
 import hashlib
+import re
 from pathlib import Path
 
 import numpy as np
 
 from graphtide.log.nats.files import CHECKSUM_BYTES, GROUPS_FOLDER, HAS_HEADERS, RECORD
 from graphtide.log.nats.highwayhash import highwayhash
+from graphtide.log.nats.streams import BARE_SUBJECTS
 
 _LONGEST_RECORD_BYTES = 32 << 20  # that the server would read
 _HASHED_OF_HEAD = slice(4, 20)  # the sequence and the time
 _HEADERS_LENGTH_BYTES = 4
 _LAST_RECORDS_TRIED = 4
+_END_OF_HEADERS = re.compile(rb"\r\n\r\n")
+_BARE_SUBJECT = re.compile("|".join(map(re.escape, BARE_SUBJECTS)).encode())
 
 
 def sound_length(path: Path, data: bytes, start: int = 0) -> int:
@@ -66,7 +70,21 @@ def _is_sound(key: bytes, record: memoryview) -> bool:
     if body + CHECKSUM_BYTES > len(record):
         return False
     subject, message = record[RECORD.size : subject_end], record[body:-CHECKSUM_BYTES]
-    return highwayhash(key, record[_HASHED_OF_HEAD], subject, message) == record[-CHECKSUM_BYTES:]
+    digest = highwayhash(key, record[_HASHED_OF_HEAD], subject, message)
+    return digest == record[-CHECKSUM_BYTES:] and _has_true_lengths(record, subject_end, body)
+
+
+def _has_true_lengths(record: memoryview, subject_end: int, body: int) -> bool:
+    """Either can change unseen by the checksum, but the bytes show where they should end.
+
+    With headers, the checksum does cover the subject's length, by skipping what follows it.
+    """
+    if body > subject_end:
+        headers_bytes = int.from_bytes(record[subject_end:body], "little")
+        blank_line = _END_OF_HEADERS.search(record, body)
+        return blank_line is not None and blank_line.end() == body + headers_bytes
+    subject = _BARE_SUBJECT.match(record, RECORD.size)
+    return subject is None or subject.end() == subject_end
 
 
 def _ends_with_a_record(key: bytes, rest: bytes) -> bool:

@@ -51,6 +51,16 @@ def checksummed_files(groups: Path) -> list[Path]:
     return [*blocks, *(path for path in snapshots if _SNAPSHOT_NAME.fullmatch(path.name))]
 
 
+def lacks_entries(group: Path, last_index: int) -> bool:
+    """Whether any up to that one is neither in the log in that folder, nor in a snapshot.
+
+    The snapshot is looked at after the log, since it is saved before the log is shortened.
+    """
+    logged = {record.sequence for block in _blocks(group) for record in _records(block)}
+    covered = max((index for _, index in _snapshots(group)), default=0)
+    return not all(index in logged for index in range(covered + 1, last_index + 1))
+
+
 def last_sequences(block: Path) -> dict[bytes, int]:
     """By subject. Tombstones and erased records have none."""
     return {bytes(each.subject): each.sequence for each in _records(block) if each.subject}
@@ -94,10 +104,14 @@ def _read_term(group: Path) -> int:
 def _stored_group(group: Path) -> StoredGroup:
     """The snapshot is looked at after the log, since it is saved before the log is shortened."""
     in_log = _last_in_log(group)
-    names = (_SNAPSHOT_NAME.fullmatch(path.name) for path in group.glob("snapshots/*"))
-    in_snapshots = [(int(name[1]), int(name[2])) for name in names if name]
-    last_entry = max([in_log.id if in_log else NO_ENTRY, *in_snapshots])
+    last_entry = max([in_log.id if in_log else NO_ENTRY, *_snapshots(group)])
     return StoredGroup(max(_read_term(group), last_entry[0]), last_entry)
+
+
+def _snapshots(group: Path) -> list[EntryId]:
+    """The last entry of each."""
+    names = (_SNAPSHOT_NAME.fullmatch(path.name) for path in group.glob("snapshots/*"))
+    return [(int(name[1]), int(name[2])) for name in names if name]
 
 
 def _last_in_log(group: Path) -> _Entry | None:

@@ -6,6 +6,7 @@ again from the disk, slowly and for ever, and checked against the server's own c
 Those show neither a lost end, nor a change in some lengths. But once started, the server only
 appends to a stream's block, or replaces the whole file. So those are also hashed as they appear.
 And when one vanishes, the server must no longer be counting on its records.
+Raft's files come and go, but between them they must hold every entry that the server has applied.
 """
 
 import asyncio
@@ -23,16 +24,19 @@ import xxhash
 
 from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.damage import is_damage, sound_length
-from graphtide.log.nats.files import checksummed_files, last_sequences
+from graphtide.log.nats.files import checksummed_files, lacks_entries, last_sequences
 from graphtide.log.nats.streams import REGISTRY
 
 _BYTES_PER_S = 8 << 20
 _FOLLOW_INTERVAL_S = 0.2
+_ENTRIES_INTERVAL_S = 5.0
+_LOOKS_TO_PROVE_A_GAP = 3  # one can miss a file that is being replaced
 _CHUNK_BYTES = 1 << 20
 _NEW_BYTES = 64 << 20  # for each call: after a start, all of the log is new
 
 # Whether any of a stream's records, given as the last sequence of each subject, still counts.
 AreNeeded = Callable[[str, Mapping[bytes, int]], Awaitable[bool]]
+Applied = Callable[[], Mapping[str, int]]  # by Raft group, as the server has just said
 
 
 @dataclass
@@ -83,11 +87,11 @@ class Scrubber:
         self._due = deque[Path]()
         self._most_blocks = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
 
-    async def until_rot_is_found(self, are_needed: AreNeeded) -> str:
+    async def until_rot_is_found(self, are_needed: AreNeeded, applied: Applied) -> str:
         """Returns what is wrong."""
         thread = ThreadPoolExecutor(1)
         try:
-            return await self._scrub(thread, are_needed)
+            return await self._scrub(thread, are_needed, applied)
         except OSError as error:
             return f"it cannot be read: {error}"
         finally:
@@ -119,20 +123,39 @@ class Scrubber:
                     return path, read
         return None, read
 
-    async def _scrub(self, thread: ThreadPoolExecutor, are_needed: AreNeeded) -> str:
+    async def _scrub(
+        self, thread: ThreadPoolExecutor, are_needed: AreNeeded, applied: Applied
+    ) -> str:
         loop = asyncio.get_running_loop()
-        due_s = loop.time()
+        due_s = entries_due_s = loop.time()
         while True:
             with contextlib.suppress(NoAnswer, FileNotFoundError):  # a folder went as it was listed
                 await loop.run_in_executor(thread, self.follow)
                 if lost := await self._find_loss(are_needed):
                     return f"{lost} is gone"
+                if loop.time() >= entries_due_s:
+                    if group := await self._find_gap(thread, applied):
+                        return f"entries of {group} are gone"
+                    entries_due_s = loop.time() + _ENTRIES_INTERVAL_S
                 if loop.time() >= due_s:
                     rotten, read = await loop.run_in_executor(thread, self.find_rot, _BYTES_PER_S)
                     if rotten:
                         return f"{rotten} has changed"
                     due_s = loop.time() + max(1.0, read / _BYTES_PER_S)
             await asyncio.sleep(_FOLLOW_INTERVAL_S)
+
+    async def _find_gap(self, thread: ThreadPoolExecutor, applied: Applied) -> Path | None:
+        """The folder of a Raft group that has lost a block or its snapshot, if any has."""
+        loop = asyncio.get_running_loop()
+        for group in [self._groups / name for name in applied()] if self._groups else []:
+            for _ in range(_LOOKS_TO_PROVE_A_GAP):
+                last_index = applied().get(group.name, 0)
+                if not await loop.run_in_executor(thread, lacks_entries, group, last_index):
+                    break
+                await asyncio.sleep(_FOLLOW_INTERVAL_S)
+            else:
+                return group
+        return None
 
     def _stream_blocks(self) -> list[Path]:
         return sorted(path for path in self._streams.glob("*/msgs/*.blk") if path.stem.isdigit())

@@ -223,3 +223,12 @@ ORDER = Stream("order")  # cuts
 CHECKPOINTS = Stream("checkpoints")  # the sequencer's state, in parts
 REGISTRY = Stream("registry")
 STREAMS = (*SHARDS, ORDER, CHECKPOINTS, REGISTRY)
+
+RECORD_BATCH_KEY, CUT_KEY, PART_KEY, BARRIER_KEY = "parcel", "cut", "part", "barrier"
+# Those of the records that may have no headers. No other subject begins with one of these.
+BARE_SUBJECTS = (
+    *(f"{shard.name}.{RECORD_BATCH_KEY}" for shard in SHARDS),
+    f"{ORDER.name}.{CUT_KEY}",
+    f"{CHECKPOINTS.name}.{PART_KEY}",
+    f"{REGISTRY.name}.{BARRIER_KEY}",
+)

@@ -12,7 +12,7 @@ import msgspec
 from graphtide.log.cuts import CutReader, Trimmed
 from graphtide.log.messages import checksum
 from graphtide.log.nats.connection import Log, NoAnswer
-from graphtide.log.nats.streams import CHECKPOINTS, SHARDS
+from graphtide.log.nats.streams import CHECKPOINTS, PART_KEY, SHARDS
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.sequencer.state import SequencerState, decode_state, encode_state
 
@@ -78,7 +78,7 @@ async def save_state(log: Log, state: SequencerState) -> Checkpoint:
         return last
     index, cut_bytes, data = state.index, state.cut_bytes, encode_state(state)
     parts = [
-        await CHECKPOINTS.append(log, "part", data[at : at + _PART_BYTES], None, _PART_PATIENCE_S)
+        await CHECKPOINTS.append(log, PART_KEY, data[at : at + _PART_BYTES], None, _PART_PATIENCE_S)
         for at in range(0, len(data), _PART_BYTES)
     ]
     checkpoint = Checkpoint(index, tuple(parts), len(data), checksum(data), cut_bytes)

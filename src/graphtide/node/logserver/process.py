@@ -416,8 +416,11 @@ class LogServer:
         while sum(group.applied > 0 for group in self._groups.values()) <= len(STREAMS):  # noqa: ASYNC110
             await asyncio.sleep(TICK_S)
         ask = partial(are_needed, self._log, system, self._config.node)
-        self._suspect(await self._disk.scrubber().until_rot_is_found(ask))
+        self._suspect(await self._disk.scrubber().until_rot_is_found(ask, self._applied))
         self._has_rot = True
+
+    def _applied(self) -> dict[str, int]:
+        return {name: group.applied for name, group in self._groups.items()}
 
     def _suspect(self, damage: str) -> None:
         if not self._is_suspect:

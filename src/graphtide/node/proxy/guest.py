@@ -16,8 +16,7 @@ import msgspec
 from graphtide.log.messages import WRITERS_SUBJECT, decode_request
 from graphtide.log.nats.connection import ADVICE_SUBJECT, happens_within
 from graphtide.log.nats.link import Link, Message
-from graphtide.log.nats.streams import REGISTRY, SHARDS
-from graphtide.log.record_batches import RECORD_BATCH_KEY
+from graphtide.log.nats.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
 from graphtide.node.proxy import registry_reads, wire
 from graphtide.node.proxy.appends import Appends
 from graphtide.node.proxy.connection import Connection

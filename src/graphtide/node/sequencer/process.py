@@ -20,7 +20,6 @@ from pathlib import Path
 import uvloop
 
 from graphtide.log.cuts import (
-    CUT_KEY,
     CutReader,
     Trimmed,
     confirm_cut,
@@ -43,7 +42,7 @@ from graphtide.log.named_writers import import_bookmarks
 from graphtide.log.nats.accounts import SYNC_USER
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
 from graphtide.log.nats.link import Message
-from graphtide.log.nats.streams import ORDER, SHARDS, Conflict
+from graphtide.log.nats.streams import CUT_KEY, ORDER, SHARDS, Conflict
 from graphtide.log.nats.syncing import SyncCheck
 from graphtide.log.places import answering_place
 from graphtide.log.record_batches import additions_in, announced_location
