@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from graphtide.dataflow.exchange.intake import largest_batch_bytes
+from graphtide.dataflow.exchange.intake import most_intake_bytes
 from graphtide.dataflow.exchange.routing import Routed, Router, route
 from graphtide.dataflow.ports import Offer
 from graphtide.dataflow.worker import Budget, Tuning
@@ -88,11 +88,11 @@ def test_trials_are_exact_with_small_intakes_and_slices(monkeypatch, seed):
 
 
 @pytest.mark.parametrize(("width", "count"), [(0, MAX_UPDATES - 1), (8, MAX_UPDATES - 1)])
-def test_the_largest_batch_is_as_large_as_is_reserved(width, count):
+def test_the_largest_batch_is_as_large_as_it_is_taken_to_be(width, count):
     schema, ids = Schema(1, attribute_width=width), np.zeros(count, np.int64)
     batch = check(Updates(Op.REMOVE_VERTEX, ids), schema)
     records, _ = route(batch, 1, widths=Widths.of(schema))[0]
-    assert 2 * records.nbytes == pytest.approx(largest_batch_bytes(Widths.of(schema)), rel=0.01)
+    assert 2 * records.nbytes + 72 * count == most_intake_bytes(batch, Widths.of(schema))
 
 
 @pytest.mark.parametrize("last_op", [Op.REMOVE_EDGE, Op.REMOVE_VERTEX])

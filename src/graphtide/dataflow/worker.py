@@ -16,9 +16,9 @@ from typing import NamedTuple
 
 from graphtide.dataflow.audit import StripeAudit
 from graphtide.dataflow.counters import Counters
-from graphtide.dataflow.exchange.checksums import CheckedRouter
 from graphtide.dataflow.exchange.grid import MOST_DIRECT, Grid
 from graphtide.dataflow.exchange.intake import ANY_AMOUNT, Intake, Shares
+from graphtide.dataflow.exchange.large_batches import SlicingRouter
 from graphtide.dataflow.exchange.rounds import Round, carrying
 from graphtide.dataflow.exchange.tables import tell_all
 from graphtide.dataflow.operators.blanks import blank_outputs
@@ -149,7 +149,7 @@ class Worker:
             model, blank_rows, self.grid, self.graph, self.counters, tuning.dense_fraction
         )
         self._agreed_to = self.position  # the same on every worker; a graph may be ahead of it
-        self._router = CheckedRouter(self.graph, [self.position] * workers, self.counters)
+        self._router = SlicingRouter(self.graph, [self.position] * workers, self.counters)
         self._whole_at = self.position  # before which some graph is ahead, or in pieces
 
     @property
@@ -215,7 +215,7 @@ class Worker:
         self._shares = Shares.of([sizes, additions], self._log_readers, self.index)
         index.rekey(max(zip(*indexes, strict=True))[1:])  # a survivor's, whose index is not empty
         self._agreed_to, self._whole_at = min(positions), max(wholes)
-        self._router = CheckedRouter(self.graph, positions, self.counters)
+        self._router = SlicingRouter(self.graph, positions, self.counters)
         feed.seek(self._agreed_to)
         if self._unrestored:  # only now, so that every worker's feed fills meanwhile
             restore(self.graph, self._unrestored)
@@ -303,8 +303,9 @@ class Worker:
     def _advance_graph(self, feed: Feed, end: int) -> None:
         batches = feed.take(end)
         self.counters.updates += sum(len(batch.op) for at, batch in batches if at > self.position)
-        routed = self._router.release(self.position, end)
-        if len(routed.records):
+        for routed in self._router.release_in_parts(self.position, end):
+            if not len(routed.records):
+                continue
             for part in self._repartition.reconcile(routed) if self._repartition else [routed]:
                 self.graph.apply(*part, self._changes, is_symmetric=not self._repartition)
                 self.counters.records += len(part.records)

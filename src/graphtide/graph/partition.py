@@ -91,6 +91,7 @@ class Partition:
         encoder: Encoder | None = None,
     ) -> None:
         self.workers, self.worker, self.partitioner = workers, index, partitioner
+        self.schema = schema if isinstance(schema, Schema) else Schema(schema)
         self.widths = widths = Widths.of(schema)
         self.width = widths.widest
         self.pool = pool or Pool()

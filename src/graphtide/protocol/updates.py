@@ -6,6 +6,7 @@ both apply the same rules, so whatever a client accepts no reader of the log ref
 
 import functools
 import struct
+from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, NamedTuple
@@ -171,14 +172,20 @@ def check_ids(ids: ArrayLike, schema: Schema, type_number: int = 0) -> Int64s:
 
 def encode(batch: Batch) -> bytes:
     """The batch as a record of the log. Raises `InvalidInput` if it is too large for one."""
+    count = len(batch.op)
+    _require_few_bytes(count, encoded_size(count, batch.features.size + len(batch.attributes)))
+    return pack(batch)
+
+
+def pack(batch: Batch) -> bytes:
+    """As `encode`, whatever its size."""
     op, src, dst, kind, features, attributes = batch
-    _require_few_bytes(len(op), encoded_size(len(op), features.size + len(attributes)))
     if features.ndim == 2 and not len(attributes):
         header = _HEADER.pack(_PLAIN, len(op), *features.shape)
     else:
         header = _HEADER.pack(_FLAT, len(op), features.size, len(attributes))
     columns = (src, dst, features, attributes, op, kind)
-    return b"".join([header, *(column.tobytes() for column in columns)])
+    return b"".join([header, *(np.ascontiguousarray(each).ravel().data for each in columns)])
 
 
 def encoded_size(updates: int, numbers: int) -> int:
@@ -186,7 +193,7 @@ def encoded_size(updates: int, numbers: int) -> int:
     return _HEADER.size + updates * _UPDATE_BYTES + numbers * 4
 
 
-def decode(record: bytes, schema: Schema, *, has_size_limits: bool = True) -> Batch:
+def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool = True) -> Batch:
     """Read-only views of a record of the log. Raises `InvalidInput` if it is not a valid batch.
 
     It allocates no more than a few times the record's size, whatever the header claims.
@@ -214,6 +221,18 @@ def decode(record: bytes, schema: Schema, *, has_size_limits: bool = True) -> Ba
     if len(batch.attributes) != attribute_widths(batch, schema).sum():
         raise InvalidInput("the record's attributes do not match its edges")
     return Batch(*batch[:4], features, _sound_attributes(batch.attributes, batch, schema))
+
+
+def slices_of(batch: Batch, schema: Schema, size: int) -> Iterator[Batch]:
+    """Views of its updates, so many at a time."""
+    features, attributes = batch.features, batch.attributes
+    for first in range(0, len(batch.op), size):
+        at = slice(first, first + size)
+        some = Batch(batch.op[at], batch.src[at], batch.dst[at], batch.kind[at], features)
+        rows = feature_widths(some, schema).sum() // (1 if schema.is_typed else schema.width)
+        own_features, features = np.split(features, [rows])
+        own_attributes, attributes = np.split(attributes, [attribute_widths(some, schema).sum()])
+        yield some._replace(features=own_features, attributes=own_attributes)
 
 
 def padding_bytes(batch: Batch, schema: Schema) -> int:
@@ -267,7 +286,7 @@ def _require_few_bytes(updates: int, size_bytes: int) -> None:
         )
 
 
-def _unpack(record: bytes, schema: Schema) -> Batch:
+def _unpack(record: bytes | memoryview, schema: Schema) -> Batch:
     """With flat features, and nothing checked but the lengths."""
     if len(record) < _HEADER.size:
         raise InvalidInput("the record is shorter than a batch's header")

@@ -53,7 +53,6 @@ def test_room_ends_where_the_memory_and_the_reserve_come_to_95_percent(capacity)
     assert noted(capacity, 100, position=None) is None
 
 
-@pytest.mark.xfail(reason="journal/bug-smallest_memory_limits_leave_no_room.md", strict=True)
 def test_an_empty_worker_has_room_under_a_limit_of_320_mib():
     capacity = Capacity("w", load_model(stand_in()), workers=1, cores=1)
     capacity.note(0, Memory(205 * MIB, 320 * MIB, "--memory-limit"), reserve_of(), -17 * MIB, {})

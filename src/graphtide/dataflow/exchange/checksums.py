@@ -88,14 +88,17 @@ class CheckedRouter(Router):
         due = super().release(after, end)
         released = self._sum_routed(due, after, end)
         held = self._sum_routed(self._held, max(after, end), UNLIMITED)
-        if (released + held != self._owed).any():
-            self._counters.checksum_mismatches += 1
-            raise ChecksumMismatch(
-                f"the {len(due.records) + len(self._held.records)} records after position {after}"
-                f" do not match the checksum of the {self._owed[_COUNT]} that the log holds"
-            )
+        self._require(released + held, self._owed, after)
         self._owed = held
         return due
+
+    def _require(self, found: Sums, promised: Sums, after: int) -> None:
+        if (found != promised).any():
+            self._counters.checksum_mismatches += 1
+            raise ChecksumMismatch(
+                f"the {found[_COUNT]} records after position {after}"
+                f" do not match the checksum of the {promised[_COUNT]} that the log holds"
+            )
 
     def _sum_batches(self, batches: list[tuple[int, Batch]]) -> Sums:
         graph, sums = self._graph, np.zeros((self._graph.workers, 2), np.uint64)

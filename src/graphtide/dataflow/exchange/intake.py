@@ -4,7 +4,8 @@ All batches of a window may be for one owner. So every worker announces its `Int
 reader keeps what it has routed to that worker, and no window has taken yet, within an equal share.
 
 A batch is atomic and may be larger than any share. So the batch that comes next in the log is
-always routed. A worker thus holds at most its intake and one batch.
+always routed. A worker thus holds at most its intake and one batch. That batch's records are no
+more than an intake either, or else it goes as in `graphtide.dataflow.exchange.large_batches`.
 """
 
 from collections.abc import Sequence
@@ -17,11 +18,12 @@ from graphtide.graph.widths import Widths
 from graphtide.model.compiling import kernel
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
-from graphtide.protocol.updates import MAX_BATCH_BYTES, MAX_PADDING_BYTES, MAX_UPDATES, Batch, Op
+from graphtide.protocol.updates import Batch, Op
 
 ANY_AMOUNT = 1 << 60
 
 _BYTES, _ADDITIONS = range(2)
+_UNDOING_BYTES = 72  # for a removal of a vertex: the indexes that find what it undoes
 
 
 class Intake(NamedTuple):
@@ -36,11 +38,10 @@ def record_bytes(widths: Widths) -> int:
     return 8 * (ATTRIBUTES + columns_for(widths.attributes))
 
 
-def largest_batch_bytes(widths: Widths) -> int:
-    """The most that the records of one batch can come to."""
-    padded_bytes = MAX_BATCH_BYTES // MAX_UPDATES + 4 * widths.attributes
-    updates = min(MAX_UPDATES, (MAX_BATCH_BYTES + MAX_PADDING_BYTES) // padded_bytes)
-    return 2 * updates * record_bytes(widths)
+def most_intake_bytes(batch: Batch, widths: Widths) -> int:
+    """The most of an intake that it can take."""
+    undoing_bytes = _UNDOING_BYTES * batch.op.tobytes().count(Op.REMOVE_VERTEX)
+    return 2 * len(batch.op) * record_bytes(widths) + batch.features.nbytes + undoing_bytes
 
 
 class Shares(NamedTuple):
@@ -48,16 +49,18 @@ class Shares(NamedTuple):
 
     by_worker: Int64s  # [2, workers], in the order of `Intake`
     in_all_bytes: int  # since it makes all those records itself
+    least_intake_bytes: int  # of any worker
 
     @staticmethod
     def of(intakes: Sequence[Sequence[int]], log_readers: int, index: int) -> "Shares":
         """`intakes` has each field of every worker's."""
-        return Shares(np.array(intakes) // log_readers, intakes[_BYTES][index])
+        sizes = intakes[_BYTES]
+        return Shares(np.array(intakes) // log_readers, sizes[index], min(sizes))
 
     def cover(self, batches: Sequence[Batch], widths: Widths) -> bool:
         """Whether the batches would fit even if they were all for one worker."""
         records = 2 * sum(len(batch.op) for batch in batches)
-        size_bytes = records * record_bytes(widths) + sum(each.features.nbytes for each in batches)
+        size_bytes = sum(most_intake_bytes(batch, widths) for batch in batches)
         least_bytes, least_additions = self.by_worker.min(axis=1).tolist()
         return bool(size_bytes <= least_bytes and records <= least_additions)
 
@@ -82,7 +85,7 @@ def _count_fitting(
     for i in range(len(updates.op)):
         op, size, ends = np.int64(updates.op[i]), of_record, 2
         if op == Op.REMOVE_VERTEX:
-            to_everyone, ends = to_everyone + size, 0
+            to_everyone, ends = to_everyone + size + _UNDOING_BYTES, 0
         elif op == Op.SET_FEATURES:
             size, ends = size + of_features[updates.src[i] >> TYPE_SHIFT], 1
         for end in range(ends):

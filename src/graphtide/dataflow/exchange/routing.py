@@ -112,18 +112,10 @@ class Router:
 
     def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
         """What `hold` takes, for each worker, of the batches up to `reach` not yet routed."""
-        graph, is_due = self._graph, self._positions < reach
+        is_due = self._positions < reach
         batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._routed_to]
         self._routed_to = max(self._routed_to, reach)
-        positions = np.array([position for position, _ in batches], np.int64)
-        joined, ends = join_batches([batch for _, batch in batches], graph.widths)
-        removals = NO_RECORDS
-        if has_removals(joined):
-            positions = positions.repeat(np.diff(ends, prepend=0))
-            removals, joined, positions = take_removals(joined, positions, graph.widths)
-            ends = np.arange(len(positions)) + 1
-        addressed = _Addressed.of(joined, positions, ends, self._receivers(joined), graph.widths)
-        tables = _deal(addressed, graph.workers, graph.pool)
+        tables, removals = self._deal_batches(batches)
         return [*(table.only_for(is_due) for table in tables), Broadcast(removals)]
 
     def hold(self, records: Int64s, features: Float32s, removals: Int64s) -> None:
@@ -143,6 +135,24 @@ class Router:
             self._held = Routed._make(each.copy() for each in self._held)
         self._released_to = end
         return due
+
+    def _deal_batches(self, batches: list[tuple[int, Batch]]) -> tuple[list[Table], Int64s]:
+        """The tables of records and of features, and the removals of vertices."""
+        graph, positions = self._graph, np.array([position for position, _ in batches], np.int64)
+        joined, ends = join_batches([batch for _, batch in batches], graph.widths)
+        removals = NO_RECORDS
+        if has_removals(joined):
+            positions = positions.repeat(np.diff(ends, prepend=0))
+            removals, joined, positions = take_removals(joined, positions, graph.widths)
+            ends = np.arange(len(positions)) + 1
+        addressed = _Addressed.of(joined, positions, ends, self._receivers(joined), graph.widths)
+        return _deal(addressed, graph.workers, graph.pool), removals
+
+    def _own_records(self, batches: list[tuple[int, Batch]]) -> Routed:
+        """What this worker would be sent of the batches."""
+        graph, (tables, removals) = self._graph, self._deal_batches(batches)
+        own = Routed._make(table.split()[graph.worker] for table in tables)
+        return _merged([Routed(removals, graph.widths.zeros()), own], graph.widths, graph.pool)
 
     def _receivers(self, updates: Batch) -> Int64s:
         """[2, updates]: who gets a record for the src, and who for the dst."""

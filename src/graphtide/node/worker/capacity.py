@@ -17,10 +17,8 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 
-from graphtide.dataflow.exchange.intake import largest_batch_bytes
 from graphtide.dataflow.reserve import Doublings, Reserve, reserve_for
 from graphtide.dataflow.worker import Budget
-from graphtide.graph.widths import Widths
 from graphtide.log.feed import LogFeed, most_held_bytes
 from graphtide.log.messages import Room
 from graphtide.model.weights import Model
@@ -42,7 +40,7 @@ _COPIES_OF_ATTRIBUTES = 12  # in two lists, as published and in links; a snapsho
 _INTAKE_BYTES = 16 << 20  # for each core, and as much again: the records of all that a feed offers
 _HELD_FACTOR = 2  # what a feed holds, over the intake
 _ROUTING_FACTOR = 5  # the memory for routing and applying records, over their size
-_MOST_FOR_WINDOWS = 0.2  # of the limit, unless one batch takes more
+_MOST_FOR_WINDOWS = 0.2  # of the limit
 _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there is no room left
 _WORTH_TRIMMING = 0.01  # of the limit
 
@@ -70,17 +68,17 @@ class WindowSize(NamedTuple):
 
     held_bytes: int  # of batches, in its feed
     intake_bytes: int
-    routing_bytes: int  # that it takes to route and apply the intake, or else the largest batch
+    routing_bytes: int  # that it takes to route and apply the intake, or a large batch
 
     @staticmethod
-    def within(limit_bytes: int, cores: int, widths: Widths) -> "WindowSize":
+    def within(limit_bytes: int, cores: int) -> "WindowSize":
         """As large as the cores can use, unless memory is short."""
         affordable_bytes = int(_MOST_FOR_WINDOWS * limit_bytes / (_HELD_FACTOR + _ROUTING_FACTOR))
         intake_bytes = min(_INTAKE_BYTES * (1 + cores), affordable_bytes)
         return WindowSize(
             min(most_held_bytes(cores), _HELD_FACTOR * intake_bytes),
             intake_bytes,
-            _ROUTING_FACTOR * max(intake_bytes, largest_batch_bytes(widths)),
+            _ROUTING_FACTOR * intake_bytes,
         )
 
 
@@ -122,7 +120,7 @@ class Capacity:
         self._node = node
         self._bytes_per_end = bytes_per_end(model, workers)
         self._ends_per_addition = ends_per_addition(workers)
-        self._cores, self._widths = cores, Widths.of(model.schema)
+        self._cores = cores
 
     def note(
         self,
@@ -138,7 +136,7 @@ class Capacity:
         temporary arrays: what earlier ones have left, and the copies and batches held now.
         """
         limit_bytes = self.limit_bytes = memory.limit_bytes
-        window = self.window = WindowSize.within(limit_bytes, self._cores, self._widths)
+        window = self.window = WindowSize.within(limit_bytes, self._cores)
         heap_bytes = reserve.copies_bytes + window.held_bytes
         heap_bytes += max(window.routing_bytes, reserve.working_bytes)
         peak_bytes = (

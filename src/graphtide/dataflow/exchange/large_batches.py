@@ -1,0 +1,105 @@
+"""Batches whose records would be more than some worker has memory for.
+
+Records take up to seven times the bytes of their batch, and a batch is atomic. So such a batch is
+not routed. It goes to every worker as the log has it, and each makes its own records of it, a slice
+at a time, while it applies them. That has the same effect, and no reader sees the graph meanwhile.
+
+A large batch travels only once it is the next in the log. So a worker holds at most one, and
+applies it before any record that it holds.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from itertools import takewhile
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphtide.dataflow.exchange.checksums import CheckedRouter, Sums
+from graphtide.dataflow.exchange.intake import Shares, most_intake_bytes, record_bytes
+from graphtide.dataflow.exchange.routing import Routed
+from graphtide.dataflow.exchange.tables import Broadcast, Table
+from graphtide.dataflow.ports import Feed, Garbled
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.updates import Batch, decode, pack, slices_of
+
+SLICE_BYTES = 1 << 20  # of records. A batch with no more than that is always routed
+
+
+class SlicingRouter(CheckedRouter):
+    """A `CheckedRouter` that sends large batches whole. Take its records by `release_in_parts`."""
+
+    def rewind(self, position: int) -> None:
+        super().rewind(position)
+        self._to_send: tuple[int, Batch] | None = None  # from `limit` to `route`
+        self._whole: tuple[int, Batch] | None = None  # from `hold` to its window
+
+    def limit(self, feed: Feed, reach: int, shares: Shares) -> int:
+        """As the router's, but it stops before a large batch, or at one that is the next."""
+        held, widths = feed.peek(reach), self._graph.widths
+        most_bytes = max(shares.least_intake_bytes, SLICE_BYTES)
+        count = len([*takewhile(lambda it: most_intake_bytes(it[1], widths) <= most_bytes, held)])
+        if count == len(held):
+            return super().limit(feed, reach, shares)
+        position, _ = held[count]
+        if position <= self._routed_to:
+            return min(reach, self._routed_to)
+        if position > self._released_to + 1:
+            return super().limit(feed, position - 1, shares)
+        self._to_send = held[count]
+        return position
+
+    def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
+        """The checked router's tables, and then the bytes of a large batch, if there is one."""
+        if self._to_send:
+            self._routed_to = reach
+        tables, record = super().route(feed, reach), b""
+        if self._to_send:
+            record, self._to_send = pack(self._to_send[1]), None
+        return [*tables, Broadcast(np.frombuffer(record, np.uint8).reshape(-1, 1))]
+
+    def hold(self, *tables: NDArray[Any]) -> None:
+        super().hold(*tables[:-1])
+        if len(tables[-1]):
+            self._whole = self._released_to + 1, self._decode(tables[-1])
+            self._owed -= self._sum_whole(*self._whole)[self._graph.worker]
+
+    def release_in_parts(self, after: int, end: int) -> Iterator[Routed]:
+        """As `release`, to be applied in turn. All are checked before the first is given."""
+        rest = self.release(after, end)
+        if self._whole and self._whole[0] <= end:
+            (position, batch), self._whole = self._whole, None
+            if position > after:
+                yield from self._records_in_slices(position, batch)
+        yield rest
+
+    def _decode(self, record: NDArray[np.uint8]) -> Batch:
+        try:
+            return decode(record.ravel().data, self._graph.schema, has_size_limits=False)
+        except InvalidInput as error:
+            raise Garbled(f"a peer's large batch is not one of the log: {error}") from error
+
+    def _records_in_slices(self, position: int, batch: Batch) -> Iterator[Routed]:
+        """They are made twice, since there is no memory to keep those that have been checked."""
+        graph = self._graph
+        size = max(1, SLICE_BYTES // (2 * record_bytes(graph.widths)))
+        slices = [[(position, each)] for each in slices_of(batch, graph.schema, size)]
+        for each in slices:
+            made = self._sum_routed(self._own_records(each), position - 1, position)
+            self._require(made, super()._sum_batches(each)[graph.worker], position - 1)
+        return map(self._own_records, slices)
+
+    def _sum_batches(self, batches: list[tuple[int, Batch]]) -> Sums:
+        if self._to_send and batches:
+            return self._sum_whole(*self._to_send)
+        return super()._sum_batches(batches)
+
+    def _sum_whole(self, position: int, batch: Batch) -> Sums:
+        """It counts as one record, for each worker whose graph lacks it."""
+        digest = hashlib.blake2b(b"%d " % position, digest_size=8)
+        for column in batch:
+            digest.update(np.ascontiguousarray(column).ravel().data)
+        sums = np.zeros((self._graph.workers, 2), np.uint64)
+        sums[self._positions < position] = np.array([1, int(digest.hexdigest(), 16)], np.uint64)
+        return sums
