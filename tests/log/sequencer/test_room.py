@@ -76,9 +76,12 @@ def test_what_is_acknowledged_takes_room_until_the_workers_have_measured_it():
     assert cluster.write(30) == [DONE]
     cluster.report(0, 500, 100)
     assert cluster.write(60) == [WAIT]
-    assert (cluster.answer().room, cluster.answer().reason) == (10, "w1 is full")
+    reason = "w1 is full; 90 additions have been accepted since that was measured"
+    assert (cluster.answer().room, cluster.answer().reason) == (10, reason)
     cluster.report(2, 500, 95)
     assert cluster.write(66, 65) == [WAIT, DONE]
+    cluster.report(4, 500, 0)
+    assert cluster.answer().reason == "w1 is full"
 
 
 def test_the_last_room_outlives_the_workers_and_the_sequencer():

@@ -53,6 +53,15 @@ def test_room_ends_where_the_memory_and_the_reserve_come_to_95_percent(capacity)
     assert noted(capacity, 100, position=None) is None
 
 
+def test_far_below_its_limit_a_worker_says_how_many_additions_could_take_it_there(capacity):
+    room = noted(capacity, 680 - ROUTING_MIB)
+    assert room.reason == (
+        "w is at 68% of its limit on memory (1,000 MiB, set by a cgroup), and at worst "
+        f"{room.additions:,} more additions would take it to the 95% "
+        "at which the graph stops growing"
+    )
+
+
 def test_an_empty_worker_has_room_under_a_limit_of_320_mib():
     capacity = Capacity("w", load_model(stand_in()), workers=1, cores=1)
     capacity.note(0, Memory(205 * MIB, 320 * MIB, "--memory-limit"), reserve_of(), -17 * MIB, {})

@@ -15,7 +15,7 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple, Protocol
 
 from graphtide.log.health import LogHealth
-from graphtide.log.messages import ANY_ROOM, Progress, Room, least_room
+from graphtide.log.messages import ANY_ROOM, Progress, least_room
 from graphtide.protocol.updates import most_additions
 
 MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
@@ -64,6 +64,7 @@ class Admission:
         self._additions = 0
         self._most_additions = ANY_ROOM  # that `_additions` may reach
         self._limit = "the workers were near a limit when they last reported"
+        self._measured_additions = 0  # that had been applied when that limit was reported
         self._members: Mapping[tuple[int, int], Member] = {}
         self._cores = 1  # of the smallest worker, which sets the pace of a replay
         self._restarts = Counter[tuple[int, int]]()  # since the replica last caught up
@@ -105,7 +106,7 @@ class Admission:
         """Go on from what the last sequencer's last cut said."""
         if backlog_bytes:
             self.note_cut(position, backlog_bytes, now_s, most_additions(backlog_bytes))
-        self._most_additions = self._additions + room
+        self._most_additions, self._measured_additions = self._additions + room, self._additions
 
     def note_serving(self, workers: dict[int, int]) -> None:
         """These replicas serve now, each with so many workers."""
@@ -172,6 +173,8 @@ class Admission:
             self.reason = _OUTAGE
             return 0
         self.reason = self._limit
+        if since := self._additions - self._measured_additions:
+            self.reason += f"; {since:,} additions have been accepted since that was measured"
         return self.last_room
 
     @property
@@ -198,19 +201,21 @@ class Admission:
             self._recoveries.setdefault(assignment, deque(maxlen=RELAPSES)).append(now_s)
         if rooms:
             prompt = [room for room in rooms.values() if not self._lags(room.position, now_s)]
-            self._most_additions, self._limit = min(
-                (self._additions_allowed_by(room), room.reason) for room in prompt or rooms.values()
+            least = min(
+                prompt or rooms.values(),
+                key=lambda room: (self._additions_by(room.position) + room.additions, room.reason),
             )
+            self._measured_additions, self._limit = self._additions_by(least.position), least.reason
+            self._most_additions = self._measured_additions + least.additions
         return bool(rooms)
 
     def _lags(self, position: int, now_s: float) -> bool:
         waiting = self._first_after(position)
         return waiting < len(self._cuts) and now_s - self._cuts[waiting].at_s > MAX_LAG_S
 
-    def _additions_allowed_by(self, room: Room) -> int:
-        waiting = self._first_after(room.position)
-        applied = self._cuts[waiting].additions if waiting < len(self._cuts) else self._additions
-        return applied + room.additions
+    def _additions_by(self, position: int) -> int:
+        waiting = self._first_after(position)
+        return self._cuts[waiting].additions if waiting < len(self._cuts) else self._additions
 
     def _forget_others(self) -> None:
         """Drop what is known of replicas that do not serve. Those that are joining report again."""

@@ -158,6 +158,11 @@ class Capacity:
         if limit == MEMORY:
             reason += f" ({limit_bytes >> 20:,} MiB, set by {memory.source})"
         additions = max(0, int(ends[limit] / self._ends_per_addition))
+        if additions:  # or a refusal far below the limit would make no sense
+            reason += (
+                f", and at worst {additions:,} more additions would take it"
+                f" to the {refusing_at(limit):.0%} at which the graph stops growing"
+            )
         self.room = None if position is None else Room(position, additions, reason)
 
     def _note_replay(self, position: int | None, at: float) -> None:
