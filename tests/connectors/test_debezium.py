@@ -9,8 +9,9 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.connectors.kafka import recent_changes
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter, Run
-from graphtide.connectors.kafka.partition import _Memo
+from graphtide.connectors.kafka.partition import _Memo, _shortened
 from graphtide.connectors.kafka.recent_changes import Horizon, Record
+from graphtide.connectors.kafka.samples import Sample
 from graphtide.connectors.streams import OffsetBookmark
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
 
@@ -270,8 +271,8 @@ def test_the_largest_progress_fits_in_a_bookmark() -> None:
     progress = Progress(
         small, big, (big, big), big, small, rows, rows, small, Run.REPEATS, *horizon
     )
-    memo = _Memo(rows, big, (big, big), progress, rows)
-    bookmark = OffsetBookmark(1, big, small, (big, 0), (big, 0), memo, memo)
+    memo = _Memo(rows, big, (big, big, small), progress, rows, Sample(small, small))
+    bookmark = OffsetBookmark(1, big, small, (big, 0), (big, 0), memo, _shortened(memo))
     assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
 
 

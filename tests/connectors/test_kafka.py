@@ -468,25 +468,51 @@ def test_a_topic_without_an_id_is_known_to_be_another_once_retention_has_trimmed
     assert REMADE in connector.last_words()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-kafka_remade_topic_is_skipped.md")
+def produce_at(broker: Broker, topic: str, time_ms: int, edges: list[dict]) -> None:
+    producer = Producer(broker.settings)
+    for edge in edges:
+        producer.produce(topic, json.dumps(edge), timestamp=time_ms)
+    producer.flush()
+
+
+@pytest.mark.parametrize("is_running", [False, True])
 def test_a_topic_without_an_id_is_known_to_be_another_even_if_it_has_the_same_times(
+    broker: Broker, connectors: Connectors, is_running: bool
+) -> None:
+    """It also begins with the same record."""
+    topic, time_ms = broker.new_topic(), int(time.time()) * 1000
+    produce_at(broker, topic, time_ms, old := edges_from(75, 2))
+    connector = connectors.start(text := mapping(broker.address, topic, ONLY))
+    eventually(lambda: committed(broker, topic) == 2)
+    connector.process.send_signal(signal.SIGSTOP if is_running else signal.SIGKILL)
+    time.sleep(is_running)  # until its fetch has been answered
+    broker.admin.delete_topics([topic])[topic].result()
+    produce_at(broker, broker.new_topic(name=topic), time_ms, old[:1] + edges_from(76, 2))
+    connector.process.send_signal(signal.SIGCONT)
+    connector = connector if is_running else connectors.start(text)
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == 3)
+    assert connector.process.poll()
+    assert REMADE in connector.last_words()
+    await_end(1, connector := connectors.start(in_another_group(text)))
+    eventually(lambda: connector.updates() == 3)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-kafka_remade_topic_is_skipped.md")
+def test_a_topic_without_an_id_is_known_to_be_another_even_if_it_ends_alike(
     broker: Broker, connectors: Connectors
 ) -> None:
     topic, time_ms = broker.new_topic(), int(time.time()) * 1000
 
     def follow(edges: list[dict]) -> Connector:
-        producer = Producer(broker.settings)
-        for edge in edges:
-            producer.produce(topic, json.dumps(edge), timestamp=time_ms)
-        producer.flush()
+        produce_at(broker, topic, time_ms, edges)
         connector = connectors.start(mapping(broker.address, topic, ONLY))
         eventually(lambda: connector.process.poll() or committed(broker, topic) == len(edges))
         return connector
 
-    follow(edges_from(75, 2)).kill()
+    follow(edges_from(78, 2)).kill()
     broker.admin.delete_topics([topic])[topic].result()
     broker.new_topic(name=topic)
-    assert follow(edges_from(76, 3)).process.poll()
+    assert follow(edges_from(79, 1) + edges_from(78, 3)[1:]).process.poll()
 
 
 def test_a_record_before_the_start_that_is_dated_ahead_does_not_make_it_another_topic(

@@ -112,6 +112,7 @@ class Stream:
         self.saved: OffsetBookmark | None = None  # the last whose batch is known to be applied
         self.check_source: Callable[[], None] = lambda: None  # raises to keep the bookmark back
         self.finish_memo: Callable[[object], object] = lambda memo: memo  # as it is bookmarked
+        self.shorten_memo: Callable[[object], object] = lambda memo: memo  # for a batch's start
         self._most_updates = most_padded_updates(destination.schema)
         self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
@@ -136,7 +137,7 @@ class Stream:
     def begin(self, offset: Offset, sequence: int) -> None:
         """Bookmark where a stream without batches starts. Its first has the next sequence."""
         memo, origin = self.memo, self._origin_at(offset)
-        bookmark = OffsetBookmark(1, origin, sequence, offset, offset, memo, memo)
+        bookmark = OffsetBookmark(1, origin, sequence, offset, offset, memo)
         self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
         self.saved, self.first_memo, self._sequence = bookmark, memo, sequence + 1
         self.start_at(offset)
@@ -238,9 +239,9 @@ class Stream:
         self._destination.sync_dead_letters()
         self.check_source()
         self.wait()
-        memo = self.finish_memo(memo)
+        memo, first_memo = self.finish_memo(memo), self.shorten_memo(self.first_memo)
         bookmark = OffsetBookmark(
-            1, self._origin_at(end), self._sequence, self._first, end, memo, self.first_memo
+            1, self._origin_at(end), self._sequence, self._first, end, memo, first_memo
         )
         is_repeat = self._end_to_repeat is not None
         self._sending = self._destination.submit(

@@ -10,7 +10,7 @@ import logging
 import re
 from typing import Any
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Message, TopicPartition
 
 from graphtide.connectors.kafka.topics import Key
 
@@ -48,25 +48,36 @@ class GapReader:
     def whole_until(self, key: Key, first: int) -> int:
         """An offset before which none is missing, from `first` on. `first` if one is."""
         if self._consumer:
-            if (end := self._fetch(self._consumer, key, first)) > first:
+            if (end := self._count_from(key, first)) > first:
                 return end
             self.close()  # the line may have been of an earlier fetch
-        logger = logging.Logger(__name__)
-        logger.addHandler(self._fetches)
-        self._consumer = Consumer(self._config | {"logger": logger})
-        return self._fetch(self._consumer, key, first)
+        return self._count_from(key, first)
+
+    def record_at(self, key: Key, offset: int) -> Message | None:
+        """Even one that was aborted."""
+        found = self._fetch(key, offset)
+        return found if not found.error() and found.offset() == offset else None
 
     def close(self) -> None:
         if self._consumer:
             self._consumer.close()
             self._consumer = None
 
-    def _fetch(self, consumer: Consumer, key: Key, first: int) -> int:
-        consumer.poll(0)
-        self._fetches.first.clear()
-        consumer.assign([TopicPartition(*key, first)])
-        while consumer.poll(_POLL_S) is None:
-            pass
-        consumer.unassign()
+    def _count_from(self, key: Key, first: int) -> int:
+        self._fetch(key, first)
         count, last = self._fetches.first.get(key, (0, first))
         return last + 1 if count == last + 1 - first else first
+
+    def _fetch(self, key: Key, first: int) -> Message:
+        """Returns the first record, or else an event such as the partition's end."""
+        if self._consumer is None:
+            logger = logging.Logger(__name__)
+            logger.addHandler(self._fetches)
+            self._consumer = Consumer(self._config | {"logger": logger})
+        self._consumer.poll(0)
+        self._fetches.first.clear()
+        self._consumer.assign([TopicPartition(*key, first)])
+        while (found := self._consumer.poll(_POLL_S)) is None:
+            pass
+        self._consumer.unassign()
+        return found

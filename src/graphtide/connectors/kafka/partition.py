@@ -17,6 +17,7 @@ from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
 from graphtide.connectors.kafka.recent_changes import Record
+from graphtide.connectors.kafka.samples import Sample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import (
@@ -29,8 +30,6 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 
 _ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
-
-_SMALL_OFFSETS = 2**32  # beyond these, a bookmark has no room for another time
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +60,12 @@ class _Memo(NamedTuple):
     oldest: tuple[int, ...] | None = None
     debezium: Progress = Progress()
     history_sum: int | None = None  # as `CompactedHistory.total`. Older bookmarks have none.
+    sample: Sample | None = None  # if the topic has no id: of the last record that was read
+
+
+def _shortened(memo: Any) -> object:
+    """A bookmark has room for the marks of a topic without an id only at its batch's end."""
+    return memo and msgspec.convert(memo, _Memo)._replace(oldest=None, sample=None)
 
 
 class Partition:
@@ -79,7 +84,8 @@ class Partition:
         self.stream = Stream(
             group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
         )
-        self.stream.check_source, self.stream.finish_memo = self._confirm, self._dated
+        self.stream.check_source, self.stream.finish_memo = self._confirm, self._finished
+        self.stream.shorten_memo = _shortened
         names = claim_names("kafka", [group.topics.origin(topic), topic], entries)
         claims = {f"{name}/{number}": self._name for name in names}
         self._claims = Claims(group.destination, self.stream.writer, claims)
@@ -89,6 +95,7 @@ class Partition:
         self._memo = self._first_memo()
         self._next = self._whole_until = 0
         self._latest_ms = 0  # of the records so far
+        self._unsampled: Message | None = None  # the last record, until the topic is confirmed
         latest_s = sum((self._memo.oldest or ())[2:])  # or 0, if the bookmark has none
         self._confirmed = self.stream.applied[0], latest_s
         total = self._memo.history_sum or 0
@@ -96,7 +103,7 @@ class Partition:
 
     def begin(self) -> int:
         """The offset to read from. It is bookmarked, so that what retention takes is missed."""
-        self.stream.memo = self._memo
+        self.stream.memo = self.stream.first_memo = self._memo
         self._confirm()
         if self._start:
             self.stream.begin(*self._start)
@@ -113,6 +120,7 @@ class Partition:
         if offset != self._next:
             self._require_no_return(offset)
             self._require_no_compaction(offset)
+        self._unsampled = record
         if self._is_first_record():
             self._confirm()  # so that the first bookmark can tell the topic
         self.stream.reach((offset, 0))
@@ -191,8 +199,9 @@ class Partition:
             return True
         if group.topics.has_id(self._key[0]):
             return False
-        memo, oldest = msgspec.convert(theirs.memo or (0, 0), _Memo), group.topics.oldest(self._key)
-        return group.topics.end(self._key) < theirs.end[0] or _is_remade(memo.oldest, oldest)
+        memo, end = msgspec.convert(theirs.memo or (0, 0), _Memo), theirs.end[0]
+        is_remade = _is_remade(memo.oldest, group.topics.oldest(self._key))
+        return is_remade or group.topics.end(self._key) < end or self._is_replaced(memo, end)
 
     def _advice(self) -> str:
         advice = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
@@ -221,16 +230,16 @@ class Partition:
 
     def _first_memo(self) -> _Memo:
         if self.stream.first_memo:
-            return msgspec.convert(self.stream.first_memo, _Memo)
+            last = msgspec.convert(self.stream.memo, _Memo)
+            first = msgspec.convert(self.stream.first_memo, _Memo)
+            return first._replace(oldest=last.oldest, sample=last.sample)
         topics = self._group.topics
         has_history = self._start and self._committed.offset <= 0 and not self._was_added()
         partitions = topics.confirm(self._key[0])
         return _Memo(partitions, topics.end(self._key) if has_history else 0, history_sum=0)
 
     def _is_first_record(self) -> bool:
-        if self._memo.oldest or self._next != self.stream.applied[0]:
-            return False
-        return not self._group.topics.has_id(self._key[0])
+        return not self._memo.sample and not self._group.topics.has_id(self._key[0])
 
     def _remember(self, **changes: Any) -> None:
         self.stream.memo = self._memo = self._memo._replace(**changes)
@@ -240,23 +249,32 @@ class Partition:
         topics = self._group.topics
         if topics.has_id(self._key[0]):
             topics.confirm(self._key[0])
-        elif oldest := topics.oldest(self._key):
+            return
+        if oldest := topics.oldest(self._key):
             if _is_remade(self._memo.oldest, oldest) or self._is_too_young(*oldest):
                 raise another_source(self._name)
             self._remember(oldest=oldest)
             latest_ms = max(self._latest_ms, oldest[1])  # which may be from before the start
             latest_s = max(self._confirmed[1] - 1, time.time(), latest_ms / 1000)
             self._confirmed = max(self._next, self._confirmed[0]), int(latest_s) + 1
+        # If the old sample is there now, all that has been read since was of the same topic.
+        if self._is_replaced(self._memo, self.stream.applied[0]):
+            raise another_source(self._name)
+        if self._unsampled is not None:
+            self._remember(sample=Sample.of(self._unsampled))
+            self._unsampled = None
+
+    def _is_replaced(self, memo: _Memo, near: int) -> bool:
+        return bool(memo.sample and memo.sample.is_replaced(self._group.gaps, self._key, near))
 
     def _is_too_young(self, offset: int, time_ms: int) -> bool:
         """Whether a record was made after its offset had been read."""
         end, latest_s = self._confirmed
         return offset < end and 0 < latest_s * 1000 < time_ms
 
-    def _dated(self, memo: Any) -> object:
-        if not memo.oldest or max(self._next, memo.history_end) >= _SMALL_OFFSETS:
-            return memo
-        return memo._replace(oldest=(*memo.oldest[:2], self._confirmed[1]))
+    def _finished(self, memo: Any) -> object:
+        oldest = memo.oldest and (*memo.oldest[:2], self._confirmed[1])
+        return memo._replace(oldest=oldest, sample=self._memo.sample)
 
     def _require_no_return(self, offset: int) -> None:
         if offset < self._next:
