@@ -358,6 +358,18 @@ def test_a_broker_that_goes_away_during_a_login_is_waited_for(
         eventually(lambda: connector.updates() == 1)
 
 
+@needs_one_broker
+def test_there_is_no_lag_while_the_broker_does_not_say_where_a_partition_ends(
+    broker: Broker, connectors: Connectors
+) -> None:
+    """A lag of 0 would say that all has been applied."""
+    topic, list_offsets = broker.new_topic(), 2
+    with open_proxy(broker.address) as proxy:
+        await_end(1, connector := connectors.start(mapping(proxy.address, topic, ONLY)))
+        proxy.drops_at = list_offsets
+        assert [lag(connector) for _ in range(2)] == [{}, {}]
+
+
 def test_the_partitions_of_a_dead_member_are_taken_over(rig: Rig, connectors: Connectors) -> None:
     """Nobody joins or leaves, and nothing tells the broker."""
     topic, ids, expected = "sessions", range(4000, 4200), Graph()

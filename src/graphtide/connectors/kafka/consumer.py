@@ -102,9 +102,7 @@ class KafkaSource:
             ends = self._topics.ends(applied) if applied else {}
         except KafkaException as error:
             raise SourceError(_described(error)) from error
-        return {
-            f"{key[0]}[{key[1]}]": max(0, ends[key] - offset) for key, offset in applied.items()
-        }
+        return {f"{key[0]}[{key[1]}]": max(0, end - applied[key]) for key, end in ends.items()}
 
     def _config(self) -> dict[str, Any]:
         return self._settings | {"error_cb": self._on_error}

@@ -88,12 +88,16 @@ class Topics:
         return (found.offset, found.timestamp) if found.offset >= 0 else None
 
     def ends(self, keys: Iterable[Key]) -> dict[Key, int]:
-        """Of committed records. It raises `KafkaException` instead of waiting, in any thread."""
+        """Of committed records. It raises `KafkaException` instead of waiting, in any thread.
+
+        It leaves out a partition for which the library gives neither an offset nor an error.
+        """
         asked = {TopicPartition(*key): OffsetSpec.latest() for key in keys}  # type: ignore[no-untyped-call]
         answers = self._admin.list_offsets(
             asked, isolation_level=IsolationLevel.READ_COMMITTED, request_timeout=REQUEST_S / 4
         )
-        return {(key.topic, key.partition): end.result().offset for key, end in answers.items()}
+        ends = {(key.topic, key.partition): end.result().offset for key, end in answers.items()}
+        return {key: end for key, end in ends.items() if end >= 0}
 
     def may_be_compacted(self, topic: str) -> bool:
         """Also true if the brokers do not say, as to a user who may not read a topic's settings."""
