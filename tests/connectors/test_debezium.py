@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.connectors.kafka import recent_changes
+from graphtide.connectors.kafka import older_changes, recent_changes
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter, Run
 from graphtide.connectors.kafka.partition import _Memo, _shortened
 from graphtide.connectors.kafka.recent_changes import Horizon, Record
@@ -51,6 +51,11 @@ def two_databases(dst: int, commit: int, number: int = 0) -> bytes:
     return change("c", dst, commit, 100 * (commit % 2), name=f"shard_{commit % 2}")
 
 
+def stamped(changes: list[bytes], *times_ms: int) -> list[bytes]:
+    stamps = (b'{"ts_ms": %d, ' % each for each in times_ms)
+    return [stamp + each[1:] for each, stamp in zip(changes, stamps, strict=True)]
+
+
 def new_among(
     changes: list[bytes],
     has_key: bool = True,
@@ -58,13 +63,14 @@ def new_among(
     is_kept: bool = True,
     keys: list[bytes] | None = None,
     start: int = 0,
+    kept_from: int = 0,
 ) -> list[bytes]:
     """Raises at a complaint. `is_kept` says whether the topic still has what was applied."""
     same_keys = [b"row" if has_key else None] * len(changes)
     records = list(zip(range(len(changes)), keys or same_keys, changes, strict=True))
 
     def reread(first: int, end: int) -> tuple[list[Record], bool]:
-        return records[first:end] * is_kept, is_kept
+        return records[max(first, kept_from) : end] * is_kept, is_kept and first >= kept_from
 
     repeats, new = RepeatFilter(Progress(), start, reread, True), []
     for offset, key, each in records[start:]:
@@ -195,8 +201,9 @@ def test_a_wrong_guess_is_reported() -> None:
         new_among([mysql(1, 4), mysql(1, 4, op="d"), mysql(1, 4), mysql(2, 5)])
     with pytest.raises(InvalidInput, match="primary key"):
         new_among([mysql(1, 4)] * 2, has_key=False)
+    history = [vitess(dst, dst, ts_ms=dst // 2) for dst in range(9)]
     with pytest.raises(InvalidInput, match="applied twice"):
-        new_among([vitess(dst, dst, ts_ms=dst) for dst in range(9)] * 2)
+        new_among(history * 2, kept_from=1)
 
 
 @pytest.mark.parametrize("form", [mysql, sql_server, oracle])
@@ -289,8 +296,51 @@ def test_one_of_two_databases_may_go_back_further_than_is_remembered(restarts: b
         new_among(once + shard("west", range(30, 300)) + repeats, restarts=True)
 
 
+@pytest.mark.usefixtures("short_memory")
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("step_ms", [0, 1, 50_000])
+def test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered(
+    restarts: bool, step_ms: int
+) -> None:
+    history = [vitess(dst, dst, ts_ms=dst * step_ms) for dst in range(19)]
+    for again in history[:2], history, history[7:]:
+        assert new_among(history + again, restarts=restarts) == history
+
+
+@pytest.mark.usefixtures("short_memory")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_shard_without_an_order_may_lag_and_go_back(restarts: bool) -> None:
+    def change_at(minute: int, lag: int) -> bytes:
+        return vitess(minute, minute, shard=lag, ts_ms=(minute - lag) * 60_000)
+
+    once = [
+        change_at(minute, lag) for minute in range(10, 50) for lag in (0, 9) if minute > 3 * lag
+    ]
+    changes = stamped(once + once[-30:], *(60_000 * min(50, 10 + n) for n in range(92)))
+    assert new_among(changes, restarts=restarts, kept_from=3) == changes[:62]
+
+
+@pytest.mark.usefixtures("short_memory")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_change_without_an_order_that_cannot_be_searched_for_is_not_applied(
+    restarts: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    history = [vitess(dst, dst, ts_ms=dst) for dst in range(19)]
+    with pytest.raises(InvalidInput, match="no longer has"):
+        new_among(history + history[1:2], restarts=restarts, kept_from=3)
+    monkeypatch.setattr(older_changes, "_MOST_BLOCKS", 3)
+    with pytest.raises(InvalidInput, match="too far back"):
+        new_among(history + history[1:2], restarts=restarts)
+
+
+def test_shards_without_an_order_may_be_followed_from_where_retention_has_left_a_topic() -> None:
+    changes = [vitess(dst, dst, ts_ms=time) for dst, time in enumerate([1, 2, 9, 9, 8, 3, 10])]
+    for restarts in False, True:
+        assert new_among(changes, restarts=restarts, start=2, kept_from=2) == changes[2:]
+
+
 @pytest.mark.xfail(reason="journal/bug-debezium_repeats_are_applied_twice.md", strict=True)
 @pytest.mark.usefixtures("short_memory")
-def test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered() -> None:
-    history = [vitess(dst, dst, ts_ms=dst) for dst in range(9)]
-    assert new_among(history + history[:2]) == history
+def test_a_repeat_without_an_order_may_be_as_old_as_the_oldest_change_that_is_left() -> None:
+    history = [vitess(dst, dst, ts_ms=dst // 2) for dst in range(9)]
+    assert new_among(history + history[:1], kept_from=1) == history

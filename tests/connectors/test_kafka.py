@@ -42,7 +42,7 @@ from tests.connectors.following import (
     restart_cluster,
     restored_from,
 )
-from tests.connectors.test_debezium import change, mysql
+from tests.connectors.test_debezium import change, mysql, vitess
 from tests.e2e.rig import WIDTH, Rig, open_rig
 
 PARTITIONS = 4
@@ -794,3 +794,21 @@ def test_repeats_from_mysql_are_known_to_a_process_that_did_not_see_the_first(
     publish(range(1, 5), file=3).kill()
     publish(range(2, 7), file=8)
     assert graph_of(rig, range(112, 113)).edges == {(112, dst, 0): 1 for dst in range(1, 7)}
+
+
+def test_repeats_without_an_order_are_searched_for_in_the_topic(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    """They go back further than is remembered, to just after where retention has trimmed it."""
+    topic = broker.new_topic()
+    changes = [vitess(n % 2, n, src=113, ts_ms=1000 * n) for n in range(21_000)]
+    produce(broker, topic, *changes)
+    connector = connectors.start(debezium_mapping(broker, topic))
+    eventually(lambda: connector.updates() == len(changes))
+    [deletion] = broker.admin.delete_records([TopicPartition(topic, 0, 100)]).values()
+    deletion.result()
+    lagging = vitess(2, 500, src=113, ts_ms=500_000)
+    produce(broker, topic, *changes[100:103], lagging, changes[5])
+    assert "offset 21004: it may be a repeat of one that the topic no" in connector.last_words()
+    expected = {(113, 0, 0): 10_500, (113, 1, 0): 10_500, (113, 2, 0): 1}
+    assert graph_of(rig, range(113, 114)).edges == expected

@@ -53,6 +53,14 @@ class GapReader:
             self.close()  # the line may have been of an earlier fetch
         return self._count_from(key, first)
 
+    def is_whole(self, key: Key, first: int, end: int) -> bool:
+        """Whether no offset is missing from a range."""
+        while first < end:
+            if (after := self.whole_until(key, first)) == first:
+                return False
+            first = after
+        return True
+
     def record_at(self, key: Key, offset: int) -> Message | None:
         """Even one that was aborted."""
         found = self._fetch(key, offset)

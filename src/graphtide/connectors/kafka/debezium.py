@@ -5,7 +5,8 @@ is a repeat if that very change is among the partition's recent ones. A database
 or has failed over, goes back in its log too, but not to the same changes.
 
 Only a change that is older than those which are remembered is judged by its place alone. Repeats
-run on up to the last change that was new, so a wrong judgement shows, and is then reported.
+run on up to the last change that was new, so a wrong judgement shows, and is then reported. Where
+places have no order, the topic is searched for such a change.
 
 PostgreSQL's sequence never falls unless its times rise, or two of Debezium's connectors have one
 name. But the rows of one COPY share a sequence and may be equal, so those are counted.
@@ -16,6 +17,7 @@ from typing import NamedTuple
 
 from graphtide.connectors.kafka import recent_changes
 from graphtide.connectors.kafka.envelopes import Change, Order, Place, digest_of, read_change
+from graphtide.connectors.kafka.older_changes import Finding, OlderChanges
 from graphtide.connectors.kafka.recent_changes import (
     Horizon,
     LogEnd,
@@ -67,6 +69,9 @@ _EQUAL_ROW = Verdict(
 _TOO_OLD = Verdict(
     False, "it may be a repeat of one too far back: give each database its own topic"
 )
+_LOST = Verdict(
+    False, "it may be a repeat of one that the topic no longer has, or that is too far back"
+)
 _WERE_NEW = Verdict(True, "the changes before it were passed over as repeats, but may be new")
 _WERE_REPEATS = Verdict(False, "it is a repeat, so those before it may have been applied twice")
 
@@ -74,8 +79,13 @@ _WERE_REPEATS = Verdict(False, "it is a repeat, so those before it may have been
 class RepeatFilter:
     """For the records of one partition, in order, from `offset` on."""
 
-    def __init__(self, progress: Progress, offset: int, reread: Reread, has_edges: bool) -> None:
+    def __init__(
+        self, progress: Progress, offset: int, reread: Reread, has_edges: bool, history_end: int = 0
+    ) -> None:
+        """Before `history_end`, records may have been lost that the graph never had."""
         self._progress = progress
+        self._first_offset, self._history_end = offset, history_end
+        self._older = OlderChanges(reread)
         self._reread, self._has_edges = reread, has_edges
         self._saw_place_begin = False
         now = Horizon(offset, progress.time_ms if progress.table else -1)
@@ -106,6 +116,9 @@ class RepeatFilter:
         earlier = [(at, each) for at, each in changes_among(records) if each.op != "r"]
         oldest = earlier[0][1] if earlier else first_change
         horizon = Horizon(first, -1 if is_whole and not first else oldest.time_ms)
+        if not earlier and first_change.order is Order.NONE:  # there is nothing to search
+            horizon = Horizon(offset, -1)
+        self._first_offset = horizon.offset
         self._recent = RecentChanges(None, horizon, self._reread)
         for at, each in earlier:
             self._judge(at, each)
@@ -119,7 +132,7 @@ class RepeatFilter:
         elif change.order is Order.SEQUENCE:
             verdict = self._judge_counted(change, has_key)
         else:
-            verdict = self._judge_change(change, has_key)
+            verdict = self._judge_change(offset, change, has_key)
         if verdict is not _SECOND_SNAPSHOT:
             self._recent.add(change, offset)
         return verdict
@@ -196,7 +209,7 @@ class RepeatFilter:
         self._progress = self._progress._replace(due_again=changes)
         return self._pass_over(Run.NEW)
 
-    def _judge_change(self, change: Change, has_key: bool) -> Verdict:
+    def _judge_change(self, offset: int, change: Change, has_key: bool) -> Verdict:
         before, mark, is_ahead = self._progress, change.digest >> 32, self._is_ahead(change)
         # Only a global id can give away a repeat that is ahead, as it is from another server.
         if self._is_later(change) or (is_ahead and not change.global_id):
@@ -204,11 +217,23 @@ class RepeatFilter:
         is_last = self._is_at_place(change) and mark == before.mark
         if is_last or self._is_known(change):
             return self._judge_repeat(change, has_key, is_last)
+        if change.order is Order.NONE and not self._would_be_remembered(change):
+            return self._search(offset, change, mark)
         if not self._is_same_log(change):
             return self._judge_other_log(change, mark)
         if is_ahead or self._would_be_remembered(change):
             return self._advance(change, mark)
         return self._guess(change)
+
+    def _search(self, offset: int, change: Change, mark: int) -> Verdict:
+        end = max(self._first_offset, self._recent.horizon.offset)  # the rest are in memory
+        finding = self._older.find(change, end, self._progress.time_ms)
+        if finding is Finding.PRESENT:
+            return self._judge_repeat(change, bool(change.key), is_last=False)
+        if finding is Finding.ABSENT:
+            return self._advance(change, mark)
+        is_lost = finding is Finding.UNKNOWN and offset >= self._history_end
+        return _LOST if is_lost else self._guess(change)
 
     def _guess(self, change: Change) -> Verdict:
         """For one that is older than all that are remembered."""

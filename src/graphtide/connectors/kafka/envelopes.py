@@ -45,6 +45,7 @@ class Change(msgspec.Struct, gc=False):
     order: Order
     place: Place
     time_ms: int  # by the database's clock, and not always in the order of the log
+    published_ns: int  # by Debezium's clock, or 0 if it does not say
     key: int  # a hash of its record's, or 0 for none. Its columns need not be in the rows.
     rows: int  # a short hash of the old and the new row
     digest: int  # of all that is the same when it is published again from the same log
@@ -81,6 +82,8 @@ class _Envelope(msgspec.Struct, gc=False):
     before: msgspec.Raw = msgspec.Raw()
     after: msgspec.Raw = msgspec.Raw()
     source: msgspec.Raw = msgspec.Raw(b"{}")
+    ts_ms: Any = None
+    ts_ns: Any = None
     payload: "_Envelope | None" = None
 
 
@@ -126,11 +129,18 @@ def _change(envelope: _Envelope, key: int) -> Change | None:
         order,
         place,
         time_ms,
+        _published_ns(envelope),
         key,
         xxhash.xxh32_intdigest(rows),
         digest_of(same, place, within, source.transaction),
         digest_of(same, source.gtid) if source.gtid and order is Order.BINLOG else 0,
     )
+
+
+def _published_ns(envelope: _Envelope) -> int:
+    if type(envelope.ts_ns) is int:
+        return envelope.ts_ns
+    return envelope.ts_ms * 10**6 if type(envelope.ts_ms) is int else 0
 
 
 def _place(source: _Source, op: str) -> tuple[Order, object, Place] | None:

@@ -112,7 +112,9 @@ class Partition:
         if self.stream.saved and self.stream.saved.first != self.stream.saved.end:
             self._take_claims()  # an earlier release took none
         self._claims.leave_receipt()
-        self._repeats = RepeatFilter(self._memo.debezium, self._next, self._reread, self._has_edges)
+        self._repeats = RepeatFilter(
+            self._memo.debezium, self._next, self._reread, self._has_edges, self._memo.history_end
+        )
         return self._next
 
     def add(self, record: Message) -> None:
@@ -304,9 +306,11 @@ class Partition:
         return is_new
 
     def _reread(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
-        topics = self._group.topics
-        is_whole = topics.start(self._key) <= first and not topics.may_be_compacted(self._key[0])
-        records = reread(self._group.config, self._key, first, end)
+        group, start = self._group, self._group.topics.start(self._key)
+        is_whole = start <= first
+        if is_whole and group.topics.may_be_compacted(self._key[0]):
+            is_whole = group.gaps.is_whole(self._key, first, end)
+        records = reread(group.config, self._key, first, end) if start < end else ()
         return ((each.offset() or 0, each.key(), each.value()) for each in records), is_whole
 
     def _apply(self, record: Message, offset: int) -> None:
