@@ -23,6 +23,13 @@ or of a transaction that a predecessor began, the process reads up to a million 
 
 [More was mended later.](bug-debezium_changes_are_mistaken_for_repeats.md)
 
-**Still open.** Vitess and others give no place that we can order, and their times may fall in ordinary use. So a change that is older than all that are
-remembered is applied: refusing it would stop shards that merely lag. If it was a repeat, the connector stops when the repeats reach one that it remembers.
-`test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered` is expected to fail.
+**Where places have no order.** Vitess and others give none, and their times may fall in ordinary use, when a shard lags. So a change that was older than all that
+are remembered was applied, even if it was a repeat. Now the topic is searched for it, back to what was published a minute before the change was made. If it is older
+than the records that retention or compaction has left, or than the last 10 million, it is a bad record. The search reads each record again, and keeps 8 bytes of it.
+The tests are `test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered`, the three after it, and
+`test_repeats_without_an_order_are_searched_for_in_the_topic`.
+
+**Still open.** If the first copy of such a change has been deleted, nothing can tell it from a late one: the topic has the same records either way, and a bookmark
+has 256 bytes. It is applied if it is no older than the oldest change that is left, or if it was in the topic when the connector first began, since stopping there would
+stop ordinary use. If it was a repeat, the connector stops when the repeats reach one that it finds.
+`test_a_repeat_without_an_order_may_be_as_old_as_the_oldest_change_that_is_left` is expected to fail.

@@ -241,6 +241,71 @@ def test_a_snapshot_that_begins_again_at_the_same_place_is_never_doubled(
 
 
 @pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("form", [mysql, vitess])
+def test_a_snapshot_without_keys_that_begins_again_is_not_doubled(
+    form: Callable, restarts: bool
+) -> None:
+    first, *rest = (form(dst, 4, op="r") for dst in (1, 2, 2, 3))
+    marked = form(1, 4, op="r", snapshot="first")
+    for rows in [first, *rest], [marked, first, *rest]:
+        assert new_among(rows, has_key=False, restarts=restarts) == rows
+        with pytest.raises(InvalidInput, match=r"second snapshot|equal row"):
+            new_among(rows * 2, has_key=False, restarts=restarts)
+    rows = stamped([first, first, *rest, first], 7, 7, 8, 8, 8, 9)
+    assert new_among(rows, has_key=False) == rows
+
+
+@pytest.mark.parametrize("dsts", [(1, 2, 3, 1, 2, 3), (1, 2, 3, 1, 4, 5)], ids=["again", "equal"])
+def test_going_past_a_row_like_a_snapshots_first_doubles_and_loses_no_other(dsts: tuple) -> None:
+    repeats = RepeatFilter(Progress(), 0, lambda *_: ([], True), True)
+    verdicts = [repeats.judge(n, None, mysql(dst, 4, op="r")) for n, dst in enumerate(dsts)]
+    new = [dst for dst, verdict in zip(dsts, verdicts, strict=True) if verdict.is_new]
+    assert new == sorted(set(dsts))
+    assert all(verdict.is_new or verdict.complaint for verdict in verdicts)
+
+
+def test_a_snapshot_from_a_database_without_an_order_is_applied_once() -> None:
+    rows = [vitess(dst % 3, 4, op="r", ts_ms=dst) for dst in range(6)]
+    assert new_among(rows[:2] + rows[3:]) == [*rows[:2], rows[5]]
+    with pytest.raises(InvalidInput, match="second snapshot"):
+        new_among([*rows[:3], vitess(7, 5), rows[3]])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("dsts", [(1, 2, 1, 3), (1, 2, 1), (1, 2, 3, 1, 2, 4)])
+def test_equal_rows_of_a_copy_that_share_a_key_are_not_dropped_in_silence(
+    dsts: tuple, restarts: bool
+) -> None:
+    changes = [change("c", dst, 40, 45) for dst in dsts] + HISTORY[-1:]
+    with pytest.raises(InvalidInput, match="may be new"):
+        new_among(changes, restarts=restarts)
+
+
+@pytest.mark.parametrize(
+    ("dsts", "times_ms"), [((1, 2, 2), (7, 7, 8)), ((1, 2, 3, 2), (7, 7, 7, 7))]
+)
+def test_an_equal_row_within_a_copy_comes_too_soon_to_be_a_repeat(
+    dsts: tuple, times_ms: tuple
+) -> None:
+    with pytest.raises(InvalidInput, match="equal row"):
+        new_among(stamped([change("c", dst, 40, 45) for dst in dsts], *times_ms))
+
+
+@pytest.mark.parametrize("row", [HISTORY[3], change("r", 1, None, 5), mysql(1, 4)])
+def test_an_equal_row_with_the_first_ones_key_comes_too_soon_to_be_a_repeat(row: bytes) -> None:
+    for again_ms in 100, 5000:  # by its producer, and after a restart
+        assert len(new_among(stamped([row] * 2, 100, again_ms))) == 1
+    with pytest.raises(InvalidInput, match="equal row"):
+        new_among(stamped([row] * 2, 100, 101))
+
+
+@pytest.mark.xfail(reason="journal/bug-debezium_equal_rows_look_like_repeats.md", strict=True)
+def test_two_rows_of_a_copy_may_be_equal_in_their_keys_and_times() -> None:
+    with pytest.raises(InvalidInput, match="equal row"):
+        new_among(stamped([HISTORY[3]] * 2, 100, 100))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
 def test_of_two_connectors_with_one_name_either_may_lag_or_go_back(restarts: bool) -> None:
     def shard(lsn: int, *times: int) -> list[bytes]:
         return [change("c", lsn + n, lsn + n, lsn + n, ts_ms=n) for n in times]

@@ -59,6 +59,8 @@ class Verdict(NamedTuple):
     complaint: str = ""  # why the graph may differ from the table
 
 
+_RESTART_NS = 10**9  # Debezium takes longer to start again. This only tells when to complain.
+
 _NEW, _REPEAT = Verdict(True), Verdict(False)
 _SECOND_SNAPSHOT = Verdict(
     False, "it is from a second snapshot, whose rows the graph may have already"
@@ -88,6 +90,7 @@ class RepeatFilter:
         self._older = OlderChanges(reread)
         self._reread, self._has_edges = reread, has_edges
         self._saw_place_begin = False
+        self._last_new: Change | None = None  # if nothing has been passed over since
         now = Horizon(offset, progress.time_ms if progress.table else -1)
         first = progress.horizon_offset
         saved = None if first is None else Horizon(first, progress.horizon_ms)
@@ -127,37 +130,59 @@ class RepeatFilter:
         has_key = bool(change.key)
         is_boundary = change.op == "r" or self._is_later(change) or self._is_ahead(change)
         self._recent.forget_old(offset, self._progress.time_ms, is_boundary)
+        before = self._progress
         if change.op == "r":
             verdict = self._judge_read(change, has_key)
         elif change.order is Order.SEQUENCE:
             verdict = self._judge_counted(change, has_key)
         else:
             verdict = self._judge_change(offset, change, has_key)
+        if verdict is _REPEAT and self._is_equal_row(change):
+            self._progress, verdict = before, _EQUAL_ROW
         if verdict is not _SECOND_SNAPSHOT:
             self._recent.add(change, offset)
+        self._last_new = change if verdict.is_new or verdict is _EQUAL_ROW else None
         return verdict
+
+    def _is_equal_row(self, change: Change) -> bool:
+        """For one that looks like a repeat. What a producer sends again keeps its first time."""
+        last = self._last_new
+        is_within_copy = last and change.order is Order.SEQUENCE and change.digest != last.digest
+        return self._follows_closely(change, least_ns=0 if is_within_copy else 1)
+
+    def _follows_closely(self, change: Change, least_ns: int) -> bool:
+        """Whether it has the last new one's place, and came too soon after that for a restart."""
+        last = self._last_new
+        if (
+            not last
+            or not last.published_ns
+            or (last.log, last.place) != (change.log, change.place)
+        ):
+            return False
+        return least_ns <= change.published_ns - last.published_ns < _RESTART_NS
 
     def _judge_read(self, row: Change, has_key: bool) -> Verdict:
         """Reading a vertex's row again does no harm."""
-        if not self._has_edges or (row.order is Order.NONE and not row.is_incremental):
+        if not self._has_edges:
             return _NEW
         before = self._progress
         if row.is_incremental:
             return _SECOND_SNAPSHOT if row.table == before.table and before.snapshot else _NEW
         place = row.place[1] if row.order is Order.SEQUENCE else digest_of(row.place)
-        if before.snapshot != place and self._is_second_snapshot(row):
+        is_another = before.snapshot != place or (row.order is Order.NONE and before.changes)
+        if is_another and self._is_second_snapshot(row):
             return _SECOND_SNAPSHOT
         if not self._is_same_log(row):
             before = Progress(time_ms=before.time_ms)
         self._progress = before._replace(table=row.table, log=row.log, snapshot=place)
-        verdict = self._judge_keyed_row(row) if has_key else _NEW
+        verdict = self._judge_keyed_row(row) if has_key else self._judge_keyless_row(row, before)
         if before.snapshot != place and not before.changes:
-            self._progress = self._progress._replace(mark=row.digest >> 32)
+            self._progress = self._progress._replace(mark=_first_mark(row))
         return verdict
 
     def _judge_keyed_row(self, row: Change) -> Verdict:
         """A database that was idle gives a second snapshot the same place, and first row."""
-        if row.digest >> 32 == self._progress.mark:
+        if self._progress.mark in (_first_mark(row), row.digest >> 32):
             return self._pass_over(Run.REPEATS)
         is_known = self._recent.has(row)
         if self._progress.run is not Run.REPEATS or self._progress.changes:
@@ -166,6 +191,21 @@ class RepeatFilter:
             return _REPEAT if is_known else _SECOND_SNAPSHOT
         self._progress = self._progress._replace(run=Run.NEW)
         return _NEW
+
+    def _judge_keyless_row(self, row: Change, before: Progress) -> Verdict:
+        """Equal rows cannot be matched, so no row of a snapshot that begins again is applied."""
+        is_like_first = before.mark in (_first_mark(row), row.digest >> 32)
+        is_again = row.is_first and (is_like_first or row.table == before.table)
+        if before.due_again and not before.changes:  # the one before was like the first
+            self._progress = self._progress._replace(due_again=0)
+            is_again |= self._recent.has(row) or not self._would_be_remembered(row)
+        if is_again or (before.run is Run.REPEATS and not before.changes):
+            self._progress = self._progress._replace(run=Run.REPEATS)
+            return _SECOND_SNAPSHOT
+        if not is_like_first or self._follows_closely(row, least_ns=0):
+            return _NEW
+        self._progress = self._progress._replace(due_again=1)
+        return _EQUAL_ROW
 
     def _is_second_snapshot(self, row: Change) -> bool:
         """Another table's first may come later, but not straight after a snapshot."""
@@ -181,17 +221,32 @@ class RepeatFilter:
         if is_same_log and change.place < before.place:
             return self._judge_behind(change)
         if has_key and self._is_known(change):
+            if self._is_at_place(change) and change.op == "c":
+                return self._judge_known_row(mark)
             return self._expect_again(max(0, before.due_again - is_same_log))
         if not is_same_log:
             is_unclear = self._recent.has(change)
             return _EQUAL_ROW if is_unclear else self._judge_other_log(change, mark)
+        if before.run is Run.SEEMED_REPEATS:
+            self._progress = before._replace(changes=before.changes + 1, due_again=0, run=Run.NEW)
+            return _WERE_NEW
         if before.due_again:
             return self._expect_again(before.due_again - 1)
         if before.mark == (mark if before.log else change.rows):  # older bookmarks had no keys
             is_unclear = change.op == "c" and not has_key
             return _EQUAL_ROW if is_unclear else self._expect_again(before.changes - 1)
-        self._progress = before._replace(changes=before.changes + 1)
+        self._progress = before._replace(changes=before.changes + 1, run=Run.NEW)
         return _NEW
+
+    def _judge_known_row(self, mark: int) -> Verdict:
+        """For an insert at the last place. Its key may be an equal row's too.
+
+        So the repeats of a COPY that begin with its first row must have them all.
+        """
+        before = self._progress
+        due = max(0, (before.changes if mark == before.mark else before.due_again) - 1)
+        is_unproven = before.run in (Run.NEW, Run.SEEMED_REPEATS) and due
+        return self._expect_again(due, Run.SEEMED_REPEATS if is_unproven else Run.REPEATS)
 
     def _is_overtaken(self, change: Change) -> bool:
         """Whether it is a repeat, and only ahead of a namesake whose log is shorter."""
@@ -205,9 +260,9 @@ class RepeatFilter:
         self._progress = self._progress._replace(run=Run.SEEMED_NEW)
         return _NEW
 
-    def _expect_again(self, changes: int) -> Verdict:
+    def _expect_again(self, changes: int, run: Run = Run.REPEATS) -> Verdict:
         self._progress = self._progress._replace(due_again=changes)
-        return self._pass_over(Run.NEW)
+        return self._pass_over(run)
 
     def _judge_change(self, offset: int, change: Change, has_key: bool) -> Verdict:
         before, mark, is_ahead = self._progress, change.digest >> 32, self._is_ahead(change)
@@ -318,3 +373,8 @@ class RepeatFilter:
 
     def _is_later(self, change: Change) -> bool:
         return change.time_ms > self._progress.time_ms or not self._progress.table
+
+
+def _first_mark(row: Change) -> int:
+    """An equal row that does not say that it is first has another."""
+    return (row.digest >> 32) ^ row.is_first

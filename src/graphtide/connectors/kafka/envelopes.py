@@ -40,6 +40,7 @@ class Order(Enum):
 class Change(msgspec.Struct, gc=False):
     op: str
     is_incremental: bool  # a row of a snapshot that is taken while changes go on
+    is_first: bool  # of its table's rows in a snapshot. Only Debezium 2 and later say so.
     table: int  # a hash of its name
     log: int  # and of its log's. Places in different logs have no order.
     order: Order
@@ -112,7 +113,7 @@ def _short_hash(*names: object) -> int:
 
 def _change(envelope: _Envelope, key: int) -> Change | None:
     source, op = _SOURCE.decode(envelope.source), envelope.op
-    if not (found := _place(source, op) or _unordered(source, envelope.source)):
+    if not (found := _place(source, op) or _unordered(source, envelope.source, op)):
         return None
     order, log, place = found
     table = _short_hash(source.name, source.db, source.schema, source.table)
@@ -124,6 +125,7 @@ def _change(envelope: _Envelope, key: int) -> Change | None:
     return Change(
         op,
         source.snapshot == "incremental",
+        source.snapshot in ("first", "first_in_data_collection"),
         table,
         _short_hash(source.name, log),
         order,
@@ -156,8 +158,9 @@ def _place(source: _Source, op: str) -> tuple[Order, object, Place] | None:
     return None
 
 
-def _unordered(source: _Source, whole: msgspec.Raw) -> tuple[Order, object, Place] | None:
+def _unordered(source: _Source, whole: msgspec.Raw, op: str) -> tuple[Order, object, Place] | None:
     """Without a field of its database's own, two changes could be alike by chance."""
     if not source.connector or msgspec.json.decode(whole).keys() <= _COMMON_FIELDS:
         return None
-    return Order.NONE, source.db, (0, _long_hash(bytes(whole)))
+    # The rows of one snapshot must share a place, and each has its own time.
+    return Order.NONE, source.db, (0, 0 if op == "r" else _long_hash(bytes(whole)))
