@@ -595,6 +595,26 @@ def test_another_group_begins_only_where_the_first_stopped(
     assert graph_of(rig, range(181, 182)).edges[181, 3, 0] == 2
 
 
+def test_a_group_that_still_runs_stops_once_another_has_taken_over(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    produce(broker, topic, *edges_from(182, 3))
+    old = connectors.start(text.replace(f"= {SESSION_S * 1000}", "= 600000"))
+    eventually(lambda: committed(broker, topic) == 3)
+    old.process.send_signal(signal.SIGSTOP)
+    with closing(Consumer(broker.settings | {"group.id": f"new-{topic}"})) as group:
+        group.commit(offsets=[TopicPartition(topic, 0, 3)], asynchronous=False)
+    produce(broker, topic, {"src": 182, "dst": 3})
+    new = connectors.start(in_another_group(text))
+    eventually(new.updates)
+    old.process.send_signal(signal.SIGCONT)
+    eventually(lambda: old.process.poll() or committed(broker, topic) == 4)
+    assert graph_of(rig, range(182, 183)).edges == {(182, dst, 0): 1 for dst in range(4)}
+    assert f"from kafka/new-{topic}/{topic}/0" in old.last_words()
+
+
 def test_a_restored_cluster_needs_offsets_that_were_set_by_hand(
     rig: Rig, broker: Broker, connectors: Connectors, tmp_path: Path
 ) -> None:

@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -15,6 +16,7 @@ from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.handover import hand_over, is_handed_over
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
 from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.samples import Sample
@@ -92,6 +94,8 @@ class Partition:
         self._has_claims = False
         self._start = self._choose_start()
         self._claims.check(self._may_follow, self._advice())
+        if claims and is_handed_over(self.stream) and not group.applies_again:
+            raise SourceError(f"another group has taken over {self._name}. {self._advice()}")
         self._memo = self._first_memo()
         self._next = self._whole_until = 0
         self._latest_ms = 0  # of the records so far
@@ -189,16 +193,16 @@ class Partition:
         return self.stream.is_restored or is_other_group
 
     def _take_claims(self) -> None:
-        self._claims.take(self._may_follow, self._advice())
+        self._claims.take(partial(self._may_follow, stops_it=True), self._advice())
         self._has_claims = True
 
-    def _may_follow(self, other: str) -> bool:
+    def _may_follow(self, other: str, stops_it: bool = False) -> bool:
         """Whether this group begins where another stopped, or that one read another topic."""
         group, first = self._group, (self._start[0] if self._start else self.stream.applied)[0]
         if group.applies_again or not (theirs := bookmark_of(group.destination, other)):
             return group.applies_again
         if group.starts_at_committed and first >= theirs.end[0]:
-            return True
+            return not stops_it or hand_over(group.destination, other, first)
         if group.topics.has_id(self._key[0]):
             return False
         memo, end = msgspec.convert(theirs.memo or (0, 0), _Memo), theirs.end[0]
