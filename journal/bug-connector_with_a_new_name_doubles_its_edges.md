@@ -17,6 +17,11 @@ A table has two claims, so that it is known after a renaming, and on a new serve
 **Cost.** Each entry of edges takes two of the 100,000 names for a table, and one for a partition. A new shard whose database and tables have the names of
 another's needs `apply_again`.
 
-**Still open.** A connector from an earlier release takes its claims when it next starts, even if its slot is lost. One that is never started again has none, so in
-that cluster a new name doubles its edges. We had a new stream look for such writers among all the cluster's names, and it waited for ever: the write token may not
-read those, and a connector has no other. `test_another_slot_does_not_copy_the_edges_that_only_an_earlier_release_followed` is expected to fail.
+**Streams of earlier releases.** One takes its claims when it next starts, even if its slot is lost. One that was never started again had none, so a new name doubled its
+edges. A connector cannot look for those: the write token may not list the writers. So each new leader of the log lists the streams that have left no receipt, under
+names that a connector can make, before it answers for any bookmark. A new slot stops at any such slot, and a new group at one that read its partition.
+The tests are `test_another_slot_does_not_copy_the_edges_that_only_an_earlier_release_followed` and
+`test_another_group_begins_only_where_one_of_an_earlier_release_stopped`.
+
+That costs one name for each such stream. An old bookmark does not say which edges it had, so until the old connector has run once, even a new one with other edges
+needs `apply_again`.

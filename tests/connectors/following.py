@@ -19,9 +19,11 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import graphtide
 from graphtide.cli.options import access, connected
+from graphtide.cli.writers import forget
 from graphtide.cluster.backup import MODEL, back_up
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.ports import reserve_ports
+from graphtide.log.named_writers import CLAIM_PREFIX, list_writers
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import PATIENCE_S, Rig
@@ -73,6 +75,22 @@ def graph_of(rig: Rig, ids: range) -> Graph:
 
 def restart_cluster(rig: Rig) -> None:
     local.up(rig.folder, local.Options(watchdog=False))
+
+
+@contextmanager
+def as_an_earlier_release(rig: Rig) -> Iterator[None]:
+    """What is followed meanwhile is left without claims. Then comes the upgrade's restart."""
+
+    async def claims() -> set[str]:
+        async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
+            names = (each.name for each in await list_writers(log))
+            return {name for name in names if name.startswith(CLAIM_PREFIX)}
+
+    others = asyncio.run(claims())
+    yield
+    forget(list(asyncio.run(claims()) - others), rig.folder, erase=True)
+    rig.kill()
+    restart_cluster(rig)
 
 
 class Connector:

@@ -35,6 +35,7 @@ from tests.connectors.following import (
     Connector,
     Connectors,
     Graph,
+    as_an_earlier_release,
     await_progress,
     dead_letters,
     graph_of,
@@ -593,6 +594,25 @@ def test_another_group_begins_only_where_the_first_stopped(
     assert graph_of(rig, range(181, 182)).edges == {(181, dst, 0): 1 for dst in range(4)}
     await_end(1, connectors.start(text.replace(ONLY, f'{ONLY}apply_again = "{topic}"\n')))
     assert graph_of(rig, range(181, 182)).edges[181, 3, 0] == 2
+
+
+def test_another_group_begins_only_where_one_of_an_earlier_release_stopped(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    produce(broker, topic, *edges_from(183, 3))
+    with as_an_earlier_release(rig):
+        await_end(1, connector := connectors.start(text))
+        connector.kill()
+    produce(broker, topic, {"src": 183, "dst": 3})
+    connector = connectors.start(renamed := in_another_group(text))
+    assert f"from kafka/{topic}/{topic}/0, which has not run since" in connector.last_words()
+    broker.expire(f"new-{topic}", "graphtide")
+    with closing(Consumer(broker.settings | {"group.id": f"new-{topic}"})) as group:
+        group.commit(offsets=[TopicPartition(topic, 0, 3)], asynchronous=False)
+    eventually(connectors.start(renamed).updates)
+    assert graph_of(rig, range(183, 184)).edges == {(183, dst, 0): 1 for dst in range(4)}
 
 
 def test_a_group_that_still_runs_stops_once_another_has_taken_over(

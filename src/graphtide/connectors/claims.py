@@ -6,17 +6,24 @@ named writer that never writes, whose name is made from the source and the mappi
 bookmark names the stream. A backup records those names. Features may be set twice, and need none.
 
 A stream of an earlier release took no claims. So each now also leaves a *receipt*, another such
-name. One that has none may have applied any edges.
+name. One that has none may have applied any edges. The sequencer lists those.
 """
 
 from collections.abc import Callable, Iterable
+from itertools import count, takewhile
 
 import msgspec
 import xxhash
 
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import Destination, SourceError
-from graphtide.log.named_writers import CLAIM_PREFIX, followed_source, move_bookmark
+from graphtide.log.named_writers import (
+    CLAIM_PREFIX,
+    earlier_streams_list,
+    followed_source,
+    move_bookmark,
+    receipt_of,
+)
 
 # A setting that is off by default. Its value is the name of the one slot or group that is excused.
 # It lets that one add edges which the cluster seems to have, and gains nothing else, so there was
@@ -38,12 +45,6 @@ def claim_names(connector: str, source: object, entries: Iterable[Entry]) -> lis
     return [f"{CLAIM_PREFIX}{connector}/{digest}" for digest in digests]
 
 
-def _receipt(source: str) -> str:
-    """Given a slot, or a group and a topic. It has the form of a claim on a partition."""
-    digest = xxhash.xxh3_128_hexdigest(source.encode())
-    return f"{CLAIM_PREFIX}{source.partition('/')[0]}/{digest}/receipt"
-
-
 class Claims:
     """Those that one stream needs. Each has the words for its source."""
 
@@ -53,7 +54,7 @@ class Claims:
     def are_restored(self, may_be_same: Callable[[str], bool]) -> bool:
         """Whether the graph was loaded with their edges. An older stream's may be any."""
         restored = self._destination.restored
-        older = (each for each in restored if followed_source(_receipt(each)) not in restored)
+        older = (each for each in restored if followed_source(receipt_of(each)) not in restored)
         is_claimed = any(followed_source(name) in restored for name in self._names)
         return is_claimed or (bool(self._names) and any(map(may_be_same, older)))
 
@@ -61,6 +62,18 @@ class Claims:
         """Raises `SourceError` if another stream has one, and `is_excused` does not hold of it."""
         for name in self._names:
             self._require_free(name, self._move(name, "", ""), is_excused, advice)
+
+    def check_earlier(self, is_excused: Callable[[str], bool], advice: str) -> None:
+        """As `check`, of the streams that have no receipt. For one that has applied nothing."""
+        prefix = earlier_streams_list(self._writer)
+        for other in takewhile(bool, (self._move(f"{prefix}{n}", "", "") for n in count())):
+            if self._names and self._is_unknown(other) and not is_excused(other):
+                source = next(iter(self._names.values()))
+                raise SourceError(
+                    f"the graph may have edges of {source}, from {other}, which has not run since "
+                    "the upgrade. If it has other edges, start it once. Otherwise they would be "
+                    f"added again. {advice}"
+                )
 
     def take(self, is_excused: Callable[[str], bool], advice: str) -> None:
         """Raises as `check` does."""
@@ -74,7 +87,14 @@ class Claims:
         """Call this once the stream has claims on all the edges that it has applied."""
         source = followed_source(self._writer)
         if source and source not in self._destination.restored:  # or its past is not known
-            self._move(_receipt(source), "", self._writer)
+            self._move(receipt_of(source), "", self._writer)
+
+    def _is_unknown(self, other: str) -> bool:
+        """One that a backup names leaves no receipt, and is judged by `are_restored`."""
+        source = followed_source(other)
+        if not source or other == self._writer or source in self._destination.restored:
+            return False
+        return not self._move(receipt_of(source), "", "")
 
     def _require_free(
         self, name: str, owner: str, is_excused: Callable[[str], bool], advice: str

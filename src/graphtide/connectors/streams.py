@@ -61,6 +61,11 @@ class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     memo: Any = None  # the stream's, at `end`
     first_memo: Any = None  # and at `first`
 
+    @property
+    def has_begun(self) -> bool:
+        """Whether the stream may ever have sent a batch."""
+        return self.first != self.end or self.sequence > 0
+
 
 @dataclass
 class Destination:
@@ -142,6 +147,9 @@ class Stream:
         self.saved, self.first_memo, self._sequence = bookmark, memo, sequence + 1
         self.start_at(offset)
 
+    def shares_origin(self, other: OffsetBookmark) -> bool:
+        return other.origin == self._origin_at(other.end)
+
     def forgotten_sequence(self) -> int:
         """Of a stream without a bookmark, as `BookmarkedWriter.forgotten_sequence`."""
         return self._destination.submit(self._writer.forgotten_sequence()).result()
@@ -198,7 +206,7 @@ class Stream:
         if not (encoded := await self._writer.read_bookmark()):
             return
         bookmark = msgspec.msgpack.decode(encoded, type=OffsetBookmark)
-        if bookmark.origin != self._origin_at(bookmark.end):
+        if not self.shares_origin(bookmark):
             raise another_source(self.source)
         self.bookmarked, self.memo = bookmark.end, bookmark.memo
         if bookmark.first == bookmark.end or await self._writer.is_applied(bookmark.sequence):

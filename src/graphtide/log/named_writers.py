@@ -2,6 +2,9 @@
 
 The sequencer keeps it with the writer's sequences. So it counts against the limit on names, and is
 forgotten with the name. In format 1 bookmarks were registry keys, which a new leader imports.
+
+A connector may read only the bookmarks whose names it knows. So a new leader also lists the streams
+of earlier releases, which took no claims on their edges, under names that any connector can make.
 """
 
 import asyncio
@@ -9,6 +12,8 @@ import logging
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
+
+import xxhash
 
 from graphtide.log.messages import (
     MAX_BOOKMARK_BYTES,
@@ -65,11 +70,49 @@ async def import_bookmarks(log: Log) -> None:
         for writer, entry in entries.items()
         if len(writer) <= MAX_WRITER_LENGTH and len(entry.value) <= MAX_BOOKMARK_BYTES
     ]
+    await _import(log, moves)
+    await registry.delete([_OLD_PREFIX], max(entry.revision for entry in entries.values()))
+    logger.info("moved %d bookmarks out of the registry", len(moves))
+
+
+def receipt_of(source: str) -> str:
+    """The name that a slot, or a group's topic, makes once it has claims on all its edges.
+
+    It has the form of a claim on a partition.
+    """
+    digest = xxhash.xxh3_128_hexdigest(source.encode())
+    return f"{CLAIM_PREFIX}{source.partition('/')[0]}/{digest}/receipt"
+
+
+def earlier_streams_list(writer: str) -> str:
+    """With 0, 1, 2 ... after it, names whose bookmarks name streams that may share its source."""
+    kind, _, rest = writer.partition("/")
+    partition = "/".join(rest.split("/")[-2:]) if kind == "kafka" else ""  # or any slot
+    return f"{CLAIM_PREFIX}earlier-{kind}/{xxhash.xxh3_128_hexdigest(partition.encode())}/"
+
+
+async def list_earlier_streams(log: Log, state: SequencerState) -> None:
+    """Add each that has no receipt to its list. Safe to repeat."""
+    unlisted = defaultdict[str, set[bytes]](set)
+    for name, writer in state.named_writers():
+        source = writer.bookmark and not name.startswith(CLAIM_PREFIX) and followed_source(name)
+        if source and not state.bookmark_of(receipt_of(source)):
+            unlisted[earlier_streams_list(name)].add(name.encode()[:MAX_BOOKMARK_BYTES])
+    moves: list[MoveBookmark] = []
+    for prefix, names in unlisted.items():
+        length = 0
+        while listed := state.bookmark_of(f"{prefix}{length}"):
+            names.discard(listed)
+            length += 1
+        for number, each in enumerate(sorted(names), length):
+            moves.append(MoveBookmark(f"{prefix}{number}", b"", each, is_import=True))
+    await _import(log, moves)
+
+
+async def _import(log: Log, moves: list[MoveBookmark]) -> None:
     for first in range(0, len(moves), _IMPORTED_AT_ONCE):
         some = moves[first : first + _IMPORTED_AT_ONCE]
         await asyncio.gather(*(ask_until_answered(log, move) for move in some))
-    await registry.delete([_OLD_PREFIX], max(entry.revision for entry in entries.values()))
-    logger.info("moved %d bookmarks out of the registry", len(moves))
 
 
 _FORGOTTEN_AT_ONCE = 2000
@@ -84,7 +127,7 @@ class NamedWriter(NamedTuple):
     @property
     def is_connector(self) -> bool:
         """A quiet source does not write, however healthy it is, and needs its bookmark."""
-        return followed_source(self.name) is not None
+        return self.name.startswith(CLAIM_PREFIX) or followed_source(self.name) is not None
 
 
 def followed_source(writer: str) -> str | None:

@@ -1,6 +1,5 @@
 """Whose a slot and a copy are, and whether the database is still the one that was followed."""
 
-import asyncio
 import shutil
 import signal
 import subprocess
@@ -10,14 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from graphtide.cli.options import access, connected
-from graphtide.cli.writers import forget
 from graphtide.connectors.postgres.connection import connect, read_url
-from graphtide.log.named_writers import CLAIM_PREFIX, list_writers
-from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually
 from tests.connectors.following import (
     Connector,
+    as_an_earlier_release,
     graph_of,
     open_connectors,
     restored_from,
@@ -148,23 +144,20 @@ def test_another_slot_does_not_copy_the_same_edges(shop: Shop, migration: str, t
     assert not shop.run("SELECT FROM pg_replication_slots WHERE slot_name = 'SLOT_b'")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-connector_with_a_new_name_doubles_its_edges.md")
 def test_another_slot_does_not_copy_the_edges_that_only_an_earlier_release_followed(
     shop: Shop,
 ) -> None:
-    async def claims() -> set[str]:
-        async with connected(access(shop.rig.folder, None, None), Role.ADMIN) as log:
-            names = (each.name for each in await list_writers(log))
-            return {name for name in names if name.startswith(CLAIM_PREFIX)}
-
-    others = asyncio.run(claims())
-    shop.kill(shop.follow())
-    shop.drop_slot()
-    forget(list(asyncio.run(claims()) - others), shop.rig.folder, erase=True)  # it took none
-    text = with_another_slot(shop)
-    shop.slot += "_b"
-    shop.catches_up(shop.connectors.start(text))
+    with as_an_earlier_release(shop.rig):
+        shop.kill(shop.follow())
+    renamed = shop.connectors.start(with_another_slot(shop))
+    eventually(lambda: renamed.process.poll() or "streaming changes" in renamed.output())
     assert shop.graph() == shop.tables()
+    assert f"from postgres/{shop.slot}, which has not run since" in renamed.last_words()
+    shop.drop_slot()
+    assert "no longer has the changes" in shop.refusal()  # but it has taken its claims
+    text = with_another_slot(shop, EDGES.replace("}", ", kind = 1}"))
+    shop.slot += "_b"
+    assert shop.catches_up(shop.connectors.start(text))
 
 
 @pytest.mark.parametrize("kind", [0, 1], ids=["excused", "other edges"])

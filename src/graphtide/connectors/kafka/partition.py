@@ -94,6 +94,8 @@ class Partition:
         self._has_claims = False
         self._start = self._choose_start()
         self._claims.check(self._may_follow, self._advice())
+        if self._is_new_stream():
+            self._claims.check_earlier(self._may_follow_earlier, self._advice())
         if claims and is_handed_over(self.stream) and not group.applies_again:
             raise SourceError(f"another group has taken over {self._name}. {self._advice()}")
         self._memo = self._first_memo()
@@ -191,6 +193,16 @@ class Partition:
 
         is_other_group = self._claims.are_restored(is_of_topic) and not self._group.applies_again
         return self.stream.is_restored or is_other_group
+
+    def _is_new_stream(self) -> bool:
+        if self._start:
+            return self._start[1] == 0
+        return self.stream.saved is not None and not self.stream.saved.has_begun
+
+    def _may_follow_earlier(self, other: str) -> bool:
+        theirs = bookmark_of(self._group.destination, other)
+        is_harmless = theirs and not (theirs.has_begun and self.stream.shares_origin(theirs))
+        return bool(is_harmless) or self._may_follow(other)
 
     def _take_claims(self) -> None:
         self._claims.take(partial(self._may_follow, stops_it=True), self._advice())

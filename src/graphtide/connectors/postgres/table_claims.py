@@ -2,7 +2,7 @@
 
 from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names
 from graphtide.connectors.postgres.tables import Table
-from graphtide.connectors.streams import Destination, SourceError, Stream
+from graphtide.connectors.streams import Destination, SourceError, Stream, bookmark_of
 
 
 class TableClaims:
@@ -25,6 +25,7 @@ class TableClaims:
             for source in ([database, table.oid], [database[1], table.full_name])
             for name in claim_names("postgres", source, table.mapper.entries)
         }
+        self._destination = destination
         self._claims = Claims(destination, stream.writer, names)
         self._is_excused = is_excused or stream.bookmarked[0] > 0  # its copy has begun
         self._advice = (
@@ -40,12 +41,18 @@ class TableClaims:
                 f"and a new copy could double that. {self._advice}"
             )
         self._claims.check(lambda _: self._is_excused, self._advice)
+        if not self._is_excused:
+            self._claims.check_earlier(self._has_sent_nothing, self._advice)
         self._claims.leave_receipt()
 
     def take(self) -> None:
         """Raises `SourceError`."""
         self._claims.take(lambda _: self._is_excused, self._advice)
         self._claims.leave_receipt()
+
+    def _has_sent_nothing(self, other: str) -> bool:
+        theirs = bookmark_of(self._destination, other)
+        return theirs is not None and theirs.end[0] == 0
 
 
 def _is_slot(source: str) -> bool:

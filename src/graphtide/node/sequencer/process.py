@@ -38,7 +38,7 @@ from graphtide.log.messages import (
     encode_cut,
     nonce_of,
 )
-from graphtide.log.named_writers import import_bookmarks
+from graphtide.log.named_writers import import_bookmarks, list_earlier_streams
 from graphtide.log.nats.accounts import SYNC_USER
 from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
 from graphtide.log.nats.link import Message
@@ -291,6 +291,7 @@ class Sequencer:
 
     async def _import_bookmarks(self, leader: Leader) -> None:
         await import_bookmarks(self._log)
+        await list_earlier_streams(self._log, self._state)
         leader.has_all_bookmarks = True
 
     async def _count_workers(self, admission: Admission) -> None:
