@@ -18,5 +18,3 @@ PostgreSQL's first copy is staged in batches of a small part of the room, since 
 
 **Cost.** With a cold cache, a few seconds, and a second process while it compiles. One request to the sequencer for a stream's first batch, and more while room is short.
 A first copy begins only when there is some room.
-
-**What remains.** [A connector's batch whose room another writer takes](bug-connector_batch_without_room_is_stuck.md).

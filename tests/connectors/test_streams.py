@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import pytest
 
-from graphtide import InvalidInput
+from graphtide import InvalidInput, Overloaded
 from graphtide.cli.options import access, connected
 from graphtide.connectors import streams
 from graphtide.connectors.claims import Claims
@@ -195,19 +195,68 @@ def test_the_batch_before_counts_against_the_room_that_was_last_heard_of(
     assert scene.batches() == [[1, 2, 3], [4], [5], [6, 6]]
 
 
-@pytest.mark.xfail(reason="journal/bug-connector_batch_without_room_is_stuck.md", strict=True)
+def leave_room(room: int, patch: pytest.MonkeyPatch) -> None:
+    """Another writer takes the rest. Larger batches are refused."""
+    write = LogWriter.write
+
+    async def what_is_left(_: Sender) -> int:
+        return room
+
+    async def write_or_refuse(writer: LogWriter, record: bytes, *rest: object) -> int:
+        if updates.count_additions(record) > room:
+            refusals.append(record)
+            assert len(refusals) < 5, "it is stuck"
+            raise Overloaded("there is no room")
+        return await write(writer, record, *rest)
+
+    refusals: list[bytes] = []
+    patch.setattr(Sender, "room", what_is_left)
+    patch.setattr(Sender, "last_room", room)
+    patch.setattr(LogWriter, "write", write_or_refuse)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_a_batch_whose_room_was_taken_after_its_bookmark_is_cut(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch, is_restarted: bool
+) -> None:
+    stream = scene.open()
+    stream.memo = [1]
+    feed(stream, 0)
+    stream.memo = [2]
+    if is_restarted:
+        with scene.dying(is_sent=False):
+            feed(stream, 1, 2, 3)
+        stream = scene.open()
+    leave_room(2, monkeypatch)
+    with pytest.raises(Overtaken, match="too large"):
+        feed(stream, 1, 2, 3)
+    successor = scene.open()
+    assert (successor.applied, successor.memo) == ((1, 0), [1])
+    feed(successor, 0, 1, 2, 3)
+    assert scene.batches() == [[0], [1], [2], [3]]
+
+
+def test_a_batch_that_was_abandoned_cannot_land_late(
     scene: Scene, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def what_is_left(_: Sender) -> int:
-        return 2
-
     with scene.dying(is_sent=False):
         feed(scene.open(), 0, 1, 2)
-    monkeypatch.setattr(Sender, "room", what_is_left)
-    monkeypatch.setattr(Sender, "last_room", 2)
+    with monkeypatch.context() as patch, pytest.raises(Overtaken):
+        leave_room(2, patch)
+        feed(scene.open(), 0, 1, 2)
+    with pytest.raises(InvalidInput):
+        scene.destination.submit(LogWriter.write(*scene.unsent[0])).result()
     feed(scene.open(), 0, 1, 2)
-    assert max(map(len, scene.batches())) <= 2
+    assert scene.batches() == [[0, 1, 2]]
+
+
+def test_a_small_transaction_is_not_abandoned_for_want_of_room(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It would only be read again and again."""
+    leave_room(2, monkeypatch)
+    with pytest.raises(AssertionError, match="stuck"):
+        feed_transactions(scene.open(), [3])
 
 
 def test_a_transaction_is_split_if_workers_would_pad_it_too_much(

@@ -3,6 +3,8 @@
 A connector reads and decodes in its own thread, while an event loop in another sends the last
 batch. A batch's bookmark holds the range of offsets that it covers. A successor asks whether that
 batch was applied, and only if it was not does it read the range again, which may be long gone.
+
+A batch that has lost its room is abandoned, and the bookmark goes back to its start.
 """
 
 import asyncio
@@ -16,7 +18,14 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.dead_letters import DeadLetters
-from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS, BookmarkedWriter, Sender, share_of
+from graphtide.connectors.exactly_once import (
+    SMALL_BATCH_ROWS,
+    BookmarkedWriter,
+    Overtaken,
+    Sender,
+    TooLarge,
+    share_of,
+)
 from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
 from graphtide.log.named_writers import followed_source, read_bookmark
@@ -43,6 +52,10 @@ class OtherSource(SourceError):
     """A bookmark was made for another source of this name."""
 
 
+class Abandoned(Overtaken):
+    """This process has moved the bookmark back, so that a batch can be cut again."""
+
+
 class BadRecord(InvalidInput):
     """A record was refused, and there is no dead-letter file."""
 
@@ -50,7 +63,7 @@ class BadRecord(InvalidInput):
 class OffsetBookmark(msgspec.Struct, frozen=True, array_like=True):
     """The last batch that may have been sent: the records from `first` and before `end`.
 
-    If there are none, it only says where the stream begins, and its sequence is never used.
+    If there are none, it only says where the stream goes on, and its sequence is never applied.
     """
 
     format: Literal[1]
@@ -122,6 +135,7 @@ class Stream:
         self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
         self._last_updates = 0
+        self._shortest = [0, 0]  # updates before the batch's first mark with any, and boundary
         self._has_room_for = self._known_room()  # of the updates in `out`
         self.writer = _shortened(writer)
         self._writer = BookmarkedWriter(destination.sender, self.writer, source)
@@ -141,10 +155,9 @@ class Stream:
 
     def begin(self, offset: Offset, sequence: int) -> None:
         """Bookmark where a stream without batches starts. Its first has the next sequence."""
-        memo, origin = self.memo, self._origin_at(offset)
-        bookmark = OffsetBookmark(1, origin, sequence, offset, offset, memo)
+        bookmark = self._at(offset, sequence, self.memo)
         self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
-        self.saved, self.first_memo, self._sequence = bookmark, memo, sequence + 1
+        self.saved, self.first_memo, self._sequence = bookmark, self.memo, sequence + 1
         self.start_at(offset)
 
     def shares_origin(self, other: OffsetBookmark) -> bool:
@@ -163,12 +176,12 @@ class Stream:
             return offset == self._latest[0]
         if self._end_to_repeat is not None:
             if offset < self._end_to_repeat:
-                self._latest = offset, self.out.length(), self.memo
+                self._mark(offset, self.out.length(), is_boundary)
                 return True
             self._send(self._end_to_repeat, self.out.length(), self.memo)
         while not self._fits(length := self.out.length()):
             self._send(*(self._boundary if self._boundary[0] > self._first else self._latest))
-        self._latest = offset, length, self.memo
+        self._mark(offset, length, is_boundary)
         if is_boundary:
             self._boundary = self._latest
             if length[0] >= self._destination.sender.batch_rows:
@@ -216,11 +229,25 @@ class Stream:
             self.applied, self._sequence = bookmark.first, bookmark.sequence
             self._end_to_repeat, self.first_memo = bookmark.end, bookmark.first_memo
 
+    def _mark(self, offset: Offset, length: Length, is_boundary: bool) -> None:
+        self._latest = offset, length, self.memo
+        self._shortest[is_boundary] = self._shortest[is_boundary] or length[0]
+
+    def _can_shrink(self, updates: int) -> bool:
+        """Whether `_fits` would cut the batch. If not, it keeps its place and waits."""
+        return 0 < self._shortest[True] < updates or (
+            0 < self._shortest[False] < updates > SMALL_BATCH_ROWS
+        )
+
     def _origin_at(self, offset: Offset) -> int:
         return self._origins[offset[0] > 0]
 
+    def _at(self, offset: Offset, sequence: int, memo: object) -> OffsetBookmark:
+        """A bookmark without records."""
+        return OffsetBookmark(1, self._origin_at(offset), sequence, offset, offset, memo)
+
     def _fits(self, length: Length) -> bool:
-        """A bookmark fixes its batch, so one that the workers have no room for would never go."""
+        """A batch that the workers have no room for would be abandoned, and read again."""
         if length[0] > self._most_updates or encoded_size(*length) > MAX_BATCH_BYTES:
             return False
         if length[0] <= self._has_room_for or not self._latest[1][0]:  # or it is all one record
@@ -252,9 +279,12 @@ class Stream:
             1, self._origin_at(end), self._sequence, self._first, end, memo, first_memo
         )
         is_repeat = self._end_to_repeat is not None
+        start = self._at(self._first, self._sequence, self.first_memo)
+        fallback = start if self._can_shrink(length[0]) else None
         self._sending = self._destination.submit(
-            self._write(bookmark, record, length[0], is_repeat)
+            self._write(bookmark, record, length[0], is_repeat, fallback)
         )
+        self._shortest = [0, 0]
         self._first, self._end_to_repeat, self._sent_s = end, None, time.monotonic()
         self.first_memo = memo
         self._sequence += 1
@@ -264,13 +294,23 @@ class Stream:
         self._boundary = _after(self._boundary, end, length)
 
     async def _write(
-        self, bookmark: OffsetBookmark, record: bytes, updates: int, is_repeat: bool
+        self,
+        bookmark: OffsetBookmark,
+        record: bytes,
+        updates: int,
+        is_repeat: bool,
+        fallback: OffsetBookmark | None,
     ) -> None:
+        """If there is no room for it, the bookmark may go back to `fallback`."""
         await self._destination.sender.pace(updates)
-        if is_repeat:
-            await self._writer.repeat(bookmark.sequence, record)
-        else:
-            await self._writer.send(msgspec.msgpack.encode(bookmark), bookmark.sequence, record)
+        if not is_repeat:
+            await self._writer.move(msgspec.msgpack.encode(bookmark))
+        try:
+            await self._writer.repeat(bookmark.sequence, record, can_shrink=fallback is not None)
+        except TooLarge as error:
+            if await self._writer.replace(msgspec.msgpack.encode(fallback), bookmark.sequence):
+                raise Abandoned(f"a batch of {self.source} is too large now: {error}") from error
+            await self._writer.repeat(bookmark.sequence, record)  # another process has applied it
         self.applied, self.saved = bookmark.end, bookmark
         self._destination.updates += updates
 

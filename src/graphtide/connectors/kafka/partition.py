@@ -115,7 +115,7 @@ class Partition:
             self.stream.begin(*self._start)
         self.stream.start_at(self.stream.applied)
         self._next = self.stream.applied[0]
-        if self.stream.saved and self.stream.saved.first != self.stream.saved.end:
+        if self.stream.saved and self.stream.saved.has_begun:
             self._take_claims()  # an earlier release took none
         self._claims.leave_receipt()
         self._repeats = RepeatFilter(
@@ -165,7 +165,7 @@ class Partition:
     def _choose_start(self) -> tuple[tuple[int, int], int] | None:
         """The arguments of `Stream.begin`, unless the bookmark says where to go on."""
         stream, committed = self.stream, self._committed.offset
-        if stream.saved and stream.saved.first == stream.saved.end:  # nothing has been applied
+        if stream.saved and not stream.saved.has_begun:
             is_moved = self._group.starts_at_committed and committed > stream.applied[0]
             return ((committed, 0), stream.saved.sequence) if is_moved else None
         if stream.saved or stream.bookmarked > stream.applied:
