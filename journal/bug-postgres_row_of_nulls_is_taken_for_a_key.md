@@ -11,11 +11,13 @@ The server tells of the new setting only with that partition's next change.
 **Fix.** A new connection is told of each partition again, before its first change. So at such a row, the connector saves its place and connects again, beginning
 with that transaction. Only the partitions which that one changes can then be meant. The catalogue would not do: it says how a partition is set now.
 
-**Test.** `test_a_row_of_nulls_is_not_taken_for_another_partitions_key`, and the next, in `tests/connectors/postgres/test_migrations.py`.
+Within one transaction, the server sends the same bytes for both kinds of row. So first the row is tried against the bounds of those partitions. If it is outside
+them all, it is whole.
 
-**Cost.** A new connection, and half a second.
+**Test.** `test_a_row_of_nulls_is_not_taken_for_another_partitions_key`, and the next two, in `tests/connectors/postgres/test_migrations.py`.
 
-**Still open.** If the row was indeed a key, there is no other new connection until the changes so far have been read, so among those a row of
-nulls is still a bad record. So it is in a transaction that also changes a partition which lacks the setting. Neither is silent.
-Within one transaction, the server sends the same bytes for both kinds of row.
-`test_a_row_of_nulls_may_share_a_transaction_with_a_partition_that_sends_keys` is expected to fail.
+**Cost.** Three queries for each such row. If they do not settle it, a new connection, and half a second.
+
+**Still open.** Bounds say nothing if the partition that lacks the setting is a default one, whose bounds may have been others at the time, or if they are on an expression,
+a domain, an enum, a column with its own collation, or a column outside the key. Then a row of nulls in the same transaction, or in a backlog with true keys, is still a bad record.
+That is not silent. `test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys` is expected to fail.

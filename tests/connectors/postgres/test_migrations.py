@@ -226,13 +226,36 @@ def test_a_row_of_nulls_is_not_taken_for_another_partitions_key(shop: Shop) -> N
     shop.assert_in_step(shop.start())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-postgres_row_of_nulls_is_taken_for_a_key.md")
 def test_a_row_of_nulls_may_share_a_transaction_with_a_partition_that_sends_keys(
     shop: Shop,
 ) -> None:
     shop.run("INSERT INTO views VALUES (99, 1)")
     connector = shop.follow()
     shop.run("CREATE TABLE month_3 PARTITION OF views FOR VALUES IN (3)")
+    assert shop.catches_up(connector)
+    shop.run(f"{views(1)} {views(3)} UPDATE views SET a = v(1), b = v(2) WHERE n = 99")
+    shop.assert_in_step(connector)
+
+
+def test_a_key_is_not_taken_for_a_row_of_nulls_once_its_partition_has_other_bounds(
+    shop: Shop,
+) -> None:
+    connector = shop.follow()
+    shop.run("CREATE TABLE others PARTITION OF views DEFAULT")
+    assert shop.catches_up(connector)
+    shop.run(views(3))
+    assert shop.catches_up(connector)
+    shop.run(f"DELETE FROM others; {partition('views', 'month_3', 3)}")
+    assert "REPLICA IDENTITY FULL" in shop.refusal(connector)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-postgres_row_of_nulls_is_taken_for_a_key.md")
+def test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys(
+    shop: Shop,
+) -> None:
+    shop.run("INSERT INTO views VALUES (99, 1)")
+    connector = shop.follow()
+    shop.run("CREATE TABLE others PARTITION OF views DEFAULT")
     assert shop.catches_up(connector)
     shop.run(f"{views(1)} {views(3)} UPDATE views SET a = v(1), b = v(2) WHERE n = 99")
     assert shop.catches_up(connector), connector.output()

@@ -9,6 +9,7 @@ from msgspec import convert
 from msgspec.structs import replace
 
 from graphtide.connectors.mapping import Vertices
+from graphtide.connectors.postgres.bounds import is_outside
 from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
 from graphtide.connectors.postgres.memo import Memo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows
@@ -86,6 +87,8 @@ class Follower:
 
     def _take_change(self, change: Change) -> None:
         self._check_partition(change)
+        if change.lacks_old_row and change.key_of:
+            self._check_bounds(change)
         if change.lacks_old_row:
             self._check_lack(change)
         mapper = self._set_vertices_aside(change)
@@ -170,6 +173,13 @@ class Follower:
             self.check_shape()
             name = change.table.name
             raise ShapeChanged(f"a new partition of {name} was truncated, detached or dropped")
+
+    def _check_bounds(self, change: Change) -> None:
+        """A row that none of those partitions could hold is whole, and its nulls are its own."""
+        old = change.old or {}
+        if all(is_outside(self._catalogue.database, each, old) for each in change.key_of):
+            change.old = dict.fromkeys(change.table.mapper.columns) | old
+            change.lacks_old_row = False
 
     def _check_lack(self, change: Change) -> None:
         commit_lsn = change.transaction.commit_lsn

@@ -42,6 +42,7 @@ class Change(msgspec.Struct, gc=False):
     new: Row | None = None
     lacks_old_row: bool = False  # then `old` has at most a key
     is_doubtful: bool = False  # that is so only if it is from an earlier transaction's partition
+    key_of: tuple[int, ...] = ()  # if `old` came as a whole row: the partitions whose key it may be
     partition: int | None = None  # if it was announced with this change
     truncated: tuple[Table, ...] = ()  # if it is a truncation: `table`, and any others
 
@@ -134,24 +135,27 @@ class Decoder:
             change.old, change.new, change.lacks_old_row = {}, row, True
             return
         is_whole = message[5] == _WHOLE_OLD_ROW
-        keys = self._keys_like(change, row) if self._keys[change.table.oid] else ()
+        keys = self._keys_like(change, row) if self._keys[change.table.oid] else {}
         if keys or not is_whole:
             row = {name: cell for name, cell in row.items() if cell is not None}
             change.lacks_old_row = not row.keys() >= set(change.table.mapper.columns)
-            is_sure = not is_whole or any(key.transaction is self.transaction for key in keys)
+            is_sure = not is_whole or any(
+                key.transaction is self.transaction for key in keys.values()
+            )
             change.is_doubtful = change.lacks_old_row and not is_sure
+            change.key_of = tuple(keys) if is_whole else ()
         change.old = row
         if message[0] == _UPDATE:
             change.new = row | _row(message, end + 1, columns)[0]
 
-    def _keys_like(self, change: Change, old: Row) -> list[_Key]:
-        """Those that the old row may be."""
+    def _keys_like(self, change: Change, old: Row) -> dict[int, _Key]:
+        """Those that the old row may be, by partition."""
         filled = {name for name, cell in old.items() if cell is not None}
-        return [
-            key
+        return {
+            partition: key
             for partition, key in self._keys[change.table.oid].items()
             if change.partition in (None, partition) and filled == key.columns & old.keys()
-        ]
+        }
 
 
 def lsn_text(lsn: int) -> str:

@@ -33,7 +33,7 @@ _PUBLISHED_WHOLE = """
     WHERE pubname = %s AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
         AND to_jsonb(t) ->> 'rowfilter' IS NULL
 """
-_YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock ends only this
+YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock ends only this
 _NUMBER = re.compile(rb"\d+(\.\d+)?(e[-+]?\d+)?")
 
 
@@ -135,7 +135,7 @@ def reading(database: Database, tables: list[Table], snapshot: str | None = None
         database.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
         if snapshot:
             database.execute(sql.SQL("SET TRANSACTION SNAPSHOT {}").format(snapshot))
-        database.execute(_YIELD_TO_MIGRATIONS)
+        database.execute(YIELD_TO_MIGRATIONS)
         for table in tables:  # `LOCK` would need more than the right to read the mapped columns
             database.execute(sql.SQL("SELECT FROM {} LIMIT 0").format(table.rows))
         database.execute("SET LOCAL lock_timeout TO DEFAULT")
@@ -159,7 +159,7 @@ def read_rows(database: Database, table: Table, count: int) -> Iterator[list[Row
 def find_rows(database: Database, table: Table, column: str, ids: list[bytes]) -> list[Row]:
     """Those that have one of these ids."""
     listed = b",".join(each for each in ids if each.isdigit()).decode()
-    query = sql.SQL(_YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
+    query = sql.SQL(YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
     cursor = database.execute(query.format(_select(table), sql.Identifier(column), f"{{{listed}}}"))
     cursor.nextset()
     return _rows(table, cursor.pgresult)
