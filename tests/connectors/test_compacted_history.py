@@ -6,6 +6,7 @@ import pytest
 
 from graphtide.connectors.kafka import compacted_history
 from graphtide.connectors.kafka.compacted_history import CompactedHistory, RowUnknown
+from graphtide.connectors.kafka.first_read import Gaps, check_first_read
 
 Record = tuple[bytes, bytes]
 
@@ -46,3 +47,27 @@ def test_a_row_is_not_taken_to_be_absent_for_want_of_room(monkeypatch: pytest.Mo
     monkeypatch.setattr(compacted_history, "MOST_ROWS", 1)
     with pytest.raises(RowUnknown):
         applied([moved("x", None, 1), moved("y", None, 1), moved("y", 1, 2)])
+
+
+def history_end(read: list[int], kept: list[int], has_edges: bool = True) -> int:
+    """Given the offsets that a connector read of the first five, and those that are there now."""
+    history = [moved("x", None, 1), moved("y", None, 2), moved("x", 1, 3), moved("z", None, 4)]
+    history.append(moved("x", 3, 5))
+    later = [(5, *moved("y", 2, 6)), (6, *moved("z", 4, 7)), (7, *moved("new", None, 8))]
+    rows = CompactedHistory(["b"], 0, lambda _: True, lambda _: [history[at] for at in kept])
+    for at in read:
+        rows.take(at, *history[at])
+    gaps, still_there = Gaps(5 - len(read), True), [(at, *history[at]) for at in kept]
+    old_rows = rows.old_rows(later)
+    return check_first_read(range(5), gaps, still_there, old_rows, rows if has_edges else None)
+
+
+def test_compaction_during_the_first_read_is_passed_only_if_the_rows_add_up() -> None:
+    assert history_end(read=[0, 1, 2, 4], kept=[0, 1, 2, 4]) == 7
+    assert history_end(read=[0, 1, 2, 4], kept=[1, 4]) == 7
+    assert history_end(read=[0, 1, 2, 3, 4], kept=[4]) == 5
+    for read, kept in ([0, 1, 3, 4], [1, 3, 4]), ([0, 1, 2, 4], [4]):
+        with pytest.raises(RowUnknown):
+            history_end(read, kept)
+    with pytest.raises(RowUnknown):
+        history_end([0, 1, 2, 4], [1, 4], has_edges=False)

@@ -343,7 +343,7 @@ def test_the_largest_progress_fits_in_a_bookmark() -> None:
     progress = Progress(
         small, big, (big, big), big, small, rows, rows, small, Run.REPEATS, *horizon
     )
-    memo = _Memo(rows, big, (big, big, small), progress, rows, Sample(small, small))
+    memo = _Memo(rows, big, (big, big, small), progress, rows, Sample(small, small), rows, small)
     bookmark = OffsetBookmark(1, big, small, (big, 0), (big, 0), memo, _shortened(memo))
     assert len(msgspec.msgpack.encode(bookmark)) <= MAX_BOOKMARK_BYTES
 

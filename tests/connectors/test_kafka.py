@@ -772,6 +772,46 @@ def test_what_compaction_left_before_the_first_start_gives_each_row_once(
     assert graph_of(rig, range(903, 904)).features == {903: [1] * WIDTH}
 
 
+@pytest.mark.parametrize("last", ["updated", "deleted"])
+def test_compaction_during_the_first_read_is_made_good_or_stops_it(
+    rig: Rig, broker: Broker, connectors: Connectors, last: str
+) -> None:
+    """A bad record holds the connector between the first row and the second."""
+    topic = broker.new_topic(**{"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
+    src, producer = 104 + (last == "deleted"), Producer(broker.settings)
+    rows = [{"a": src, "b": dst} for dst in range(4)]
+
+    def publish(key: int, op: str = "", **change: dict) -> None:
+        producer.produce(topic, json.dumps({"op": op} | change) if op else None, str(key))
+        producer.flush()
+
+    def has_fourth_offset() -> bool:
+        config = broker.settings | {"group.id": "other", "enable.partition.eof": True}
+        return bool(list(reread(config, (topic, 0), 3, 4)))
+
+    publish(0, "c", after=rows[0])
+    publish(9, "t")
+    publish(1, "c", after=rows[1])
+    if last == "deleted":
+        publish(0, "d", before=rows[0])
+        publish(0)
+    else:
+        publish(2, "c", after=rows[2])
+    text = debezium_mapping(broker, topic)
+    assert "truncation" in connectors.start(text).last_words()
+    shorten_segments(broker, topic)
+    publish(2, "u", before=rows[2], after=rows[2] | {"unmapped": 1})
+    publish(3, "c", after=rows[3])
+    eventually(lambda: not has_fourth_offset())
+    connector, end = connectors.start(text, "--dead-letter", "/dev/null"), 6 + (last == "deleted")
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == end)
+    if last == "deleted":
+        assert connector.process.poll()
+        assert "compaction has removed records" in connector.last_words()
+    else:
+        assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in range(4)}
+
+
 def test_compaction_of_the_last_records_stops_it(broker: Broker, connectors: Connectors) -> None:
     """A delete gives way to its tombstone, which expires. Only aborted records come after."""
     settings = {"min.cleanable.dirty.ratio": "0", "delete.retention.ms": "1"}

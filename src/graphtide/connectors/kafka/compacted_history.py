@@ -15,6 +15,7 @@ import msgspec
 
 from graphtide.connectors.kafka.envelopes import digest_of
 from graphtide.connectors.kafka.formats import read_envelope
+from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.rows import Row
 from graphtide.protocol.errors import Error, InvalidInput
 
@@ -54,14 +55,30 @@ class CompactedHistory:
         self.total = (self.total + new - old) % _SUMS
         return value
 
+    def old_rows(self, records: Iterable[Record]) -> dict[bytes | None, tuple[int, int]]:
+        """For each key whose first record has an old row: that offset, and the row's digest."""
+        firsts: dict[bytes | None, tuple[int, int]] = {}
+        for offset, key, value in records:
+            if key is not None and key not in firsts:
+                firsts[key] = offset, (self._digests(value) or (0, 0))[0]
+        return {key: first for key, first in firsts.items() if first[1]}
+
+    def adds_up(self, end: int, more: Iterable[int]) -> bool:
+        """Whether the rows that were applied are those that the topic now has, and some more."""
+        rows = self._read_rows(end)
+        return not self._is_full and (sum(rows.values()) + sum(more)) % _SUMS == self.total
+
+    def _read_rows(self, end: int) -> dict[int, int]:
+        self._rows, self._is_full = {}, False
+        for key, value in self._earlier(end):
+            if digests := self._digests(value):
+                self._note(key, digests[1])
+        return self._rows
+
     def _has_row(self, offset: int, key: bytes, old: int) -> bool:
-        if self._rows is None:
-            self._rows = {}
-            for each, value in self._earlier(offset):
-                if digests := self._digests(value):
-                    self._note(each, digests[1])
-            if not self._is_full and sum(self._rows.values()) % _SUMS != self.total:
-                raise RowUnknown
+        if self._rows is None and not self.adds_up(offset, ()) and not self._is_full:
+            raise RowUnknown
+        assert self._rows is not None
         known = self._rows.get(digest_of(key))
         if known not in (None, 0, old) or (known is None and self._is_full):
             raise RowUnknown

@@ -6,7 +6,9 @@ from typing import Any
 from graphtide.connectors.kafka.compacted_history import CompactedHistory, as_insert
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.first_read import Gaps, check_first_read
 from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.topics import Key
 from graphtide.connectors.mapping import Entry
 from graphtide.connectors.rows import BatchBuilder, RowMapper
@@ -20,7 +22,7 @@ class HistoryDecoder:
     ) -> None:
         self._config, self._gaps, self._key = config, gaps, key
         self._decode, mapper = decoder_for(entries), RowMapper(entries)
-        self._has_edges = mapper.has_edges
+        self._has_edges, self._is_debezium = mapper.has_edges, entries[0].format == "debezium"
         self._history = CompactedHistory(mapper.columns, total, self._is_whole, self._earlier)
         self._whole_until = 0
         self._has_gap = False
@@ -38,9 +40,19 @@ class HistoryDecoder:
         if not self._is_whole(offset):  # an update that changed no feature may be all that is left
             self._decode(as_insert(value), out)
 
+    def finish(self, history: range, gaps: Gaps, topic_end: int) -> int:
+        """As `check_first_read`, for a topic of any format."""
+        later = self._records(history.stop, topic_end) if self._is_debezium else ()
+        old_rows, still_there = self._history.old_rows(later), self._records(0, history.stop)
+        rows = self._history if self._is_debezium and self._has_edges else None
+        return check_first_read(history, gaps, still_there, old_rows, rows)
+
+    def _records(self, first: int, end: int) -> Iterator[Record]:
+        records = reread(self._config, self._key, first, end)
+        return ((each.offset() or 0, each.key(), each.value()) for each in records)
+
     def _earlier(self, end: int) -> Iterator[tuple[bytes, bytes | None]]:
-        records = reread(self._config, self._key, 0, end)
-        return ((key, each.value()) for each in records if (key := each.key()) is not None)
+        return ((key, value) for _, key, value in self._records(0, end) if key is not None)
 
     def _is_whole(self, end: int) -> bool:
         while not self._has_gap and self._whole_until < end:

@@ -15,6 +15,7 @@ from graphtide.connectors.kafka.compacted_history import RowUnknown
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.first_read import Gaps
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.handover import hand_over, is_handed_over
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
@@ -32,6 +33,8 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 
 _ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
+
+_SHORT_OFFSETS = 2**32
 
 logger = logging.getLogger(__name__)
 
@@ -63,11 +66,21 @@ class _Memo(NamedTuple):
     debezium: Progress = Progress()
     history_sum: int | None = None  # as `CompactedHistory.total`. Older bookmarks have none.
     sample: Sample | None = None  # if the topic has no id: of the last record that was read
+    history_gaps: int | None = None  # as `Gaps.pack`. None unless it was read from its start.
+    # As much of the first offset as there is room for. None if the graph began with earlier ones.
+    start: int | None = 0
 
 
 def _shortened(memo: Any) -> object:
-    """A bookmark has room for the marks of a topic without an id only at its batch's end."""
-    return memo and msgspec.convert(memo, _Memo)._replace(oldest=None, sample=None)
+    """At its batch's start, a bookmark has room only for what `_lengthened` cannot put back."""
+    blanks: dict[str, Any] = {"partitions": 0, "history_end": 0, "oldest": None, "sample": None}
+    return memo and msgspec.convert(memo, _Memo)._replace(**blanks)[:-1]
+
+
+def _lengthened(first: _Memo, last: _Memo) -> _Memo:
+    return last._replace(
+        debezium=first.debezium, history_sum=first.history_sum, history_gaps=first.history_gaps
+    )
 
 
 class Partition:
@@ -126,12 +139,11 @@ class Partition:
     def add(self, record: Message) -> None:
         offset: Any = record.offset()
         if offset != self._next:
-            self._require_no_return(offset)
-            self._require_no_compaction(offset)
+            self._skip_to(offset)
         self._unsampled = record
         if self._is_first_record():
             self._confirm()  # so that the first bookmark can tell the topic
-        self.stream.reach((offset, 0))
+        self._reach(offset)
         if self._memo.oldest:
             self._latest_ms = max(self._latest_ms, record.timestamp()[1])
         if not self._skips_repeats or self._is_new(record, offset):
@@ -142,14 +154,13 @@ class Partition:
         if not self._has_claims and self.stream.out.length()[0]:
             self._take_claims()
         self._next = offset + 1
-        self.stream.reach((self._next, 0))
+        self._reach(self._next)
 
     def reach_end(self, offset: int) -> None:
         """Compaction takes even the last record, if that is a tombstone which has expired."""
-        self._require_no_return(offset)
-        self._require_no_compaction(offset)
+        self._skip_to(offset)
         self._next = offset
-        self.stream.reach((offset, 0))
+        self._reach(offset)
 
     def out_of_range(self) -> SourceError:
         """Why the broker does not have the next offset."""
@@ -249,12 +260,17 @@ class Partition:
     def _first_memo(self) -> _Memo:
         if self.stream.first_memo:
             last = msgspec.convert(self.stream.memo, _Memo)
-            first = msgspec.convert(self.stream.first_memo, _Memo)
-            return first._replace(oldest=last.oldest, sample=last.sample)
+            memo = _lengthened(msgspec.convert(self.stream.first_memo, _Memo), last)
+            return memo._replace(history_gaps=None, start=None) if self._start else memo
         topics = self._group.topics
-        has_history = self._start and self._committed.offset <= 0 and not self._was_added()
-        partitions = topics.confirm(self._key[0])
-        return _Memo(partitions, topics.end(self._key) if has_history else 0, history_sum=0)
+        memo = _Memo(topics.confirm(self._key[0]), 0, history_sum=0)
+        if not self._start or (self._committed.offset <= 0 and self._was_added()):
+            return memo
+        (first, _), _ = self._start
+        if self._committed.offset > 0:
+            return memo._replace(history_end=first, start=None)
+        start = first % _SHORT_OFFSETS
+        return memo._replace(history_end=topics.end(self._key), history_gaps=0, start=start)
 
     def _is_first_record(self) -> bool:
         return not self._memo.sample and not self._group.topics.has_id(self._key[0])
@@ -298,18 +314,48 @@ class Partition:
         if offset < self._next:
             raise another_source(f"{self._name} has gone back from offset {self._next}. It")
 
-    def _require_no_compaction(self, end: int) -> None:
-        group, first = self._group, max(self._next, self._whole_until, self._memo.history_end)
-        if first >= end or not self._needs_every_record:
-            return
-        while first < end and group.topics.may_be_compacted(self._key[0]):
+    def _skip_to(self, end: int) -> None:
+        self._require_no_return(end)
+        memo = self._memo
+        if memo.history_gaps is not None and self._next < min(end, memo.history_end):
+            gaps = Gaps.unpack(memo.history_gaps)
+            is_doubtful = gaps.are_doubtful or self._is_compacted(self._next, end)
+            self._remember(history_gaps=Gaps(gaps.offsets + end - self._next, is_doubtful).pack())
+        if self._is_compacted(max(self._next, memo.history_end), end):
+            raise self._compaction(f"after offset {self._whole_until}")
+
+    def _is_compacted(self, first: int, end: int) -> bool:
+        """Whether a range has lost a record that matters."""
+        group, first = self._group, max(first, self._whole_until)
+        while first < end and self._needs_every_record:
+            if not group.topics.may_be_compacted(self._key[0]):
+                break
             self._whole_until = group.gaps.whole_until(self._key, first)
             if self._whole_until == first:
-                raise SourceError(
-                    f"compaction has removed records of {self._name} after offset {first}, so "
-                    f"{_ADVICE_ON_LOSS}"
-                )
+                return True
             first = self._whole_until
+        return False
+
+    def _compaction(self, where: str) -> SourceError:
+        removal = f"compaction has removed records of {self._name} {where}"
+        return SourceError(f"{removal}, so {_ADVICE_ON_LOSS}")
+
+    def _reach(self, offset: int) -> None:
+        gaps = self._memo.history_gaps
+        if gaps and offset >= self._memo.history_end and Gaps.unpack(gaps).are_doubtful:
+            self._finish_history(offset, Gaps.unpack(gaps))
+        self.stream.reach((offset, 0))
+
+    def _finish_history(self, end: int, gaps: Gaps) -> None:
+        history = range(self._memo.start or 0, end)
+        try:
+            if self._needs_every_record:
+                end = self._history.finish(history, gaps, self._group.topics.end(self._key))
+        except RowUnknown as error:
+            raise self._compaction("while they were first read") from error
+        self._remember(history_end=end, history_gaps=Gaps(gaps.offsets).pack())
+        self.stream.reach((history.stop, 0))
+        self.stream.flush(even_if_empty=True)  # or if that took too long for the group, it recurs
 
     def _is_new(self, record: Message, offset: int) -> bool:
         is_new, complaint = self._repeats.judge(offset, record.key(), record.value())
@@ -338,10 +384,8 @@ class Partition:
             self._history.decode(offset, key, value, out)
         except RowUnknown as error:
             if not self._group.accepts_loss:
-                raise SourceError(
-                    f"compaction has removed records of {self._name} before offset {offset}, and "
-                    f"its old row may not be the one that the graph has, so {_ADVICE_ON_LOSS}"
-                ) from error
+                doubt = "its old row may not be the one that the graph has"
+                raise self._compaction(f"before offset {offset}, and {doubt}") from error
             self._decode(value, out)
         finally:
             self._remember(history_sum=self._history.total)
