@@ -9,9 +9,11 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.connectors.kafka import older_changes, recent_changes
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter, Run
+from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.partition import _Memo, _shortened
-from graphtide.connectors.kafka.recent_changes import Horizon, Record
+from graphtide.connectors.kafka.recent_changes import Horizon, Record, Reread
 from graphtide.connectors.kafka.samples import Sample
+from graphtide.connectors.mapping import Edges
 from graphtide.connectors.streams import OffsetBookmark
 from graphtide.log.messages import MAX_BOOKMARK_BYTES
 
@@ -56,6 +58,11 @@ def stamped(changes: list[bytes], *times_ms: int) -> list[bytes]:
     return [stamp + each[1:] for each, stamp in zip(changes, stamps, strict=True)]
 
 
+def repeat_filter(progress: Progress, offset: int, reread: Reread) -> RepeatFilter:
+    held = HeldRows([Edges(src="a", dst="b")], reread, lambda _: False)
+    return RepeatFilter(progress, offset, reread, held)
+
+
 def new_among(
     changes: list[bytes],
     has_key: bool = True,
@@ -72,11 +79,11 @@ def new_among(
     def reread(first: int, end: int) -> tuple[list[Record], bool]:
         return records[max(first, kept_from) : end] * is_kept, is_kept and first >= kept_from
 
-    repeats, new = RepeatFilter(Progress(), start, reread, True), []
+    repeats, new = repeat_filter(Progress(), start, reread), []
     for offset, key, each in records[start:]:
         if restarts:
             saved = msgspec.msgpack.decode(msgspec.msgpack.encode(repeats.progress), type=Progress)
-            repeats = RepeatFilter(saved, offset, reread, True)
+            repeats = repeat_filter(saved, offset, reread)
         is_new, complaint = repeats.judge(offset, key, each)
         if complaint:
             raise InvalidInput(complaint)
@@ -217,6 +224,43 @@ def test_a_second_snapshot_is_refused_from_any_database_and_among_tables(form: C
             new_among([*changes, form(1, 8, op="r", table="follows")], restarts=True)
 
 
+@pytest.mark.usefixtures("short_memory")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_second_snapshot_is_refused_however_long_ago_its_table_was_heard_of(
+    restarts: bool,
+) -> None:
+    first, second = (change("r", 1, None, place) for place in (5, 90))
+    others = [change("c", n, 10 + n, 11 + n, table="likes") for n in range(9)]
+    added = change("r", 1, None, 90, table="added")
+    assert new_among([first, *others, added], restarts=restarts) == [first, *others, added]
+    for changes in [first, *others, second], [first, *others, added, second]:
+        with pytest.raises(InvalidInput, match="is from a second snapshot"):
+            new_among(changes, restarts=restarts)
+    with pytest.raises(InvalidInput, match="is from a second snapshot"):
+        new_among([first, second], start=1)
+    with pytest.raises(InvalidInput, match="may be from a second snapshot"):
+        new_among([first, *others, second], restarts=restarts, kept_from=1)
+
+
+def incremental(dst: int, place: int, src: int = 1) -> bytes:
+    return change("r", dst, place, place, src, snapshot="incremental")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_incremental_snapshot_adds_only_the_rows_that_the_graph_lacks(restarts: bool) -> None:
+    def update(old: int, new: int, place: int) -> bytes:
+        return b'{"before": {"a": 1, "b": %d}, ' % old + change("u", new, place, place)[1:]
+
+    changes = [change("c", 1, 1, 1), update(9, 2, 2), update(3, 3, 3)]
+    chunk, later = [incremental(dst, 5) for dst in (1, 2, 3, 1)], change("c", 5, 6, 6)
+    again = [incremental(dst, 7) for dst in (3, 1, 5, 6)]
+    records, keys = [*changes, *chunk, later, *again], [key.encode() for key in "abcabcdecdef"]
+    new = new_among(records, restarts=restarts, keys=keys)
+    assert new == [*changes, *chunk[2:], later, again[-1]]
+    with pytest.raises(InvalidInput, match="may be from a second snapshot"):
+        new_among(records, restarts=restarts, keys=keys, kept_from=1)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("op", "rc", ids=["snapshot", "COPY"])
 def test_rows_that_differ_only_in_their_keys_are_each_new_once(op: str, restarts: bool) -> None:
@@ -257,7 +301,7 @@ def test_a_snapshot_without_keys_that_begins_again_is_not_doubled(
 
 @pytest.mark.parametrize("dsts", [(1, 2, 3, 1, 2, 3), (1, 2, 3, 1, 4, 5)], ids=["again", "equal"])
 def test_going_past_a_row_like_a_snapshots_first_doubles_and_loses_no_other(dsts: tuple) -> None:
-    repeats = RepeatFilter(Progress(), 0, lambda *_: ([], True), True)
+    repeats = repeat_filter(Progress(), 0, lambda *_: ([], True))
     verdicts = [repeats.judge(n, None, mysql(dst, 4, op="r")) for n, dst in enumerate(dsts)]
     new = [dst for dst, verdict in zip(dsts, verdicts, strict=True) if verdict.is_new]
     assert new == sorted(set(dsts))
@@ -332,7 +376,7 @@ def test_changes_from_before_the_start_may_be_repeated_too(form: Callable, resta
 
 def test_a_bookmark_from_before_there_were_several_tables_is_read() -> None:
     saved = msgspec.convert([3525660582, 0, (40, 45), 50, 3198200105, 2, 0], Progress)
-    repeats = RepeatFilter(saved, 5, lambda *_: ([], False), True)
+    repeats = repeat_filter(saved, 5, lambda *_: ([], False))
     verdicts = [repeats.judge(5 + n, b"row", each).is_new for n, each in enumerate(HISTORY)]
     assert verdicts == [False] * 5 + [True] * 2
 

@@ -43,7 +43,7 @@ from tests.connectors.following import (
     restart_cluster,
     restored_from,
 )
-from tests.connectors.test_debezium import change, mysql, vitess
+from tests.connectors.test_debezium import change, incremental, mysql, vitess
 from tests.e2e.rig import WIDTH, Rig, open_rig
 
 PARTITIONS = 4
@@ -857,6 +857,33 @@ def test_what_debezium_publishes_again_is_applied_once(
     produce(broker, topic, *changes[2:])
     await_end(1, connectors.start(debezium_mapping(broker, topic)))
     assert graph_of(rig, range(111, 112)).edges == {(111, dst, 0): 1 for dst in range(1, 7)}
+
+
+def test_an_incremental_snapshot_is_looked_up_in_the_topic_while_that_is_whole(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, producer = broker.new_topic(), Producer(broker.settings)
+
+    def publish(*values: bytes) -> None:
+        for value in values:
+            producer.produce(topic, value, str(json.loads(value)["after"]))
+        producer.flush()
+
+    def trim(offset: int) -> None:
+        [deletion] = broker.admin.delete_records([TopicPartition(topic, 0, offset)]).values()
+        deletion.result()
+
+    publish(*(change("c", dst, dst, dst, src=171) for dst in (1, 2)))
+    trim(1)  # which the graph never had
+    publish(*(incremental(dst, 5, src=171) for dst in (1, 2, 3, 3)))
+    await_end(1, connector := connectors.start(text := debezium_mapping(broker, topic)))
+    connector.kill()
+    assert graph_of(rig, range(171, 172)).edges == {(171, dst, 0): 1 for dst in (1, 2, 3)}
+    trim(2)
+    publish(*(incremental(dst, 6, src=171) for dst in (3, 4)))
+    assert "may be from a second snapshot" in connectors.start(text).last_words()
+    await_end(1, connectors.start(debezium_mapping(broker, topic, f'apply_again = "{topic}"')))
+    assert graph_of(rig, range(171, 172)).edges == {(171, dst, 0): 1 for dst in (1, 2, 3, 4)}
 
 
 def test_repeats_from_mysql_are_known_to_a_process_that_did_not_see_the_first(

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from graphtide.connectors.kafka import recent_changes
 from graphtide.connectors.kafka.envelopes import Change, Order, Place, digest_of, read_change
+from graphtide.connectors.kafka.held_rows import Held, HeldRows
 from graphtide.connectors.kafka.older_changes import Finding, OlderChanges
 from graphtide.connectors.kafka.recent_changes import (
     Horizon,
@@ -65,6 +66,11 @@ _NEW, _REPEAT = Verdict(True), Verdict(False)
 _SECOND_SNAPSHOT = Verdict(
     False, "it is from a second snapshot, whose rows the graph may have already"
 )
+_MAY_BE_HELD = Verdict(
+    False,
+    "it may be from a second snapshot, and the topic cannot show whether the graph has its rows. "
+    "If it has not, give apply_again",
+)
 _EQUAL_ROW = Verdict(
     False, "it is a repeat, or else an equal row of one transaction: give the table a primary key"
 )
@@ -76,19 +82,28 @@ _LOST = Verdict(
 )
 _WERE_NEW = Verdict(True, "the changes before it were passed over as repeats, but may be new")
 _WERE_REPEATS = Verdict(False, "it is a repeat, so those before it may have been applied twice")
+_BY_HELD = {Held.NO_EDGE: _NEW, Held.ALL: _REPEAT, Held.UNKNOWN: _MAY_BE_HELD}
 
 
 class RepeatFilter:
     """For the records of one partition, in order, from `offset` on."""
 
     def __init__(
-        self, progress: Progress, offset: int, reread: Reread, has_edges: bool, history_end: int = 0
+        self,
+        progress: Progress,
+        offset: int,
+        reread: Reread,
+        held: HeldRows | None,
+        history_end: int = 0,
     ) -> None:
-        """Before `history_end`, records may have been lost that the graph never had."""
+        """`held` is given if there are edges.
+
+        Before `history_end`, records may have been lost that the graph never had.
+        """
         self._progress = progress
         self._first_offset, self._history_end = offset, history_end
         self._older = OlderChanges(reread)
-        self._reread, self._has_edges = reread, has_edges
+        self._reread, self._held = reread, held
         self._saw_place_begin = False
         self._last_new: Change | None = None  # if nothing has been passed over since
         now = Horizon(offset, progress.time_ms if progress.table else -1)
@@ -110,7 +125,14 @@ class RepeatFilter:
             return _NEW
         if offset and change.op != "r" and not self._progress.table:
             self._learn_earlier(offset, change)
-        return self._judge(offset, change)
+        verdict = self._judge(offset, change)
+        if not self._held or not verdict.is_new:
+            return verdict
+        if change.op == "r" and change.is_incremental:
+            verdict = _BY_HELD[self._held.find(offset, change, value)]
+        if verdict.is_new:
+            self._held.note(offset, change, value)
+        return verdict
 
     def _learn_earlier(self, offset: int, first_change: Change) -> None:
         """A graph that begins in the middle of a topic has the changes before that."""
@@ -132,14 +154,14 @@ class RepeatFilter:
         self._recent.forget_old(offset, self._progress.time_ms, is_boundary)
         before = self._progress
         if change.op == "r":
-            verdict = self._judge_read(change, has_key)
+            verdict = self._judge_read(offset, change, has_key)
         elif change.order is Order.SEQUENCE:
             verdict = self._judge_counted(change, has_key)
         else:
             verdict = self._judge_change(offset, change, has_key)
         if verdict is _REPEAT and self._is_equal_row(change):
             self._progress, verdict = before, _EQUAL_ROW
-        if verdict is not _SECOND_SNAPSHOT:
+        if verdict is not _SECOND_SNAPSHOT and verdict is not _MAY_BE_HELD:
             self._recent.add(change, offset)
         self._last_new = change if verdict.is_new or verdict is _EQUAL_ROW else None
         return verdict
@@ -161,17 +183,19 @@ class RepeatFilter:
             return False
         return least_ns <= change.published_ns - last.published_ns < _RESTART_NS
 
-    def _judge_read(self, row: Change, has_key: bool) -> Verdict:
+    def _judge_read(self, offset: int, row: Change, has_key: bool) -> Verdict:
         """Reading a vertex's row again does no harm."""
-        if not self._has_edges:
+        if not self._held:
             return _NEW
         before = self._progress
         if row.is_incremental:
             return _SECOND_SNAPSHOT if row.table == before.table and before.snapshot else _NEW
-        place = row.place[1] if row.order is Order.SEQUENCE else digest_of(row.place)
+        place = _snapshot_of(row)
         is_another = before.snapshot != place or (row.order is Order.NONE and before.changes)
         if is_another and self._is_second_snapshot(row):
             return _SECOND_SNAPSHOT
+        if row.table != before.table and (refusal := self._refuse_table(self._held, offset, row)):
+            return refusal
         if not self._is_same_log(row):
             before = Progress(time_ms=before.time_ms)
         self._progress = before._replace(table=row.table, log=row.log, snapshot=place)
@@ -179,6 +203,14 @@ class RepeatFilter:
         if before.snapshot != place and not before.changes:
             self._progress = self._progress._replace(mark=_first_mark(row))
         return verdict
+
+    def _refuse_table(self, held: HeldRows, offset: int, row: Change) -> Verdict | None:
+        """Unless that row's snapshot is the first that was heard of its table."""
+        (at, first), place = held.first_of_table(offset, row), _snapshot_of(row)
+        if first.op != "r" or first.is_incremental or _snapshot_of(first) != place:
+            return _SECOND_SNAPSHOT
+        was_accepted = at < self._history_end or self._progress.snapshot == place
+        return None if held.has_every_table or was_accepted else _MAY_BE_HELD
 
     def _judge_keyed_row(self, row: Change) -> Verdict:
         """A database that was idle gives a second snapshot the same place, and first row."""
@@ -378,3 +410,8 @@ class RepeatFilter:
 def _first_mark(row: Change) -> int:
     """An equal row that does not say that it is first has another."""
     return (row.digest >> 32) ^ row.is_first
+
+
+def _snapshot_of(row: Change) -> int:
+    """The place in the log at which it was read."""
+    return row.place[1] if row.order is Order.SEQUENCE else digest_of(row.place)

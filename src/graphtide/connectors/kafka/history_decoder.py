@@ -23,7 +23,7 @@ class HistoryDecoder:
         self._config, self._gaps, self._key = config, gaps, key
         self._decode, mapper = decoder_for(entries), RowMapper(entries)
         self._has_edges, self._is_debezium = mapper.has_edges, entries[0].format == "debezium"
-        self._history = CompactedHistory(mapper.columns, total, self._is_whole, self._earlier)
+        self._history = CompactedHistory(mapper.columns, total, self.is_whole, self._earlier)
         self._whole_until = 0
         self._has_gap = False
 
@@ -37,7 +37,7 @@ class HistoryDecoder:
             self._decode(self._history.take(offset, key, value), out)
             return
         self._decode(value, out)
-        if not self._is_whole(offset):  # an update that changed no feature may be all that is left
+        if not self.is_whole(offset):  # an update that changed no feature may be all that is left
             self._decode(as_insert(value), out)
 
     def finish(self, history: range, gaps: Gaps, topic_end: int) -> int:
@@ -54,9 +54,9 @@ class HistoryDecoder:
     def _earlier(self, end: int) -> Iterator[tuple[bytes, bytes | None]]:
         return ((key, value) for _, key, value in self._records(0, end) if key is not None)
 
-    def _is_whole(self, end: int) -> bool:
+    def is_whole(self, end: int) -> bool:
         while not self._has_gap and self._whole_until < end:
             first = self._whole_until
             self._whole_until = self._gaps.whole_until(self._key, first)
             self._has_gap = self._whole_until == first
-        return not self._has_gap
+        return self._whole_until >= end

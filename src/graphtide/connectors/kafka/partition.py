@@ -18,6 +18,7 @@ from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.first_read import Gaps
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.handover import hand_over, is_handed_over
+from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
 from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.samples import Sample
@@ -94,7 +95,8 @@ class Partition:
         self._needs_every_record = not group.accepts_loss and not _has_only_features(entries)
         self._is_debezium = entries[0].format == "debezium"
         self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
-        self._has_edges = any(isinstance(each, Edges) for each in entries)
+        has_edges = any(isinstance(each, Edges) for each in entries)
+        self._held = HeldRows(entries, self._reread_held, self._is_insert) if has_edges else None
         self._is_repeating = False
         self.stream = Stream(
             group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
@@ -132,7 +134,7 @@ class Partition:
             self._take_claims()  # an earlier release took none
         self._claims.leave_receipt()
         self._repeats = RepeatFilter(
-            self._memo.debezium, self._next, self._reread, self._has_edges, self._memo.history_end
+            self._memo.debezium, self._next, self._reread, self._held, self._memo.history_end
         )
         return self._next
 
@@ -374,6 +376,19 @@ class Partition:
             is_whole = group.gaps.is_whole(self._key, first, end)
         records = reread(group.config, self._key, first, end) if start < end else ()
         return ((each.offset() or 0, each.key(), each.value()) for each in records), is_whole
+
+    def _reread_held(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
+        """As `_reread`, but it says whether the graph can have had no others from that range."""
+        memo, start = self._memo, min(self._group.topics.start(self._key), end)
+        if self._group.applies_again:
+            begun = memo.history_end if memo.start is None else 0
+            return self._reread(min(max(first, begun), end), end)[0], True
+        records, is_whole = self._reread(max(first, start), end)
+        is_kept = start % _SHORT_OFFSETS == memo.start or 0 < start <= first
+        return records, is_kept and (is_whole or start == end or end < memo.history_end)
+
+    def _is_insert(self, offset: int) -> bool:
+        return self._may_be_thinned(offset) and not self._history.is_whole(offset)
 
     def _apply(self, record: Message, offset: int) -> None:
         """Raises `InvalidInput`."""
