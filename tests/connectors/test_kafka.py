@@ -440,6 +440,25 @@ def test_a_topic_whose_id_changes_is_not_followed_further(
     assert graph_of(rig, range(61, 62)).edges.total() == 2
 
 
+@needs_one_broker
+def test_a_topic_that_keeps_its_id_but_has_lost_applied_records_is_not_followed_further(
+    broker: Broker, connectors: Connectors
+) -> None:
+    """As when its broker is put back to an older disk, and then takes more records."""
+    topic = broker.new_topic()
+    with open_proxy(broker.address) as proxy:
+        proxy.give_id(topic, 1)
+        produce(broker, topic, *edges_from(174, 2))
+        await_end(1, connector := connectors.start(text := mapping(proxy.address, topic, ONLY)))
+        connector.kill()
+        broker.admin.delete_topics([topic])[topic].result()
+        produce(broker, broker.new_topic(name=topic), *edges_from(174, 1), *edges_from(175, 2))
+        connector = connectors.start(text)
+        eventually(lambda: connector.process.poll() or committed(broker, topic) == 3)
+        assert connector.process.poll()
+        assert REMADE in connector.last_words()
+
+
 @pytest.mark.parametrize("new_records", [0, 3, 9])
 def test_a_topic_without_an_id_that_is_made_again_is_not_followed_further(
     broker: Broker, connectors: Connectors, new_records: int

@@ -21,7 +21,7 @@ from graphtide.connectors.kafka.handover import hand_over, is_handed_over
 from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
 from graphtide.connectors.kafka.recent_changes import Record
-from graphtide.connectors.kafka.samples import Sample
+from graphtide.connectors.kafka.samples import SHORT_OFFSETS, Sample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import (
@@ -34,8 +34,6 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 
 _ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
-
-_SHORT_OFFSETS = 2**32
 
 logger = logging.getLogger(__name__)
 
@@ -66,7 +64,7 @@ class _Memo(NamedTuple):
     oldest: tuple[int, ...] | None = None
     debezium: Progress = Progress()
     history_sum: int | None = None  # as `CompactedHistory.total`. Older bookmarks have none.
-    sample: Sample | None = None  # if the topic has no id: of the last record that was read
+    sample: Sample | None = None  # of the last record that was read
     history_gaps: int | None = None  # as `Gaps.pack`. None unless it was read from its start.
     # As much of the first offset as there is room for. None if the graph began with earlier ones.
     start: int | None = 0
@@ -271,11 +269,11 @@ class Partition:
         (first, _), _ = self._start
         if self._committed.offset > 0:
             return memo._replace(history_end=first, start=None)
-        start = first % _SHORT_OFFSETS
+        start = first % SHORT_OFFSETS
         return memo._replace(history_end=topics.end(self._key), history_gaps=0, start=start)
 
     def _is_first_record(self) -> bool:
-        return not self._memo.sample and not self._group.topics.has_id(self._key[0])
+        return not self._memo.sample
 
     def _remember(self, **changes: Any) -> None:
         self.stream.memo = self._memo = self._memo._replace(**changes)
@@ -285,8 +283,7 @@ class Partition:
         topics = self._group.topics
         if topics.has_id(self._key[0]):
             topics.confirm(self._key[0])
-            return
-        if oldest := topics.oldest(self._key):
+        elif oldest := topics.oldest(self._key):
             if _is_remade(self._memo.oldest, oldest) or self._is_too_young(*oldest):
                 raise another_source(self._name)
             self._remember(oldest=oldest)
@@ -384,7 +381,7 @@ class Partition:
             begun = memo.history_end if memo.start is None else 0
             return self._reread(min(max(first, begun), end), end)[0], True
         records, is_whole = self._reread(max(first, start), end)
-        is_kept = start % _SHORT_OFFSETS == memo.start or 0 < start <= first
+        is_kept = start % SHORT_OFFSETS == memo.start or 0 < start <= first
         return records, is_kept and (is_whole or start == end or end < memo.history_end)
 
     def _is_insert(self, offset: int) -> bool:

@@ -1,4 +1,7 @@
-"""Telling a topic that has no id from a new one of its name, by a record that was read from it."""
+"""Telling that a topic is the one that was followed, by a record that was read from it.
+
+An id does not show that: a broker that has lost its last records gives their offsets to others.
+"""
 
 from typing import NamedTuple
 
@@ -9,7 +12,7 @@ from confluent_kafka import Message
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.topics import Key
 
-_SHORT_OFFSETS = 2**32
+SHORT_OFFSETS = 2**32
 
 
 class Sample(NamedTuple):
@@ -19,12 +22,12 @@ class Sample(NamedTuple):
     @staticmethod
     def of(record: Message) -> "Sample":
         content = msgspec.msgpack.encode([record.timestamp()[1], record.key(), record.value()])
-        return Sample((record.offset() or 0) % _SHORT_OFFSETS, xxhash.xxh32_intdigest(content))
+        return Sample((record.offset() or 0) % SHORT_OFFSETS, xxhash.xxh32_intdigest(content))
 
     def is_replaced(self, reader: GapReader, key: Key, near: int) -> bool:
         """Whether something else has its offset. Retention and compaction only leave it empty."""
-        beyond = near + _SHORT_OFFSETS // 2
-        offset = beyond - (beyond - self.short_offset) % _SHORT_OFFSETS
+        beyond = near + SHORT_OFFSETS // 2
+        offset = beyond - (beyond - self.short_offset) % SHORT_OFFSETS
         if (record := reader.record_at(key, offset)) is not None:
             return Sample.of(record) != self
         return reader.whole_until(key, offset) > offset  # then a transaction ends there
