@@ -10,6 +10,7 @@ import pytest
 import graphtide
 from graphtide.cli.display import print_status
 from graphtide.client.target import resolve
+from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.cluster.status import is_ready
@@ -58,6 +59,33 @@ def test_rows_in_dispute_are_withheld_until_most_replicas_uphold_them(tmp_path: 
         assert refuses_reads(rig)
         asyncio.run(announce(rig.folder, replica=9, position=own.position, digest=own.digest))
         rig.check_all_is_there()
+
+
+def test_an_outvoted_worker_saves_no_snapshot_for_the_others_to_load(tmp_path: Path) -> None:
+    def hear(digest: int, *replicas: int) -> None:
+        for replica in replicas:
+            asyncio.run(announce(rig.folder, replica=replica, position=own.position, digest=digest))
+
+    def is_saved() -> bool:
+        snapshots = local.status(rig.folder).snapshots
+        return any(each and each.position >= rig.position for each in snapshots)
+
+    def has_declined() -> bool:
+        return "have outvoted" in ClusterFolder(rig.folder).run("worker-0").output.read_text()
+
+    with open_rig(tmp_path, workers=1, snapshot_interval_s=0.5) as rig:
+        [own] = rig.audit().reports.values()
+        hear(own.digest ^ 1, 8)  # either of two may be right
+        eventually(lambda: refuses_reads(rig))
+        rig.write()
+        eventually(is_saved)
+        hear(own.digest ^ 1, 9)
+        eventually(lambda: rig.worker("worker-0").disagreements >= 2)
+        rig.write()
+        eventually(lambda: has_declined() or is_saved())
+        assert not is_saved()
+        hear(own.digest, 10, 11)
+        eventually(is_saved)
 
 
 def test_a_worker_that_withholds_its_rows_is_neither_fresh_nor_ready(

@@ -3,6 +3,7 @@
 The dataflow repairs its own findings. Digests that differ although no worker found itself wrong
 mean that some rows differ. Unless a majority shares its digest, a worker cannot tell whether it is
 the wrong one. So it gives no rows until that stripe's vertices are found equal, or it is restarted.
+If a majority shares another digest, it is the wrong one, and saves no snapshots meanwhile either.
 """
 
 import asyncio
@@ -58,6 +59,10 @@ class Digests:
             return None
         return 2 * list(by_replica.values()).count(by_replica[replica]) > len(by_replica)
 
+    def has_majority(self, position: int) -> bool:
+        """Whether any replica's digest is upheld."""
+        return any(self.is_upheld(each, position) for each in self._by_position.get(position, {}))
+
 
 class Disputes:
     """Which stripes' rows may be wrong, by the latest comparison of each. Pure.
@@ -106,6 +111,11 @@ class AuditWatch:
         self._digests = Digests()
         self._outlets = outlets
         self._disputes = Disputes()
+        self._verdicts = Disputes()  # only those comparisons that a majority has decided
+
+    def is_outvoted(self) -> bool:
+        """Whether the other replicas have shown that this one's graph is wrong."""
+        return self._verdicts.is_any_open
 
     async def run(self) -> None:
         """Watch until cancelled."""
@@ -149,5 +159,7 @@ class AuditWatch:
             for report in list(self._reports):
                 if report.position == position:
                     self._disputes.note(report, is_upheld)
+                    if self._digests.has_majority(position):
+                        self._verdicts.note(report, is_upheld)
             for outlet in self._outlets:
                 outlet.withhold(self._disputes.is_any_open)

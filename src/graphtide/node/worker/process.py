@@ -173,10 +173,16 @@ class WorkerProcess:
         copies = CopyWatch(self._log, snapshots, assignment.partition)
         tasks.create_task(copies.run(has_bucket=isinstance(self._description.storage, Bucket)))
         tasks.create_task(keep_reporting_growth(self._log, worker, copies))
-        snapshotter = Snapshotter(
-            driver, self._registry, snapshots, schedule, copies, self._view.lag_s
-        )
         audits = AuditWatch(self._log, replica, assignment, worker.audits, [self._view, dumps])
+        snapshotter = Snapshotter(
+            driver,
+            self._registry,
+            snapshots,
+            schedule,
+            copies,
+            self._view.lag_s,
+            audits.is_outvoted,
+        )
         capacity = Capacity(config.node, model, workers, config.cores)
         meter = UsageMeter(
             driver, self._thread.native_ids, config.cores, lambda: self._view.lags(feed.fetched)

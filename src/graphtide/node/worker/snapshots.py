@@ -122,6 +122,7 @@ class Snapshotter:
         schedule: Schedule,
         copies: CopyWatch,
         lag_s: Callable[[], float],
+        is_outvoted: Callable[[], bool],
     ) -> None:
         self.saved = 0
         self._driver = driver
@@ -130,6 +131,7 @@ class Snapshotter:
         self._schedule = schedule
         self._copies = copies
         self._lag_s = lag_s
+        self._is_outvoted = is_outvoted
         self._newest_known = driver.worker.position
 
     async def run(self) -> None:
@@ -165,6 +167,9 @@ class Snapshotter:
             await self._save()
 
     async def _save(self, endangered: Blob | None = None) -> None:
+        if self._is_outvoted():  # the sound replicas would skip their turns, and load this one
+            logger.warning("no snapshot this time, since the other replicas have outvoted this one")
+            return
         partition, image = self._driver.worker.index, await self._driver.image()
         # Read only now: `take_off_leaving` counts on that.
         listed = await read_split_list(self._registry)
