@@ -10,7 +10,10 @@ cannot be followed. No answer is wrong.
 `x.numel() // len(x)`; `has_self_loops()`; a constant's softmax without `dim`; `view(len(h), -1)` on the pieces of a `split`;
 `h[np.arange(len(x))]`; and a loop over `range(0, len(x), 4096)` that takes `h[start : start + 4096]`, with or without `min`.
 
-**Fix.** In the modules of the model's classes, those names have stand-ins. A list, range or array that a size has made is a
+Since then: arithmetic on `np.ones(len(x))`; `np.int64`, `np.float32`, `np.sqrt` and `np.log` of a size; random draws of NumPy's and Python's by a size, on the side or for a decoder;
+`torch.Tensor(len(x), 4)`; the mean of a whole constant, as PyG's `LayerNorm` takes it; and these uses in a helper's module, or under other names.
+
+**Fix.** In the modules of the model's classes and of the functions that those name, those names have stand-ins. A list, range or array that a size has made is a
 `Listing`. Its tensor is made again in torch, where sizes are followed, and any other use of it is refused. A loop over slices is traced as a `split`.
 
 **Still refused.**
@@ -18,18 +21,16 @@ cannot be followed. No answer is wrong.
 | what | instead |
 |---|---|
 | any other loop over a size, or over slices of edges | `split(4096)` |
-| any other work of NumPy's: `np.ones(len(x)) / 2`, `permutation(len(x))`, `np.int64(len(x))` | torch's functions |
-| `torch.Tensor(len(x), 4)` | `torch.empty` |
+| any other work of NumPy's, and a draw from a generator that was made beforehand | torch's functions |
+| a repeated list that is reshaped: `torch.tensor([1, 2] * len(x)).view(-1, 2)` | `[[1, 2]] * len(x)` |
 | a size in a set, or as a key | `==` |
-| the mean of a whole constant that is as long as the graph, as PyG's `LayerNorm` takes it | `mode="node"` |
 | a table that is looked up by `torch.arange(len(x)) % 1000` | the ids in the example |
-| the served uses above, in a module that has none of the model's classes, or under other names, as `from math import sqrt` gives | torch's functions |
 
 **What was tried.** Text is tested by giving it a far larger number, but a loop or an array would take that long or that much.
-Accepting them after trials of a few sizes would let `len(range(0, len(x), 10**6))` through, and that is a wrong answer. A stand-in
-for `torch.Tensor` would change what `type(x) is Tensor` means.
+Accepting them after trials of a few sizes would let `len(range(0, len(x), 10**6))` through, and that is a wrong answer. A loop's results are plain lists, and a set
+compares only keys with the same hash, so neither can be followed.
 
-**Test.** In `tests/pyg/test_decisions.py`: the first ten cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
-and the two tests after it. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
+**Test.** In `tests/pyg/test_decisions.py`: the first cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
+and the two tests after it, and `test_a_harmless_use_of_a_size_outside_torch_is_served`. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import logging
 import math
 import operator
 import pickle
+import random
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, chain, cycle
@@ -22,7 +23,7 @@ from torch_geometric.data import HeteroData
 from torch_geometric.nn.conv.gcn_conv import gcn_norm
 
 import graphtide
-from tests.pyg.custom import COUNT, WIDTH, graph, in_float64, model_with, served
+from tests.pyg.custom import COUNT, WIDTH, column_of_ones, graph, in_float64, model_with, served
 
 pytestmark = [
     pytest.mark.filterwarnings("ignore:CUDA is not available"),
@@ -110,6 +111,21 @@ def needs_full_pieces(rows, order):
 
 def over(divisor):
     return lambda m, x, e: m.conv(x, e) / divisor(x, e)
+
+
+def if_it_fails(attempt):
+    def forward(m, x, e):
+        try:
+            attempt(x)
+        except (ArithmeticError, RuntimeError, ValueError):
+            return m.conv(x, e)
+        return x + m.conv(x, e)
+
+    return forward
+
+
+def shuffled(x):
+    return np.random.default_rng(0).permutation(len(x))
 
 
 def elsewhere(function, argument):
@@ -259,6 +275,15 @@ FROZEN = [
     (over(lambda x, e: elsewhere(lambda n: (torch.ones(1) * n).clamp(min=HUB), len(x))), "number"),
     (over(lambda x, e: elsewhere(lambda row: max(HUB, len(row)), torch.ones(len(x)))), "thread"),
     (over(lambda x, e: 1 + (torch.cat(degrees(x, e).split(HUB)) > HUB)), "applies gt"),
+    (over(lambda x, e: functional.pad(torch.ones(len(x)), (1, -1)).mean().clamp(min=0.999)), SIZE),
+    (over(lambda x, e: torch.from_numpy(shuffled(x)).max().clamp(min=HUB)), SIZE),
+    (over(lambda x, e: len(torch.from_numpy(shuffled(x)[::HUB]))), SIZE),
+    (over(lambda x, e: max(HUB, shuffled(x).max())), "as a number"),
+    (over(lambda x, e: max(HUB, np.sqrt(len(x)))), BRANCH),
+    (if_it_fails(lambda x: x.topk(HUB, dim=0)), "as a number"),
+    (if_it_fails(lambda x: 1 / (len(x) // HUB)), "as a number"),
+    (if_it_fails(lambda x: math.sqrt(len(x) - HUB)), "as a number"),
+    (if_it_fails(lambda x: np.ones(len(x) - HUB)), "as a number"),
     (lambda m, x, e: m.conv(x, e.to(torch.int16).long()), "casts ids"),
     (lambda m, x, e: m.conv(x, e.float().long()), "casts ids"),
     (lambda m, x, e: m.conv(x, e)[torch.arange(len(x)) % HUB], "another vertex's"),
@@ -531,6 +556,7 @@ def works_in_slices(m, x, e):
 
 HARMLESS = [
     works_in_slices,
+    if_it_fails(lambda x: x.t().view(-1)),
     needs_full_pieces(HUB, 1),
     lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)),
     lambda m, x, e: works_in_slices(m, x, e) if len(x) > HUB else m.head(m.conv(x, e)),
@@ -596,21 +622,41 @@ def test_a_model_may_ask_what_its_graph_is_like():
 
 
 def shuffles_on_the_side(m, x, e):
-    m.shuffled = x[np.random.default_rng(0).permutation(len(x))]
+    m.shuffled = x[shuffled(x)]
     return m.conv(x, e)
 
 
-STILL_REFUSED = [
+def samples_on_the_side(m, x, e):
+    m.noisy = x + torch.from_numpy(np.random.default_rng(0).normal(0, 1, x.shape) / 2)
+    m.sample = x[random.sample(range(len(x)), 2)].norm() / np.sqrt(len(x)) / np.float32(len(x))
+    return m.conv(x, e)
+
+
+OUTSIDE_TORCH = [
     shuffles_on_the_side,
-    lambda m, x, e: m.conv(x, e) + torch.tensor([[1.0] for _ in range(len(x))]),
+    samples_on_the_side,
     lambda m, x, e: m.conv(x, e) + torch.from_numpy(np.ones((len(x), 1)) / 2),
     lambda m, x, e: m.conv(x, e) + torch.Tensor(len(x), 1).fill_(1),
     lambda m, x, e: m.conv(x, e).view(np.int64(len(x)), -1),
-    lambda m, x, e: m.conv(x, e) * len({len(x), x.size(0)}),
     lambda m, x, e: m.conv(x, e) * torch.ones(len(x), WIDTH).mean(),
-    lambda m, x, e: m.conv(x, e) + m.head.weight[:1][torch.arange(len(x)) % 1],
+    lambda m, x, e: (
+        m.conv(x, e) + nn.LayerNorm(WIDTH, affine=False)(m.head.bias.expand(len(x), -1))
+    ),
     lambda m, x, e: m.conv(x, e) + torch.from_numpy(ones((len(x), 1))),
+    lambda m, x, e: m.conv(x, e) + column_of_ones(x),
 ]
+STILL_REFUSED = [
+    lambda m, x, e: m.conv(x, e) + torch.tensor([[1.0] for _ in range(len(x))]),
+    lambda m, x, e: m.conv(x, e) * len({len(x), x.size(0)}),
+    lambda m, x, e: m.conv(x, e) + m.head.weight[:1][torch.arange(len(x)) % 1],
+]
+
+
+@pytest.mark.parametrize("forward", OUTSIDE_TORCH)
+def test_a_harmless_use_of_a_size_outside_torch_is_served(forward):
+    model, data = model_with(forward), graph()
+    rows = served(model, data)
+    np.testing.assert_allclose(rows, in_float64(model, data.x, data.edge_index), atol=1e-5)
 
 
 @pytest.mark.xfail(

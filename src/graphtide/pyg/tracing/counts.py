@@ -9,7 +9,8 @@ import dis
 import math
 import operator
 import sys
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partialmethod
 from types import CodeType
@@ -30,6 +31,7 @@ _PASSED_THROUGH: tuple[str, ...] = (
     "torch._tensor",
     "torch.functional",
     "functools",
+    "contextlib",
 )
 _PASSED_THROUGH += ("torch_geometric.utils", "torch_geometric.data")  # which answer their caller
 
@@ -170,7 +172,8 @@ class Count:
         if not all(isinstance(each, int | float | np.number) for each in others):
             return NotImplemented
         operands = (self.value, *plain(others))
-        result = function(*operands[:: -1 if is_swapped else 1])
+        with failure_as_a_read(self):
+            result = function(*operands[:: -1 if is_swapped else 1])
         is_divided = function in (operator.floordiv, operator.truediv) and not is_swapped
         return result if is_divided and self._has_rows(*others) else Count(result, self.uses)
 
@@ -212,6 +215,8 @@ for _name in ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow"):
     setattr(Count, f"__r{_name}__", partialmethod(Count._compute, getattr(operator, _name), True))
 for _unary in (operator.neg, operator.pos, abs, round, math.ceil, math.floor, math.trunc):
     setattr(Count, f"__{_unary.__name__}__", partialmethod(Count._compute, _unary, False))
+for _name in ("sqrt", "exp", "log", "log1p", "log2", "log10"):  # which NumPy's functions call
+    setattr(Count, _name, partialmethod(Count._compute, getattr(np, _name), False))
 for _name, _function in {"index": operator.index, "int": int, "float": float, "hash": hash}.items():
     setattr(Count, f"__{_name}__", partialmethod(Count._read, _function))
 
@@ -277,11 +282,36 @@ class Listing:
     def _use(self, name: str, *args: Any) -> Any:
         return self.__getattr__(name)(*args)
 
+    def _compute(self, name: str, *args: Any) -> Any:
+        """An array that is filled with one row still is, after arithmetic with a plain number."""
+        is_filled = type(self.unit) is np.ndarray and not self.is_range
+        if is_filled and all(type(each) in (int, float) for each in args):
+            return self.converted(lambda each: getattr(each, name)(*args))
+        return self._use(name, *args)
 
-for _name in ("len", "iter", "getitem", "setitem", "repr", "eq", "ne", "add", "mul", "rmul"):
+
+for _name in ("len", "iter", "getitem", "setitem", "repr", "eq", "ne", "floordiv", "mod"):
     setattr(Listing, f"__{_name}__", partialmethod(Listing._use, f"__{_name}__"))
-for _name in ("sub", "truediv", "floordiv", "mod"):  # of an array
-    setattr(Listing, f"__{_name}__", partialmethod(Listing._use, f"__{_name}__"))
+for _name in ("add", "radd", "sub", "rsub", "mul", "rmul", "truediv", "rtruediv", "neg"):
+    setattr(Listing, f"__{_name}__", partialmethod(Listing._compute, f"__{_name}__"))
+
+
+class Drawn(Listing):
+    """Numbers that were drawn at random by a count. Its tensor may be used, but never served."""
+
+    def converted(self, convert: Callable[[Any], Any]) -> "Drawn":
+        return Drawn(value := convert(self.value), value, self.lengths, self.site)
+
+    def __getitem__(self, key: Any) -> Any:
+        if type(key) is not slice:
+            return self._use("__getitem__", key)
+        return self.converted(lambda each: each[plain(key)])
+
+    def as_tensor(self, unit: torch.Tensor, axis: int = 0) -> torch.Tensor:
+        """Its unit is all of it. Any of its lengths may grow, and rolling by a count is refused."""
+        uses = counts_in(self.lengths)[0].uses
+        lengths, shift = cast(Any, ([Count(each, uses) for each in unit.shape], Count(0, uses)))
+        return unit.reshape(lengths).roll([shift])
 
 
 def _read_listing(argument: Any) -> Any:
@@ -323,6 +353,9 @@ class LookAlike(type):
     def __call__(cls, *args: Any, **kwargs: Any) -> Any:
         return cls.make(*args, **kwargs)
 
+    def __getattr__(cls, name: str) -> Any:
+        return getattr(cls.original, name)
+
     def __instancecheck__(cls, instance: object) -> bool:
         return isinstance(instance, cls.original)
 
@@ -347,6 +380,17 @@ def plain(nested: Any) -> Any:
     if issubclass(type(nested), list | tuple) and type(nested) is not torch.Size:
         return (list if isinstance(nested, list) else tuple)(map(plain, nested))
     return nested.original if type(nested) is LookAlike else nested
+
+
+@contextmanager
+def failure_as_a_read(given: object) -> Iterator[None]:
+    """The model may catch it, and a graph of another size might not raise it."""
+    try:
+        yield
+    except (ArithmeticError, ValueError):
+        for count in counts_in(given):
+            count.uses.note_a_read()
+        raise
 
 
 def counts_in(nested: object) -> list[Count]:

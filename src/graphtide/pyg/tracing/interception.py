@@ -6,11 +6,13 @@ For as long as a model is traced, each is replaced by a wrapper wherever it has 
 
 import builtins
 import sys
+import sysconfig
 import threading
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from functools import wraps
-from types import FunctionType, ModuleType
+from itertools import chain
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import torch
@@ -20,6 +22,7 @@ from graphtide.pyg.tracing.symbols import is_library
 
 Function = Callable[..., Any]
 
+_STANDARD = ("<frozen", sysconfig.get_path("stdlib"))
 _one_at_a_time = threading.Lock()
 _heard: set[int] = set()  # the thread that holds that lock
 
@@ -34,12 +37,13 @@ def intercepted(
     model: torch.nn.Module,
     functions: Mapping[Function, Function],
     methods: Mapping[tuple[type, str], Function],
-    shadows: Mapping[str, Any],
+    shadows: Collection[Any],
+    imported: Mapping[Function, Function],
 ) -> Iterator[None]:
     """Have their listeners make this thread's calls. A listener is given the function first.
 
-    Each of the `shadows` hides its `original` under that name, in the author's modules. It hides a
-    builtin only where this thread calls that.
+    Each of the `shadows` hides its `original` in the author's modules, but a builtin only where
+    this thread calls it. The `imported` functions too have listeners only in those modules.
     """
     threads = {threading.get_ident()}
 
@@ -53,11 +57,13 @@ def intercepted(
         return wrapper
 
     wrappers = {id(each): wrapped(each, listener) for each, listener in functions.items()}
+    stand_ins = {id(each): wrapped(each, listener) for each, listener in imported.items()}
+    modules = {id(each.original): each for each in shadows if isinstance(each, ModuleType)}
     with _one_at_a_time, ExitStack() as undo:
         undo.callback(threads.clear)
         undo.callback(_heard.clear)
         _heard.update(threads)
-        _introduce_to_torch(wrappers, undo)
+        _introduce_to_torch(wrappers | stand_ins, undo)
         for (owner, name), listener in methods.items():
             original = getattr(owner, name)
             if name in vars(owner):
@@ -65,15 +71,20 @@ def intercepted(
             else:
                 undo.callback(delattr, owner, name)
             setattr(owner, name, wrapped(original, listener))
-        for namespace in _namespaces(model):
-            if not wrappers.keys().isdisjoint(map(id, list(namespace.values()))):
-                originals = {name: each for name, each in namespace.items() if id(each) in wrappers}
-                undo.callback(namespace.update, originals)
-                namespace.update({name: wrappers[id(each)] for name, each in originals.items()})
-        for namespace in {id(each): each for each in _namespaces_of_classes(model)}.values():
-            if not is_library(namespace.get("__name__", "")):
-                _hide(namespace, shadows, undo)
+        own = _namespaces_of_code(model)
+        for namespace in (*_namespaces_of_modules(), *own):
+            _replace(namespace, wrappers, undo)
+        for namespace in (each for each in own if not is_library(each.get("__name__", ""))):
+            _replace(namespace, stand_ins | modules, undo)
+            _hide_builtins(namespace, shadows, undo)
         yield
+
+
+def _replace(namespace: dict[str, Any], by_id: Mapping[int, object], undo: ExitStack) -> None:
+    if not by_id.keys().isdisjoint(map(id, list(namespace.values()))):
+        originals = {name: each for name, each in list(namespace.items()) if id(each) in by_id}
+        undo.callback(namespace.update, originals)
+        namespace.update({name: by_id[id(each)] for name, each in originals.items()})
 
 
 def _introduce_to_torch(wrappers: Mapping[int, Function], undo: ExitStack) -> None:
@@ -86,23 +97,42 @@ def _introduce_to_torch(wrappers: Mapping[int, Function], undo: ExitStack) -> No
         operators[id(wrappers[original])] = operators[original]
 
 
-def _hide(namespace: dict[str, Any], shadows: Mapping[str, Any], undo: ExitStack) -> None:
-    for name, shadow in shadows.items():
-        if namespace.get(name) is shadow.original:
-            undo.callback(namespace.update, {name: shadow.original})
-            namespace[name] = shadow
-        elif name not in namespace and vars(builtins).get(name) is shadow.original:
+def _hide_builtins(namespace: dict[str, Any], shadows: Collection[Any], undo: ExitStack) -> None:
+    for shadow in shadows:
+        name = shadow.original.__name__
+        if name not in namespace and vars(builtins).get(name) is shadow.original:
             undo.callback(namespace.pop, key := CalledName(name), None)
             namespace[key] = shadow
 
 
-def _namespaces(model: torch.nn.Module) -> Iterator[dict[str, Any]]:
-    """Those of all modules, and of the model's classes, which may come from `exec`."""
-    yield from (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
-    yield from _namespaces_of_classes(model)
+def _namespaces_of_modules() -> Iterator[dict[str, Any]]:
+    return (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
 
 
-def _namespaces_of_classes(model: torch.nn.Module) -> Iterator[dict[str, Any]]:
-    for owner in {base for module in model.modules() for base in type(module).__mro__}:
-        methods = (each for each in vars(owner).values() if isinstance(each, FunctionType))
-        yield from {id(each.__globals__): each.__globals__ for each in methods}.values()
+def _namespaces_of_code(model: torch.nn.Module) -> list[dict[str, Any]]:
+    """Those of the model's methods, which may come from `exec`, and of their helpers."""
+    owners = {base for module in model.modules() for base in type(module).__mro__}
+    functions = [x for owner in owners for x in vars(owner).values() if type(x) is FunctionType]
+    for function in functions:  # which grows
+        if not is_library(function.__globals__.get("__name__", "")):
+            functions += {*_helpers_of(function)} - {*functions}
+    return [*{id(each.__globals__): each.__globals__ for each in functions}.values()]
+
+
+def _helpers_of(function: FunctionType) -> Iterator[FunctionType]:
+    """The functions that it names, itself or in a module, unless they came with Python or pip."""
+    names = _names_in(function.__code__)
+    named = [function.__globals__.get(name) for name in names]
+    for cell in function.__closure__ or ():
+        with suppress(ValueError):  # it is empty
+            named.append(cell.cell_contents)
+    named += [vars(x).get(name) for x in named if type(x) is ModuleType for name in names]
+    for each in (each for each in named if type(each) is FunctionType):
+        source = each.__code__.co_filename
+        if not source.startswith(_STANDARD) and "-packages/" not in source:
+            yield each
+
+
+def _names_in(code: CodeType) -> list[str]:
+    inner = (each for each in code.co_consts if isinstance(each, CodeType))
+    return [*code.co_names, *chain.from_iterable(map(_names_in, inner))]

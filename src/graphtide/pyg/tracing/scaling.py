@@ -14,19 +14,17 @@ from torch import Tensor
 from graphtide.pyg.tracing.counts import Count, Shape
 from graphtide.pyg.tracing.symbols import mapped
 
-_TIMES = 2**26  # as large, so that a trial stands for billions of vertices
+FAR_LARGER = 2**26  # times, so that a trial stands for billions of vertices
 _SHAPES_ONLY, _DEVICES = torch.device("meta"), ("cpu", "cuda")
 
 
-def lengths_that_grow(
-    function: Callable[..., Any], given: Any, shapes: Sequence[Shape], result: Tensor
-) -> set[int] | None:
-    """Or None, if shapes alone do not say. The `shapes` are those of the tensors that are given."""
+def scaled(function: Callable[..., Any], given: Any, shapes: Sequence[Shape], times: int) -> Any:
+    """Its result, or None if it fails. The `shapes` are those of the tensors that are given."""
     remaining = iter(shapes)
 
     def larger(argument: Any) -> Any:
         if type(argument) is Count:
-            return (argument.value or 1) * _TIMES
+            return argument.value * times or times - 1
         if type(argument) is Shape:
             return tuple(map(larger, argument))
         if type(argument) is slice:
@@ -36,18 +34,10 @@ def lengths_that_grow(
         is_device = isinstance(argument, str | torch.device) and str(argument).startswith(_DEVICES)
         return _SHAPES_ONLY if is_device else argument
 
-    with suppress(RuntimeError):  # they may be too large even so
+    with suppress(Exception):  # whichever it raises when it needs the numbers
         args, kwargs = mapped(given, larger)
-        return _lengths_that_differ(result, function, args, kwargs, bool(shapes))
-    return None
-
-
-def _lengths_that_differ(
-    result: Tensor, function: Callable[..., Any], args: Any, kwargs: Any, has_tensors: bool
-) -> set[int] | None:
-    # A function that takes a device must be told, or it might really make something so large.
-    for keywords in [kwargs | {"device": _SHAPES_ONLY}, kwargs][: 1 + has_tensors]:
-        with suppress(Exception):  # whichever it raises when it takes no device, or needs numbers
-            lengths = zip(result.shape, function(*args, **keywords).shape, strict=True)
-            return {length for length, other in lengths if length != other}
+        try:  # or it might really make something so large
+            return function(*args, **kwargs | {"device": _SHAPES_ONLY})
+        except TypeError:
+            return function(*args, **kwargs) if shapes else None
     return None

@@ -2,20 +2,26 @@
 
 import json
 import math
-from functools import partial
+import random
+import sys
+from collections.abc import Mapping
+from functools import partial, partialmethod
 from types import ModuleType
 from typing import Any
 
 import numpy as np
 import torch
 
+from graphtide.pyg.tracing.callees import is_calling
 from graphtide.pyg.tracing.counts import (
     Count,
+    Drawn,
     Listing,
     LookAlike,
     Shape,
     asking_site,
     counts_in,
+    failure_as_a_read,
     plain,
 )
 from graphtide.pyg.tracing.interception import Function, is_heard
@@ -84,7 +90,7 @@ class _Type(type, metaclass=LookAlike):
     @staticmethod
     def make(*args: Any, **kwargs: Any) -> Any:
         found = type(*args, **kwargs)
-        found = type(args[0].value) if found in (Count, Listing, Starts) else found
+        found = type(args[0].value) if issubclass(found, Count | Listing) else found
         return _Size if found in (Shape, torch.Size) else found
 
 
@@ -99,18 +105,53 @@ class _Map(metaclass=LookAlike):
 
 
 class _Module(ModuleType):
-    """In which each of some functions has a listener, which is given the function first."""
+    """In which each of some functions has a listener, which is given the function first.
 
-    def __init__(self, original: ModuleType, listeners: dict[str, Function], **more: Any) -> None:
+    What it has `more` stands for a class or a module. What is `called` does so only in a call.
+    """
+
+    def __init__(
+        self,
+        original: ModuleType,
+        listeners: dict[str, Function],
+        called: Mapping[str, LookAlike] = {},
+        **more: Any,
+    ) -> None:
         heard = {name: partial(each, getattr(original, name)) for name, each in listeners.items()}
-        vars(self).update(stand_ins=heard | more, original=original)
+        vars(self).update(stand_ins=heard | more, called=called, original=original)
+        LISTENERS.update({getattr(original, name): each for name, each in listeners.items()})
 
     def __getattr__(self, name: str) -> Any:
+        if name in self.called and is_heard() and is_calling(sys._getframe(1)):
+            return self.called[name]
         is_replaced = name in self.stand_ins and is_heard()  # other threads see this module too
         return self.stand_ins[name] if is_replaced else getattr(self.original, name)
 
     def __setattr__(self, name: str, value: Any) -> None:
         setattr(self.original, name, value)
+
+
+class _Generator(np.random.Generator):
+    """Since NumPy's own can be given no listeners."""
+
+    def draw(self, name: str, *args: Any, **kwargs: Any) -> Any:
+        return _drawn(getattr(super(), name), *args, **kwargs)
+
+
+def _generator(function: Function, *args: Any, **kwargs: Any) -> Any:
+    return _Generator(function(*args, **kwargs).bit_generator)
+
+
+def _drawn(function: Function, *args: Any, **kwargs: Any) -> Any:
+    ranges = [each for each in args if is_a_range(each)]
+    counts = counts_in([args, kwargs, [each.lengths for each in ranges]])
+    if not (counts and (site := asking_site())) or "out" in kwargs:
+        return function(*args, **kwargs)
+    given = (each.value if is_a_range(each) else plain(each) for each in args)
+    with failure_as_a_read(counts):
+        result = function(*given, **plain(kwargs))
+    is_number = isinstance(result, int | float | np.number)
+    return Count(result, counts[0].uses) if is_number else Drawn(result, result, (*counts,), site)
 
 
 def _numbered(function: Function, *bounds: Any, **kwargs: Any) -> Any:
@@ -127,7 +168,8 @@ def _filled(function: Function, shape: Any, *args: Any, **kwargs: Any) -> Any:
         return function(shape, *args, **kwargs)
     unit = function([1 if type(each) is Count else each for each in lengths], *args, **kwargs)
     times = tuple(each if type(each) is Count else 1 for each in lengths)
-    return Listing(function(plain(lengths), *args, **kwargs), unit, times, site)
+    with failure_as_a_read(lengths):
+        return Listing(function(plain(lengths), *args, **kwargs), unit, times, site)
 
 
 def _converted(function: Function, *args: Any, **kwargs: Any) -> Any:
@@ -144,8 +186,13 @@ def _joined(function: Function, tensors: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 def _computed(function: Function, *numbers: Any) -> Any:
-    result = function(*plain(numbers))
-    return next((Count(result, each.uses) for each in numbers if type(each) is Count), result)
+    counts = counts_in(numbers)
+    with failure_as_a_read(counts):
+        result = function(*plain(numbers))
+    if counts and not isinstance(result, int | float | np.number):
+        counts[0].uses.note_a_read()
+        return result
+    return Count(result, counts[0].uses) if counts else result
 
 
 def _printed(function: Function, obj: Any, *args: Any, **kwargs: Any) -> Any:
@@ -160,26 +207,60 @@ def _printed(function: Function, obj: Any, *args: Any, **kwargs: Any) -> Any:
 def _tensor_class(name: str) -> LookAlike:
     """Such as `torch.FloatTensor`, which takes either lengths or numbers."""
     original = getattr(torch, name)
+    dtype = None if original is torch.Tensor else original.dtype
 
     def make(*args: Any, **kwargs: Any) -> Any:
         are_lengths = all(isinstance(each, int | torch.Size) for each in args)
         if are_lengths and counts_in(args):
-            return torch.empty(*args, dtype=original.dtype, **kwargs)
+            return torch.empty(*args, dtype=dtype, **kwargs)
         return _converted(original, *args, **kwargs)
 
-    return LookAlike(name, (), {"original": original, "make": make, "dtype": original.dtype})
+    return LookAlike(name, (), {"original": original, "make": make})
 
 
+def _number_class(original: type) -> LookAlike:
+    """Such as `np.float32`."""
+
+    def make(*args: Any) -> Any:
+        is_same = original is np.int64 and counts_in(args) and type(plain(args[0])) is int
+        return args[0] if is_same else _computed(original, *args)
+
+    return LookAlike(original.__name__, (), {"original": original, "make": make})
+
+
+LISTENERS: dict[Function, Function] = {}  # of those modules' functions, under any other name
 _BUILTINS: tuple[Any, ...] = (_Int, _Float, _Range, _List, _Type, _Map, _Min())
-_NUMPY = _Module(np, dict.fromkeys(("zeros", "ones", "full"), _filled) | {"arange": _numbered})
+_DRAWS = ("permutation", "choice", "random", "uniform", "normal", "standard_normal")
+for _name in (*_DRAWS, "integers"):
+    setattr(_Generator, _name, partialmethod(_Generator.draw, _name))
+_NUMPY = _Module(
+    np,
+    dict.fromkeys(("zeros", "ones", "full"), _filled) | {"arange": _numbered},
+    {each.__name__: _number_class(each) for each in (np.int64, np.float32, np.float64)},
+    random=_Module(
+        np.random,
+        dict.fromkeys((*_DRAWS, "rand", "randn", "randint"), _drawn) | {"default_rng": _generator},
+    ),
+)
 _TORCH = _Module(
     torch,
     dict.fromkeys(("tensor", "as_tensor", "from_numpy"), _converted)
     | dict.fromkeys(("stack", "cat"), _joined),
+    {"Tensor": _tensor_class("Tensor")},
     Size=_Size,
     **{name: _tensor_class(name) for name in ("FloatTensor", "DoubleTensor", "LongTensor")},
 )
-SHADOWS: dict[str, Any] = {each.original.__name__: each for each in _BUILTINS}
-SHADOWS |= {"torch": _TORCH, "np": _NUMPY, "numpy": _NUMPY}
-SHADOWS["math"] = _Module(math, dict.fromkeys(("sqrt", "log", "log2", "log10"), _computed))
-SHADOWS["json"] = _Module(json, dict.fromkeys(("dump", "dumps"), _printed))
+_MATH = _Module(
+    math, dict.fromkeys(("sqrt", "exp", "pow", "log", "log1p", "log2", "log10"), _computed)
+)
+_RANDOM = _Module(random, dict.fromkeys(("randint", "randrange", "sample"), _drawn))
+_JSON = _Module(json, dict.fromkeys(("dump", "dumps"), _printed))
+SHADOWS: tuple[Any, ...] = (
+    *_BUILTINS,
+    _TORCH,
+    _NUMPY,
+    _NUMPY.stand_ins["random"],
+    _MATH,
+    _RANDOM,
+    _JSON,
+)

@@ -14,6 +14,7 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch.utils.weak import WeakIdKeyDictionary
 
+from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing.counts import (
     Count,
     Pieces,
@@ -26,7 +27,7 @@ from graphtide.pyg.tracing.counts import (
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
 from graphtide.pyg.tracing.row_functions import CASTS
-from graphtide.pyg.tracing.scaling import lengths_that_grow
+from graphtide.pyg.tracing.scaling import FAR_LARGER, scaled
 from graphtide.pyg.tracing.symbols import (
     KEPT_INSIDE,
     Index,
@@ -53,11 +54,21 @@ _LOOKING_UP = {"embedding", "getitem", "index_select"}
 _MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach", "view", "reshape", "flatten"}
 _PLACE_OF_AXIS = dict.fromkeys(("softmax", "log_softmax", "unbind"), 1)  # among the arguments
 _PLACE_OF_AXIS |= dict.fromkeys(("normalize", "split", "chunk", "tensor_split"), 2)
-_ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "one_hot", "pad"}
+_ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "one_hot"}
 _ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
 _ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
-_EXTREMES = {"max", "min", "amax", "amin"}  # of a constant, whose rows are all alike
+_EXTREMES = {"max", "min", "amax", "amin", "mean"}  # of a constant, whose rows are all alike
 _OTHER_SPLITS = ("unsafe_split", "unsafe_chunk", "split_copy", "unbind_copy")
+_LOOPING = (
+    "split",
+    "chunk",
+    "unbind",
+    "lstm",
+    "gru",
+    "rnn_tanh",
+    "rnn_relu",
+    *_OTHER_SPLITS,
+)  # over rows
 _MANY_PIECES = 100  # that are empty
 SEVERAL_PIECES = 7  # that are not
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
@@ -81,6 +92,9 @@ class Step(NamedTuple):
     counts: list[Count]  # among its arguments
     shapes: list[Shape]
     is_of_constants: bool  # of which one is as long as the graph
+
+    def scaled(self, times: int) -> Any:
+        return scaled(self.function, (self.args, self.kwargs), self.shapes, times)
 
 
 class Sizes:
@@ -174,6 +188,13 @@ class Sizes:
             elif tensor is result and self._is_of_graph(tensor):  # as `arange(edge_index.max())` is
                 self._lengths[tensor] = _hidden_lengths(step, tensor, is_pygs)
 
+    def note_a_failure(self, step: Step, error: Exception, is_pygs: bool) -> None:
+        """The model may catch it, though a larger graph would not raise it."""
+        if isinstance(error, InvalidInput) or not (step.counts or counts_in(step.shapes)):
+            return
+        if isinstance(error, IndexError) or (not is_pygs and _needs_a_larger_graph(step)):
+            self.uses.note_a_read()
+
     def split(self, step: Step, result: Any) -> Any:
         """Its result. Where a larger graph has more pieces, empty ones must change nothing."""
         if step.name in _OTHER_SPLITS and counts_in(step.shapes):
@@ -257,6 +278,12 @@ class Sizes:
         if step.name == "arange" or self._is_numbered(step):
             return self._may_number(step, result)
         if not step.is_of_constants or step.name in SHAPE_ONLY | _EXTREMES:
+            return True
+        if step.name == "pad":  # which takes two numbers for each axis, from the last
+            amounts = [*(step.args[1:] or [step.kwargs["pad"]])[0]]
+            pairs = zip(step.shapes[0][::-1], amounts[::2], amounts[1::2], strict=False)
+            return not any(type(length) is Count and any(ends) for length, *ends in pairs)
+        if step.name in ("std", "var") and step.kwargs.get("unbiased") is False:
             return True
         if step.name in ("getitem", "setitem"):
             return _takes_all_that_grows(step.args[1], step.shapes[0])
@@ -407,13 +434,19 @@ def _growing_lengths(step: Step, result: Tensor) -> set[int]:
     return growing & {*result.shape} or (others - {1} if growing else set())
 
 
+def _needs_a_larger_graph(step: Step) -> bool:
+    if step.name in _LOOPING or step.scaled(1) is not None:
+        return False
+    return step.scaled(FAR_LARGER) is not None
+
+
 def _hidden_lengths(step: Step, result: Tensor, is_pygs: bool) -> set[int]:
     """Those that grow though a trial need not show it. PyG's functions all need the numbers."""
+    # The bounds of such a slice would be made larger just as the rows are.
     is_by_size = step.name == "getitem" and not all(each.is_whole for each in step.counts)
-    if not (is_pygs or is_by_size):  # or its bounds would grow just as the rows do
-        given = step.args, step.kwargs
-        if (found := lengths_that_grow(step.function, given, step.shapes, result)) is not None:
-            return found
+    larger = None if is_pygs or is_by_size else step.scaled(FAR_LARGER)
+    if isinstance(larger, Tensor) and larger.dim() == result.dim():
+        return {now for now, then in zip(result.shape, larger.shape, strict=True) if now != then}
     fixed = {each for each in leaves(step.shapes) if type(each) is int}
     return {*result.shape} - fixed or {*result.shape[:1]}
 

@@ -11,7 +11,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from graphtide.pyg.tracing.counts import Count, Listing, Site
+from graphtide.pyg.tracing.counts import Count, Drawn, Listing, Site
 from graphtide.pyg.tracing.sizes import empty_pieces, rows_of_a_piece
 
 
@@ -85,6 +85,8 @@ def in_torch(tensor: Tensor, key: Any) -> tuple[Tensor, Any]:
     first, *rest = key if type(key) is tuple and key else (key,)
     if isinstance(first, Listing) and first.is_numbering:
         return tensor, (torch.arange(*first.lengths), *rest)
+    if isinstance(first, Drawn):
+        return tensor, (first.as_tensor(torch.as_tensor(first.unit)), *rest)
     if _is_a_piece(first) and first.start.count.equals_at_any_size(tensor.size(0)):
         first.start.taken.add(first.start.place)
         return torch.split(tensor, first.start.step)[first.start.place], (slice(None), *rest)

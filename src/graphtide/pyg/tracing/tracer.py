@@ -30,7 +30,7 @@ from graphtide.pyg.tracing.counts import Branch, Count, Pieces, Uses, asking_sit
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, intercepted
 from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
-from graphtide.pyg.tracing.shadows import SHADOWS
+from graphtide.pyg.tracing.shadows import LISTENERS, SHADOWS
 from graphtide.pyg.tracing.sizes import Sizes
 from graphtide.pyg.tracing.symbols import (
     Call,
@@ -247,7 +247,7 @@ class Tracer(TorchFunctionMode):
             (Tensor, "new"): _new,
             (EdgeStorage, "has_self_loops"): _has_loops,
         }
-        return intercepted(self._model, functions, methods, SHADOWS)
+        return intercepted(self._model, functions, methods, SHADOWS, LISTENERS)
 
     def _length(self, function: Function, sized: Any) -> Any:
         if isinstance(sized, Pieces) and not self._is_inside:
@@ -295,17 +295,17 @@ class Tracer(TorchFunctionMode):
 
     def _follow_sizes(self, step: sizes.Step, function: Function, handler: Any) -> Any:
         name, given = step.name, mapped(plain((step.args, step.kwargs)), devices.on_the_cpu)
+        is_pygs = handler is not HANDLERS.get(name)
         try:
             with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
                 result = self._follow_rows(function, handler, *given)
-        except IndexError:  # which the model may catch, and a larger graph would not raise
-            if counts_in(step.shapes):
-                self.sizes.uses.note_a_read()
+        except Exception as error:
+            self.sizes.note_a_failure(step, error, is_pygs)
             raise
         are_numbers = not any(isinstance(each, Tensor | None) for each in leaves(result))
         if step.is_of_constants and are_numbers and not _is_harmless(name):
             self.sizes.uses.note_a_read()
-        for tensor, reason in self.sizes.after(step, result, handler is not HANDLERS.get(name)):
+        for tensor, reason in self.sizes.after(step, result, is_pygs):
             self._refuse(tensor, reason)
         if isinstance(result, Tensor) and self._watched and counts_in(self.sizes.shape_of(result)):
             self._watch(result)
