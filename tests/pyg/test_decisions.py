@@ -23,6 +23,7 @@ from torch_geometric.data import HeteroData
 from torch_geometric.nn.conv.gcn_conv import gcn_norm
 
 import graphtide
+from graphtide.pyg.subject import SIZES
 from tests.pyg.custom import COUNT, WIDTH, column_of_ones, graph, in_float64, model_with, served
 
 pytestmark = [
@@ -85,9 +86,30 @@ def in_slices(work):
     return forward
 
 
+def works_in_slices(m, x, e):
+    h = m.conv(x, e)
+    return torch.cat([m.head(h[start : start + HUB]) for start in range(0, len(h), HUB)])
+
+
 def takes_turns(m, x, e):
     h, heads = m.conv(x, e), cycle([m.head, torch.relu, torch.tanh])
     return torch.cat([next(heads)(h[start : start + HUB]) for start in range(0, len(h), HUB)])
+
+
+def by_place(weight):
+    def forward(m, x, e):
+        return torch.cat([weight(n) * h for n, h in enumerate(m.conv(x, e).split(HUB))])
+
+    return forward
+
+
+def keeps_its_pieces_in_lists(m, x, e):
+    skips, pieces = x.split(HUB), []
+    for place, h in enumerate(m.conv(x, e).split(HUB)):
+        if place % 10 == 0:
+            print(f"piece {place + 1}")
+        pieces = [*(pieces if place else []), h + skips[place]]
+    return pieces[0] if len(pieces) == 1 else torch.cat([pieces[n] for n in range(len(pieces))])
 
 
 def in_reverse(h, rows=HUB):
@@ -226,6 +248,11 @@ FROZEN = [
     (lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)[::-1]), PIECES),
     (lambda m, x, e: m.conv(x, e) / len([each for each in x.split(HUB) if len(each)]), PIECES),
     (takes_turns, PIECES),
+    (lambda m, x, e: takes_turns(m, works_in_slices(m, x, e), e), PIECES),
+    (by_place(lambda place: 1 + (place == 8)), BRANCH),
+    (by_place(lambda place: 1 + place // HUB), BRANCH),
+    (lambda m, x, e: m.conv(x, e) / (1 + (len([*x.split(HUB)]) > HUB)), BRANCH),
+    (lambda m, x, e: m.conv(x, e) / (1 + (len([*x.chunk(HUB)]) == HUB)), BRANCH),
     (needs_full_pieces(HUB, -1), PIECES),
     (needs_full_pieces(10**8, -1), PIECES),
     (lambda m, x, e: in_reverse(m.conv(x, e), torch.tensor(HUB)), PIECES),
@@ -549,13 +576,10 @@ def reports_outside_torch(m, x, e):
     return m.conv(x, e) * (2 if type(sorted("")) is list and type(1 / HUB) is float else 1)
 
 
-def works_in_slices(m, x, e):
-    h = m.conv(x, e)
-    return torch.cat([m.head(h[start : start + HUB]) for start in range(0, len(h), HUB)])
-
-
 HARMLESS = [
     works_in_slices,
+    lambda m, x, e: works_in_slices(m, works_in_slices(m, x, e), e),
+    keeps_its_pieces_in_lists,
     if_it_fails(lambda x: x.t().view(-1)),
     needs_full_pieces(HUB, 1),
     lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)),
@@ -693,6 +717,15 @@ def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():
     model, data = model_with(forward), graph()
     own = in_float64(model.conv, data.x, data.edge_index).clip(min=0)
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def test_as_many_pairs_as_a_trial_has_vertices_are_not_taken_for_joined_pieces(tmp_path):
+    def forward(m, x, e, edge_label_index):
+        h, (src, dst) = works_in_slices(m, x, e), edge_label_index
+        return (h[src] * h[dst]).sum(dim=1)
+
+    data = graph(edge_label_index=torch.randint(COUNT, (2, SIZES[0])))
+    graphtide.export(model_with(forward), tmp_path / "model", data)
 
 
 def test_a_decoder_may_sample_pairs_and_scale_by_their_width():

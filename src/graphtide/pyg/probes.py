@@ -12,9 +12,9 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
-from graphtide.pyg.tracing.counts import Branch, is_guard
+from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, is_guard
 from graphtide.pyg.tracing.results import picked_from
-from graphtide.pyg.tracing.sizes import OF_SIZE, SEVERAL_PIECES, SPLITTING
+from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
 from graphtide.pyg.tracing.symbols import Refused, leaves
 from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick, Tracer
 from graphtide.pyg.trials import Trial

@@ -23,6 +23,8 @@ from graphtide.pyg.tracing.interception import is_heard
 from graphtide.pyg.tracing.symbols import is_library, leaves, mapped
 
 _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
+MANY_PIECES = 100  # that are empty, which a trial's `split` is also given
+SEVERAL_PIECES = 7  # that are not
 _MOST_FLIPS = 1000
 _FAR_MORE = 10**12  # than any graph has of anything
 _PASSED_THROUGH: tuple[str, ...] = (
@@ -138,6 +140,7 @@ class Count:
     is_whole: bool = False  # it is the number of vertices or of arcs, and not computed from that
     row_numbers: int = 1  # if it is a whole count times the numbers in each row, as `numel` is
     owner: object = None  # the type of vertex that a whole count is of, since two may be as large
+    is_of_pieces: bool = False  # Python may read it, as it must to keep the pieces in a list
 
     __class__ = int  # type: ignore[assignment]  # for PyG's checks
 
@@ -163,7 +166,8 @@ class Count:
     def _read(self, function: Callable[..., Any]) -> Any:
         if (site := asking_site()) and site.instruction.argrepr == "%":  # as in "%d" % count
             return function(self.uses.text(self.value))
-        self.uses.note_a_read()
+        if not self.is_of_pieces:
+            self.uses.note_a_read()
         return function(self.value)
 
     def _compute(self, function: Callable[..., Any], is_swapped: bool, *others: Any) -> Any:
@@ -175,7 +179,10 @@ class Count:
         with failure_as_a_read(self):
             result = function(*operands[:: -1 if is_swapped else 1])
         is_divided = function in (operator.floordiv, operator.truediv) and not is_swapped
-        return result if is_divided and self._has_rows(*others) else Count(result, self.uses)
+        if is_divided and self._has_rows(*others):
+            return result
+        is_of_pieces = all(each.is_of_pieces for each in counts_in([self, others]))
+        return Count(result, self.uses, is_of_pieces=is_of_pieces)
 
     def _has_rows(self, rows: Any) -> bool:
         """Whether it is the `numel` of so many rows at any size, and not just equal to them."""
@@ -200,7 +207,10 @@ class Count:
             is_of_vertices = self.owner is not None and self.value in self.uses.vertices
             fewest = _FEWEST_VERTICES if is_of_vertices else 1
             is_for_none = self.is_whole and _is_alike_from(fewest, function, other)
-            is_settled = is_for_none and is_of_vertices
+            is_tried = (
+                self.is_of_pieces and self.value >= MANY_PIECES - 1 and other < SEVERAL_PIECES
+            )
+            is_settled = bool(is_tried or (is_for_none and is_of_vertices))
         if is_settled or not (site := asking_site()):
             return outcome
         return self.uses.decide(
@@ -273,7 +283,8 @@ class Listing:
         return unit.repeat(*times)
 
     def note_a_read(self) -> None:
-        counts_in(self.lengths)[0].uses.reads.add(self.site)
+        for count in (each for each in counts_in(self.lengths) if not each.is_of_pieces):
+            count.uses.reads.add(self.site)
 
     def __getattr__(self, name: str) -> Any:
         self.note_a_read()

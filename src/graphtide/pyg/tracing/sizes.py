@@ -16,6 +16,8 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing.counts import (
+    MANY_PIECES,
+    SEVERAL_PIECES,
     Count,
     Pieces,
     Shape,
@@ -69,8 +71,6 @@ _LOOPING = (
     "rnn_relu",
     *_OTHER_SPLITS,
 )  # over rows
-_MANY_PIECES = 100  # that are empty
-SEVERAL_PIECES = 7  # that are not
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
 _ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
 OF_SIZE = (
@@ -108,6 +108,7 @@ class Sizes:
     ) -> None:
         self.uses, self._symbol_of, self._type_of = uses, symbol_of, type_of
         self.has_counted_by_edges = False  # the highest id may have been taken for the last one
+        self.has_made_pieces = False
         self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
         self._vague: Any = WeakIdKeyDictionary()  # of which any length may grow
@@ -209,11 +210,12 @@ class Sizes:
             self.uses.note_a_read()
         if step.name == "unbind" or any(isinstance(x, list | tuple) for x in step.args[1:]):
             return result
+        self.has_made_pieces = True
         if step.name == "split" and empty_pieces(self.uses):
             shape, like = list(plain(step.shapes[0])), step.args[0]
             shape[_axis_in(step)] = 0
-            empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(_MANY_PIECES))
-            return Pieces([*islice(empty, _MANY_PIECES - 1), *result, *empty])
+            empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(MANY_PIECES))
+            return Pieces([*islice(empty, MANY_PIECES - 1), *result, *empty])
         return Pieces(result)
 
     def _is_fixed(self, length: object) -> bool:
@@ -249,6 +251,8 @@ class Sizes:
                 return 0 if is_of_vertices else None
             case Refused(place=""):  # the example's
                 return 0 if tensor.dim() and len(tensor) in self._given else None
+            case Refused(is_of_rows=True) if self.uses.splits_finely and is_of_vertices:
+                return 0  # pieces have been joined, and may be split again
             case None | Refused():
                 return None
         return 0
@@ -330,7 +334,7 @@ SPLITTING = shared_branch(Sizes.split)
 
 def empty_pieces(uses: Uses) -> int:
     """How many more pieces a `split` of vertices or arcs is given in this call."""
-    return _MANY_PIECES if uses.decide(SPLITTING, False) else 0
+    return MANY_PIECES if uses.decide(SPLITTING, False) else 0
 
 
 def rows_of_a_piece(count: Count, asked: int) -> int:

@@ -11,8 +11,8 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from graphtide.pyg.tracing.counts import Count, Drawn, Listing, Site
-from graphtide.pyg.tracing.sizes import empty_pieces, rows_of_a_piece
+from graphtide.pyg.tracing.counts import MANY_PIECES, Count, Drawn, Listing, Site, Uses
+from graphtide.pyg.tracing.sizes import SPLITTING, empty_pieces, rows_of_a_piece
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -59,6 +59,21 @@ class Starts(Listing):
             yield Bound(count, step, place, self.site, taken)
             if place not in taken:  # so the loop only counts
                 self.note_a_read()
+
+
+@dataclass(frozen=True)
+class Enumerate:
+    """As `enumerate`. Where a split has many pieces, the place of its full one is a count."""
+
+    uses: Uses
+    original = enumerate
+
+    def __call__(self, iterable: Any, start: int = 0) -> Iterator[tuple[Any, Any]]:
+        numbered = enumerate(iterable, start)
+        if SPLITTING not in self.uses.flipped:
+            return numbered
+        full = Count(start + MANY_PIECES - 1, self.uses, is_of_pieces=True)
+        return ((full if place == full.value else place, each) for place, each in numbered)
 
 
 def is_a_range(value: object) -> bool:

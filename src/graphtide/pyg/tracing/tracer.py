@@ -26,7 +26,16 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing import devices, sizes, slices, threads
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
-from graphtide.pyg.tracing.counts import Branch, Count, Pieces, Uses, asking_site, counts_in, plain
+from graphtide.pyg.tracing.counts import (
+    MANY_PIECES,
+    Branch,
+    Count,
+    Pieces,
+    Uses,
+    asking_site,
+    counts_in,
+    plain,
+)
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, intercepted
 from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
@@ -195,7 +204,8 @@ class Tracer(TorchFunctionMode):
                 tensor.__class__ = Tensor
         if self._revealed:
             raise self._revealed
-        if readers := sorted({site.code.co_name for site in self.sizes.uses.reads}):
+        readers = sorted({site.code.co_name for site in self.sizes.uses.reads})
+        if readers and not self.sizes.uses.splits_finely:  # in which rows are no longer followed
             raise self.refusal(Refused(_READ.format(" and ".join(readers))))
         return result
 
@@ -247,13 +257,22 @@ class Tracer(TorchFunctionMode):
             (Tensor, "new"): _new,
             (EdgeStorage, "has_self_loops"): _has_loops,
         }
-        return intercepted(self._model, functions, methods, SHADOWS, LISTENERS)
+        shadows = (*SHADOWS, slices.Enumerate(self.sizes.uses))
+        return intercepted(self._model, functions, methods, shadows, LISTENERS)
 
     def _length(self, function: Function, sized: Any) -> Any:
         if isinstance(sized, Pieces) and not self._is_inside:
             return Count(function(sized), self.sizes.uses)
+        if self._are_many_pieces(function, sized):
+            return Count(function(sized), self.sizes.uses, is_of_pieces=True)
         is_followed = isinstance(sized, Tensor) and not self._is_inside and sized.dim()
         return sized.size(0) if is_followed else function(sized)
+
+    def _are_many_pieces(self, length: Function, sized: Any) -> bool:
+        """Whether the model's own code has put them, or what it made of them, in a list."""
+        if self._is_inside or type(sized) not in (list, tuple) or length(sized) < MANY_PIECES:
+            return False
+        return self.sizes.has_made_pieces and asking_site() is not None
 
     def _number_of_vertices(
         self, function: Function, edge_index: Any, num_nodes: Any = None
@@ -504,21 +523,25 @@ class Tracer(TorchFunctionMode):
                 is_of_graph = any(_is_of_graph(note.symbol) for note in notes.values())
                 symbol = Refused(symbol.reason, symbol.place or self.place, is_of_rows, is_of_graph)
             if isinstance(tensor, Tensor) and symbol is not None:
-                is_free = not (self._whole_rows(tensor, symbol) or self._is_in_convolution())
-                self.mark(
-                    tensor, symbol, **(self._picks(name, tensor, args, notes) if is_free else {})
-                )
+                is_free = not (self.is_of_vertices(symbol) or self._is_in_convolution())
+                picks = self._picks(name, tensor, args, notes) if is_free else {}
+                is_whole = self._whole_rows(tensor, Note(symbol, **picks))
+                self.mark(tensor, symbol, **({} if is_whole else picks))
 
-    def _whole_rows(self, tensor: Tensor, symbol: Symbol) -> Rows | None:
+    def _whole_rows(self, tensor: Tensor, note: Note) -> Rows | None:
         """If it has a row for each vertex. Those that are refused stand for no value."""
-        if self._is_lenient and isinstance(symbol, Refused) and symbol.is_of_rows:
+        symbol, are_pairs = (
+            note.symbol,
+            any(x.is_by_argument and not x.is_by_graph for x in note.picks),
+        )
+        if self._is_lenient and isinstance(symbol, Refused) and symbol.is_of_rows and not are_pairs:
             is_whole = _is_float(tensor) and tensor.dim() and len(tensor) in self._counts.values()
             return Rows(-1, tuple(tensor.shape)) if is_whole else None
         return symbol if isinstance(symbol, Rows) and self.is_of_vertices(symbol) else None
 
     def _picks(self, name: str, result: Tensor, args: Any, notes: dict[int, Note]) -> Any:
         given = notes.get(id(args[0])) if args else None
-        if name in PICKING and given and (first := self._whole_rows(args[0], given.symbol)):
+        if name in PICKING and given and (first := self._whole_rows(args[0], given)):
             if first.axis or result.shape[result.dim() - len(first.shape) + 1 :] != first.shape[1:]:
                 return {}
             is_of_pairs = result.dim() > len(first.shape)
