@@ -3,7 +3,9 @@
 import asyncio
 import json
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from threading import Event
 
 import numpy as np
 import pytest
@@ -138,6 +140,30 @@ def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path)
     assert not [warning for warning in local.status(folder).warnings if "replica" in warning]
     with graphtide.connect(folder) as client:
         assert client.read(IDS, timeout=60).model == model_name(stand_in())
+
+
+def test_rotating_the_tokens_ends_a_resize_as_down_and_up_do(folder: Path):
+    def hold_the_resize(*_: object) -> None:
+        if (folder / "cluster.run" / "worker-1-0").exists():
+            is_joining.set()
+            has_stopped.wait()
+
+    def hold_the_rotation(activity: str, _: float | None) -> None:
+        if activity != "stopping the nodes":
+            has_stopped.set()
+            wait([resize])
+
+    is_joining, has_stopped = Event(), Event()
+    local.up(folder, local.Options(workers=1))
+    with ThreadPoolExecutor(1) as thread:
+        resize = thread.submit(local.replace, folder, Wish(workers=2), hold_the_resize, 120)
+        try:
+            assert is_joining.wait(120)
+            local.rotate_tokens(folder, hold_the_rotation)
+        finally:
+            has_stopped.set()
+    assert "has been stopped" in str(resize.exception())
+    assert workers(folder) == {"worker-0"}
 
 
 @pytest.mark.parametrize("has_crashed", [False, True])

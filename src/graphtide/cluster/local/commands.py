@@ -130,9 +130,7 @@ def down(path: Path | str) -> None:
         raise ClusterError(f"there is no cluster in {folder.path}")
     with exclusive(folder.lock):
         if folder.config_file.exists():
-            with suppress(OSError):  # a full disk must not keep the cluster from stopping
-                folder.stop_mark.touch(0o600)
-            _stop_all(folder)
+            _shut_down(folder)
 
 
 def replace(
@@ -159,9 +157,10 @@ def rotate_tokens(
     with exclusive(folder.lock):
         _refuse_older_nodes(folder)
         report("stopping the nodes", None)
-        _stop_all(folder)
+        _shut_down(folder)
         save_config(load_config(folder.config_file).with_new_token(), folder.config_file)
         _up(folder, DEFAULTS, report, timeout_s)
+    _end_replacement(folder, report, timeout_s)
 
 
 def start_node(path: Path | str, name: str) -> None:
@@ -386,6 +385,13 @@ def _look_at_processes(node: NodeStatus, folder: ClusterFolder) -> None:
     node.dir = str(folder.data(node.name))
     node.pids = [process.pid for process in processes.node_processes(run)]
     node.state = "down" if not node.pids else "paused" if processes.is_paused(run) else "running"
+
+
+def _shut_down(folder: ClusterFolder) -> None:
+    """On purpose, so that a resize or rollout that is running fails."""
+    with suppress(OSError):  # a full disk must not keep the cluster from stopping
+        folder.stop_mark.touch(0o600)
+    _stop_all(folder)
 
 
 def _stop_all(folder: ClusterFolder) -> None:
