@@ -97,3 +97,11 @@ def test_init_may_be_repeated_without_its_s3_options_as_it_could_before() -> Non
     for other in Bucket("s3://a/c"), Bucket("s3://a/b", {"region": "there"}):
         with pytest.raises(ClusterError, match="a different --s3"):
             _require_agreement(Options(bucket=other), description, topology)
+
+
+def test_up_may_be_repeated_without_its_s3_options() -> None:
+    existing = Options(bucket=Bucket("s3://a/b", {"region": "here"}))
+    Options(bucket=Bucket("s3://a/b")).check_agrees_with(existing)
+    for other in Bucket("s3://a/c"), Bucket("s3://a/b", {"region": "there"}):
+        with pytest.raises(ClusterError, match="a different 'bucket'"):
+            Options(bucket=other).check_agrees_with(existing)

@@ -78,6 +78,8 @@ class Options:
         """All but the model, which only the log knows, and what `up` may change."""
         for name, value in self._chosen(_FIXED).items():
             has = getattr(existing, name)
+            if isinstance(has, Bucket) and value == Bucket(has.url):  # without its --s3-option
+                continue
             if _essence(name, value) != _essence(name, has):
                 detail = (
                     f" ({'automatic' if has is None else has}, not {value})"
