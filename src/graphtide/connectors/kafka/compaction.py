@@ -61,23 +61,8 @@ class GapReader:
             first = after
         return True
 
-    def record_at(self, key: Key, offset: int) -> Message | None:
-        """Even one that was aborted."""
-        found = self._fetch(key, offset)
-        return found if not found.error() and found.offset() == offset else None
-
-    def close(self) -> None:
-        if self._consumer:
-            self._consumer.close()
-            self._consumer = None
-
-    def _count_from(self, key: Key, first: int) -> int:
-        self._fetch(key, first)
-        count, last = self._fetches.first.get(key, (0, first))
-        return last + 1 if count == last + 1 - first else first
-
-    def _fetch(self, key: Key, first: int) -> Message:
-        """Returns the first record, or else an event such as the partition's end."""
+    def fetch(self, key: Key, first: int) -> Message:
+        """The first record, even an aborted one, or else an event such as the partition's end."""
         if self._consumer is None:
             logger = logging.Logger(__name__)
             logger.addHandler(self._fetches)
@@ -89,3 +74,13 @@ class GapReader:
             pass
         self._consumer.unassign()
         return found
+
+    def close(self) -> None:
+        if self._consumer:
+            self._consumer.close()
+            self._consumer = None
+
+    def _count_from(self, key: Key, first: int) -> int:
+        self.fetch(key, first)
+        count, last = self._fetches.first.get(key, (0, first))
+        return last + 1 if count == last + 1 - first else first

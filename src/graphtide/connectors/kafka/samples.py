@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 import xxhash
-from confluent_kafka import Message
+from confluent_kafka import KafkaError, Message
 
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.topics import Key
@@ -28,6 +28,9 @@ class Sample(NamedTuple):
         """Whether something else has its offset. Retention and compaction only leave it empty."""
         beyond = near + SHORT_OFFSETS // 2
         offset = beyond - (beyond - self.short_offset) % SHORT_OFFSETS
-        if (record := reader.record_at(key, offset)) is not None:
-            return Sample.of(record) != self
+        found = reader.fetch(key, offset)
+        if (error := found.error()) and error.code() != KafkaError._PARTITION_EOF:
+            return False
+        if found.offset() == offset:
+            return not error and Sample.of(found) != self
         return reader.whole_until(key, offset) > offset  # then a transaction ends there
