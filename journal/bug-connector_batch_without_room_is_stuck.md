@@ -10,7 +10,8 @@ the batch waited until there was as much again, though a smaller one would fit. 
 **Fix.** The sequencer abandons the batch, as it does for `ingest`, and in the same step the bookmark goes back to the batch's start, with the memo that it had there.
 The connector then goes back to its bookmarks, and cuts the records to the room. A bookmark without records no longer means that nothing has been applied,
 unless its sequence is 0. A batch that is one record, or one small transaction, cannot be cut, and waits as before.
+Additions that follow many removals were not all counted, so a batch could be cut too large each time. Now they are.
 
-**Test.** `test_a_batch_whose_room_was_taken_after_its_bookmark_is_cut` and the next two in `tests/connectors/test_streams.py`.
+**Test.** `test_a_batch_whose_room_was_taken_after_its_bookmark_is_cut` and the next three in `tests/connectors/test_streams.py`.
 
 **Cost.** Each time, a Kafka connector leaves its group and joins it again, and a PostgreSQL connector connects again. Lines of the dead-letter file may be repeated.

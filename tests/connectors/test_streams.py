@@ -250,6 +250,20 @@ def test_a_batch_that_was_abandoned_cannot_land_late(
     assert scene.batches() == [[0, 1, 2]]
 
 
+def test_additions_that_follow_many_removals_are_cut_to_the_room(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or the batch would be abandoned, and then cut in the same way again."""
+    monkeypatch.setattr(streams, "SMALL_BATCH_ROWS", 2)
+    leave_room(3, monkeypatch)
+    stream = scene.open()
+    for change in range(408):
+        stream.reach((1, change), is_boundary=False)
+        stream.out.add_edge_update(int(change < 400), 1, 0, 0)
+    feed(stream, 2)
+    assert sum(map(len, scene.batches())) == 409
+
+
 def test_a_small_transaction_is_not_abandoned_for_want_of_room(
     scene: Scene, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -64,9 +64,9 @@ class BatchBuilder:
     def length(self) -> Length:
         return len(self._cells) // _CELLS, len(self._numbers)
 
-    def additions(self) -> int:
-        """How many of the updates may grow the graph."""
-        ops = self._cells[::_CELLS]
+    def additions(self, first: int = 0) -> int:
+        """How many of the updates, from that one on, may grow the graph."""
+        ops = self._cells[first * _CELLS :: _CELLS]
         return ops.count(_ADD_EDGE) + ops.count(_SET_FEATURES)
 
     def add_edge_update(

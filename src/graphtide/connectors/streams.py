@@ -135,6 +135,7 @@ class Stream:
         self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
         self._last_updates = 0
+        self._removals = 0  # that `out` is known to begin with
         self._shortest = [0, 0]  # updates before the batch's first mark with any, and boundary
         self._has_room_for = self._known_room()  # of the updates in `out`
         self.writer = _shortened(writer)
@@ -254,8 +255,8 @@ class Stream:
             return True
         if length[0] <= SMALL_BATCH_ROWS and self._boundary[0] <= self._first:
             return True  # a small transaction would rather wait for room than be split
-        if not (additions := self.out.additions()):
-            self._has_room_for = length[0] + max(self._known_room(), length[0] // 8)
+        if not (additions := self.out.additions(self._removals)):
+            self._removals, self._has_room_for = length[0], length[0] + self._known_room()
             return True
         self.wait()
         room = self._destination.submit(self._destination.sender.room()).result()
@@ -284,7 +285,7 @@ class Stream:
         self._sending = self._destination.submit(
             self._write(bookmark, record, length[0], is_repeat, fallback)
         )
-        self._shortest = [0, 0]
+        self._shortest, self._removals = [0, 0], 0
         self._first, self._end_to_repeat, self._sent_s = end, None, time.monotonic()
         self.first_memo = memo
         self._sequence += 1
