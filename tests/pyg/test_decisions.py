@@ -578,6 +578,7 @@ def reports_outside_torch(m, x, e):
 
 HARMLESS = [
     works_in_slices,
+    lambda m, x, e: m.conv(x, e) / len([*x.mean(0).cpu()]),
     lambda m, x, e: works_in_slices(m, works_in_slices(m, x, e), e),
     keeps_its_pieces_in_lists,
     if_it_fails(lambda x: x.t().view(-1)),

@@ -31,14 +31,14 @@ def is_calling(frame: FrameType) -> bool:
 
 @lru_cache(maxsize=1024)
 def _callees(code: CodeType) -> set[int]:
-    """The offsets of those lookups. A global's has a flag, and an attribute's starts its call."""
+    """The offsets of those lookups. A global's has a flag, and any other starts its call."""
     instructions = [(each, _start(each)) for each in dis.get_instructions(code)]
     calls = {start for each, start in instructions if each.opname.startswith("CALL")} - {None}
     return {
         each.offset
         for each, start in instructions
         if (each.opname == "LOAD_GLOBAL" and (each.arg or 0) & 1)
-        or (each.opname in ("LOAD_ATTR", "LOAD_METHOD") and start in calls)
+        or (each.opname in ("LOAD_NAME", "LOAD_ATTR", "LOAD_METHOD") and start in calls)
     }
 
 

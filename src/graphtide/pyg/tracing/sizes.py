@@ -446,6 +446,8 @@ def _needs_a_larger_graph(step: Step) -> bool:
 
 def _hidden_lengths(step: Step, result: Tensor, is_pygs: bool) -> set[int]:
     """Those that grow though a trial need not show it. PyG's functions all need the numbers."""
+    if step.name in (*CASTS, "cpu", "cuda"):  # which keep the shape, but may need the numbers
+        return set()
     # The bounds of such a slice would be made larger just as the rows are.
     is_by_size = step.name == "getitem" and not all(each.is_whole for each in step.counts)
     larger = None if is_pygs or is_by_size else step.scaled(FAR_LARGER)
