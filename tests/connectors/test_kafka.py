@@ -709,11 +709,15 @@ def debezium_mapping(broker: Broker, topic: str, settings: str = "") -> str:
     return text.replace("[[updates]]", "[[edges]]")
 
 
-def shorten_segments(broker: Broker, topic: str) -> None:
-    """The newest is never compacted."""
-    setting = ConfigEntry("segment.bytes", "14", incremental_operation=AlterConfigOpType.SET)
+def configure(broker: Broker, topic: str, name: str, value: str) -> None:
+    setting = ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET)
     resource = ConfigResource("topic", topic, incremental_configs=[setting])
     broker.admin.incremental_alter_configs([resource])[resource].result()
+
+
+def shorten_segments(broker: Broker, topic: str) -> None:
+    """The newest is never compacted."""
+    configure(broker, topic, "segment.bytes", "14")
 
 
 def test_compaction_is_told_from_transactions(
@@ -829,6 +833,32 @@ def test_compaction_during_the_first_read_is_made_good_or_stops_it(
         assert "compaction has removed records" in connector.last_words()
     else:
         assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in range(4)}
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_compaction_is_noticed_after_it_has_been_turned_off(
+    rig: Rig, broker: Broker, connectors: Connectors, has_begun: bool
+) -> None:
+    topic = broker.new_topic(**{"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
+    text, producer = debezium_mapping(broker, topic), Producer(broker.settings)
+    row, config = {"a": 106 + has_begun, "b": 1}, {"group.id": "g", "enable.partition.eof": True}
+    if has_begun:
+        connector = connectors.start(text)
+        eventually(lambda: committed(broker, topic) == 0)
+        connector.kill()
+    shorten_segments(broker, topic)
+    for key, op, old in ("x", "c", None), ("x", "u", row), ("y", "c", None):
+        producer.produce(topic, json.dumps({"op": op, "before": old, "after": row}), key)
+        producer.flush()
+    eventually(lambda: not list(reread(broker.settings | config, (topic, 0), 0, 1)))
+    configure(broker, topic, "cleanup.policy", "delete")
+    connector = connectors.start(text)
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == 3)
+    if has_begun:
+        assert connector.process.poll()
+        assert "compaction has removed records" in connector.last_words()
+    else:
+        assert graph_of(rig, range(106, 107)).edges == {(106, 1, 0): 2}
 
 
 def test_compaction_of_the_last_records_stops_it(broker: Broker, connectors: Connectors) -> None:
