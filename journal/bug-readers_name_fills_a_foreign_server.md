@@ -13,4 +13,8 @@ is permitted, and a login that is refused learns nothing that we can set. So the
 servers' URLs. An operator can do that: give each sequencer node a `--port`, give guests those addresses, and delete `graphtide-read` and
 `graphtide-write` from the accounts.
 
+**Also tried: an auth callout,** by which a process of ours judges each guest's login. On a real server it admitted an honest guest and refused the name, before
+anything was printed. But the server takes it only as a setting of its own, not of an account, and has room for one. It then also sent us each failed login of
+the operator's other users, with its password in the clear, although `allowed_accounts` named only the lobby. That is worse than the bug.
+
 **Test.** `test_a_reader_cannot_make_a_server_print_far_more_than_it_sent`, in `tests/log/nats/test_foreign_servers.py`, is expected to fail.
