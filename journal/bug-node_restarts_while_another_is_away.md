@@ -27,6 +27,7 @@ an acknowledged write in the second. To tell them apart, something outside the d
 Having B store each entry before it is acknowledged would do, but then any one slow node would stop all writes.
 
 **What is left to try.** A node that is *asked* to stop could end its server, read its disk, and leave the result with the one peer that is up, to stand in
-once for the absent node's answer. That would cover a planned restart, and no crash. It has not been built.
+once for the absent node's answer. That would cover a planned restart, and no crash. It has not been built. The peer would have to forget it on hearing any later run of that node,
+and could not know of a run that an operator had vouched for while the two were cut off from each other.
 
 **Test.** `test_a_node_starts_by_itself_without_one_that_is_gone` is expected to fail.

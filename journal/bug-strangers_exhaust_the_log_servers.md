@@ -19,3 +19,9 @@ Under the same flood no write failed, and the slowest took 1.6 s.
 **Still open.** A server keeps each silent stranger for 2 s, and nothing bounds their number. So 10,000 new connections a second can still use up 20,000 descriptors.
 Its `max_connections` does not tell nodes from strangers, or count routes. A listener of ours in front would copy all of the log's traffic through Python.
 Only nodes need those two ports. `test_strangers_cannot_take_all_of_a_servers_descriptors` is expected to fail.
+
+**Tried, and undone.** With a limit of 2,000 descriptors and 1,500 silent connections a second, all three servers failed to open a file, and two were restarted.
+So a seccomp filter had the kernel ask the node before each `accept4`, and the answer waited while the server was short of descriptors. Under that flood, at either port,
+the servers kept 500 free, and the slowest write took 0.4 s. But it brought back the first bug. Under that one's flood, on three cores, it failed in both runs, in one with writes
+that timed out after 15 s, where without the filter the slowest took 1.8 s. Probably accepting fell behind, so that a route which dropped had to wait among the strangers.
+A server also accepted nobody while its parent hung. Filtering on the server's own socket would need `pidfd_getfd`, which a container's default profile denies.
