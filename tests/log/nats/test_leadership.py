@@ -223,6 +223,22 @@ def test_a_lossy_leader_hands_over_its_streams_and_only_then_jetstreams_own_grou
         assert set(sent(range(9, 12), "a")) == {signal.SIGCONT, "$JS.API.META.LEADER.STEPDOWN"}
 
 
+@pytest.mark.parametrize("node", ["a", "c"])
+def test_a_leader_whose_routes_are_stalled_is_paused_and_sends_no_handover_into_them(node):
+    done, steering = [], Steering()
+    steering.is_stalled = True
+    log = SimpleNamespace(publish=lambda subject, *_: done.append(subject))
+    with steering.running(SimpleNamespace(send_signal=done.append), log):
+        for tick in range(CONFIRMATIONS + 1):
+            nodes = {n: presence(n, tick, **bad(c="lossy")) for n in "ab"}
+            nodes["c"] = presence("c", tick)
+            steering.steer(log, nodes.pop(node), list(nodes.values()), tick * TICK_S)
+    if node == "c":
+        assert done == [signal.SIGSTOP]
+    else:  # its request arrives only over a route that is open
+        assert "$JS.API.STREAM.LEADER.STEPDOWN.order" in done
+
+
 def votes_asked_by(node, ticks):
     """Node a is slow. Each tick has the leader that a names, and the others."""
     asked, steering = [], Steering()

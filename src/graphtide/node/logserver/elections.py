@@ -32,6 +32,7 @@ class Steering:
     def __init__(self) -> None:
         self.is_paused = False  # its server, which the other nodes must then be told is silent
         self.round_trip_s = 0.0  # the longest to any peer, which the caller keeps up to date
+        self.is_stalled = False  # whether a route to its server is; likewise
         self._running: tuple[asyncio.subprocess.Process, Log] | None = None
         self._detector = FaultDetector()
         self._abdication = Abdication()
@@ -66,11 +67,19 @@ class Steering:
         distant = distant_node(fault, self.round_trip_s)
         if distant == own.node:
             self._step_down(system, own, now_s)
-        elif fit and fault and fault.kind != "slow disk" and not distant:
+        elif fit and fault and not distant and self._may_hand_over(fault, own.node):
             self._hand_over(system, log, fit, [own, *peers], now_s)
         if self.is_paused or now_s - self._asked_s >= _HANDOVER_S:
             self._pause(server, self._abdication.is_due(fault, own.node, peers, now_s))
         self._call_elections(system, own, peers, now_s, is_hub=fit == [own.node])
+
+    def _may_hand_over(self, fault: Fault, node: str) -> bool:
+        """If not, the unfit node pauses its server instead.
+
+        A stalled route may be closed. The server would then step down unheard, and stand again.
+        """
+        is_unheard = self.is_stalled and fault == Fault("lossy network", (node,))
+        return fault.kind != "slow disk" and not is_unheard
 
     def _call_elections(
         self, system: Log, own: Presence, peers: Sequence[Presence], now_s: float, is_hub: bool

@@ -191,6 +191,7 @@ class LogServer:
                 self._routes.look(self._presence(), peers := self._neighbours.present())
                 own = self._presence()
                 self._steering.round_trip_s = self._neighbours.longest_round_trip_s()
+                self._steering.is_stalled = bool(self._routes.bad_links())
                 self._steering.steer(log, own, self._reachable(), self._now())
                 self._neighbours.tell(self._presence())
                 if self._system:
