@@ -43,6 +43,38 @@ def test_a_straggler_is_dismissed_only_once_a_spare_elsewhere_has_its_assignment
     assert [cluster.beat("a", CUT_OFF), cluster.beat(), cluster.beat("b")] == ["ab", "ab", "b"]
 
 
+def test_a_worker_that_answers_only_now_and_then_gets_a_spare_without_naming_itself() -> None:
+    cluster = Cluster()
+    assert [cluster.beat(holder) for holder in ("a", "", "a", "", "", "a")] == [*"aaaaa", "ab"]
+
+
+def test_so_does_one_that_asks_to_be_replaced_and_whose_answers_come_too_late() -> None:
+    cluster = Cluster()
+    cluster.beat("a")
+    cluster.spares.note([], askers={"another"})
+    assert cluster.beat() == "a"
+    cluster.spares.note([], askers={"x"})
+    assert cluster.beat() == "ab"
+
+
+def test_none_is_started_after_a_silence_of_all_or_for_a_worker_that_has_restarted() -> None:
+    def is_wanted(before: dict[str, str], after: dict[str, str]) -> bool:
+        spares, held = Spares(), Assignment(0, 0)
+        for answers in (before, {}, {}, after):
+            spares.note(
+                [
+                    WorkerStatus(node=node, pid=1, incarnation=incarnation, assignment=held)
+                    for node, incarnation in answers.items()
+                ]
+            )
+        return spares.has_straggled(PlacedWorker("first", "a", 0))
+
+    both = {"first": "x", "second": "x"}
+    assert is_wanted({"first": "x"}, both)
+    assert not is_wanted(both, both)
+    assert not is_wanted({"first": "w"}, both)
+
+
 def test_no_spare_is_started_for_a_fault_that_no_machine_would_mend() -> None:
     assert Cluster().beat("a", Fault("overworked", False)) == "a"
 

@@ -27,6 +27,7 @@ from graphtide.metadata.topology import Topology, current_topology
 from graphtide.node.logs import log_as_json
 from graphtide.node.relay.status import gather_relay_status
 from graphtide.node.worker.status import gather_status
+from graphtide.node.worker.stragglers.messages import ReplacementRequests
 from graphtide.snapshots.retirement import try_to_release
 
 HEARTBEAT_S = 2.0
@@ -44,6 +45,7 @@ class Placer:
         self._pool = load_pool(folder)
         self._absences = Absences()
         self._spares = Spares()
+        self._requests = ReplacementRequests()
         self._has_room = True  # for every replica's own workers
         self._shunned_until: dict[str, float] = {}
         self._sizes: dict[int, Size] = {}  # of the replicas
@@ -52,7 +54,11 @@ class Placer:
         """Never returns."""
         config = self._config
         log, system = Log(config.urls, config.token), Log(config.urls, config.token, SYSTEM_USER)
-        is_whole = False
+        with self._requests.listening(log):
+            await self._follow(log, system)
+
+    async def _follow(self, log: Log, system: Log) -> None:
+        config, is_whole = self._config, False
         while True:
             if not is_whole:
                 await asyncio.to_thread(self._place)
@@ -67,7 +73,7 @@ class Placer:
             before = list(self._pool.workers)
             # so the log's majority is in reach, and silence means something
             if topology is not None:
-                self._spares.note(answers)
+                self._spares.note(answers, self._requests.askers())
                 self._dismiss(topology, answered)
             has_dismissed = bool(self._pool.dismissed)
             if topology is not None and has_dismissed:

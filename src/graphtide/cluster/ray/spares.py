@@ -3,6 +3,9 @@
 The placer never stops a straggler that holds its assignment. It starts a spare elsewhere, which
 tests itself and takes over as any spare does, and then dismisses whichever is left over. So what
 replaces nobody on other clusters replaces nobody here.
+
+A worker that hardly runs answers too late to be heard, and too often to be lost. So a spare is also
+started for one that asks to be replaced, or that answers with stale rows after its own silence.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -13,6 +16,7 @@ from graphtide.node.worker.status import WorkerStatus
 REMEMBERED_HEARTBEATS = 10  # since a fault may come and go
 HEARTBEATS_PER_TRY = 15  # after which a spare may have declined, and another machine is tried
 MOST_TRIES = 3
+SILENT_HEARTBEATS = 2  # in a row, which is as long as a spare gives a holder to answer
 
 
 class Spares:
@@ -22,9 +26,10 @@ class Spares:
         self._calls = 0
         self._seen: dict[str, range] = {}  # by straggler, from the first call to the last
         self._holders: dict[str, int] = {}  # the partitions of those that answered the last
+        self._heard: dict[tuple[str, str], int] = {}  # the last call answered, by each process
 
-    def note(self, statuses: Sequence[WorkerStatus]) -> None:
-        """Take in the answers to one heartbeat."""
+    def note(self, statuses: Sequence[WorkerStatus], askers: Collection[str] = ()) -> None:
+        """Take in the answers to one heartbeat, and the incarnations that ask to be replaced."""
         now = self._calls = self._calls + 1
         self._holders = {w.node: w.assignment.partition for w in statuses if w.assignment}
         self._seen = {
@@ -32,9 +37,23 @@ class Spares:
             for name, calls in self._seen.items()
             if now - calls.stop < REMEMBERED_HEARTBEATS
         }
+        were_silent = self._note_answers(statuses)
+        names = {node for node, incarnation in self._heard if incarnation in askers}
         for each in statuses:
-            if each.fault and each.fault.is_replaceable and each.stale:
-                self._seen[each.node] = range(self._seen.get(each.node, range(now, now)).start, now)
+            is_named = each.fault and each.fault.is_replaceable
+            if each.stale and (is_named or each.node in were_silent):
+                names.add(each.node)
+        for name in names:
+            self._seen[name] = range(self._seen.get(name, range(now, now)).start, now)
+
+    def _note_answers(self, statuses: Sequence[WorkerStatus]) -> set[str]:
+        """The holders that answer after a silence, unless most of several do."""
+        now = self._calls
+        answered = {(each.node, each.incarnation): now for each in statuses if each.assignment}
+        late = {key[0] for key in answered if now - self._heard.get(key, now) > SILENT_HEARTBEATS}
+        recent = {key: at for key, at in self._heard.items() if now - at < REMEMBERED_HEARTBEATS}
+        self._heard = recent | answered
+        return late if len(late) <= max(1, len(answered) // 2) else set()
 
     def has_straggled(self, worker: PlacedWorker) -> bool:
         return worker.name in self._seen

@@ -31,7 +31,13 @@ from graphtide.metadata.description import Description, join_cluster, read_descr
 from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.skipped import record_skipped
 from graphtide.metadata.storage import Bucket
-from graphtide.metadata.topology import Replica, current_topology, read_model, watch_topology
+from graphtide.metadata.topology import (
+    Replica,
+    Topology,
+    current_topology,
+    read_model,
+    watch_topology,
+)
 from graphtide.model.compiling import count_cached_versions
 from graphtide.model.files import load_model
 from graphtide.model.weights import Model
@@ -99,6 +105,7 @@ class WorkerProcess:
         self._loading = Loading()
         self._loading_verdict: Verdict | None = None
         self._running: _Running | None = None
+        self._topology: Topology | None = None
         self._is_compared = True
 
     async def run(self) -> None:
@@ -188,7 +195,14 @@ class WorkerProcess:
             driver, self._thread.native_ids, config.cores, lambda: self._view.lags(feed.fetched)
         )
         watch = StragglerWatch(
-            self._log, ownership, epochs, rendezvous, meter, workers, config.token
+            self._log,
+            ownership,
+            epochs,
+            rendezvous,
+            meter,
+            workers,
+            config.token,
+            self._has_retired,
         )
         self._running = _Running(server, driver, epochs, snapshotter, audits, capacity, watch)
         for part in (epochs, snapshotter, audits, dumps, watch):
@@ -224,9 +238,12 @@ class WorkerProcess:
         async for topology in watch_topology(self._registry):
             if topology.has_retired(replica.number):
                 raise StartOver(f"replica {replica.number} has been retired")
-            self._is_compared = len(topology.replicas) > 1
+            self._topology, self._is_compared = topology, len(topology.replicas) > 1
             if self._view.worker:
                 self._view.worker.is_compared = self._is_compared
+
+    def _has_retired(self, replica: int) -> bool:
+        return self._topology is not None and self._topology.has_retired(replica)
 
     async def _hold_log(self, assignment: Assignment, workers: int) -> None:
         """A replica goes on from its lowest position, so its workers hold the log together."""

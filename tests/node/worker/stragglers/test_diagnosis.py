@@ -17,6 +17,7 @@ from graphtide.node.worker.view import ServedView
 WAITING = Vitals(node="", lag_s=5.0, working=0.1, used_cores=0.15, bytes_per_s=1e6)
 STARVED = {"working": 0.9, "used_cores": 0.1, "denied_cores": 0.8}
 BUSY = {"working": 0.95, "used_cores": 0.95}
+CRAWLING = {"paused": 0.9, "used_cores": 0.01, "denied_cores": 0.9, "read_index_age_s": 3.0}
 WAITS_FOR_LOG = {"idle_lag_s": 2.5}
 SIZES = pytest.mark.parametrize("workers", [2, 3, 16, 1000])
 LOG, SPARE = -1, -2
@@ -121,6 +122,21 @@ def test_waiting_for_the_log_is_an_excuse_only_if_the_others_wait_too(workers):
     waiting = {"idle_lag_s": 5.0}
     assert blamed(workers, dict.fromkeys(range(workers), waiting) | {1: STARVED}) == {}
     assert blamed(workers, {1: STARVED | waiting | {"read_index_age_s": 5.0}}).keys() == {1}
+
+
+def test_a_lone_worker_that_hardly_runs_does_not_blame_the_log_for_its_late_read_indexes():
+    [fault] = blamed(1, {0: CRAWLING}).values()
+    assert (fault.cause, fault.is_replaceable) == ("starved", True)
+
+
+@SIZES
+def test_a_worker_that_hardly_runs_is_blamed_though_it_seems_to_wait_for_its_peers(workers):
+    assert blamed(workers, {1: CRAWLING | {"waiting": 0.9}}).keys() == {1}
+
+
+@SIZES
+def test_nobody_is_blamed_if_all_hardly_run(workers):
+    assert blamed(workers, dict.fromkeys(range(workers), CRAWLING)) == {}
 
 
 def test_a_worker_tells_its_own_lag_from_the_logs():

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 
@@ -72,6 +73,14 @@ async def test_a_dataflow_that_blocks_between_two_windows_has_hung(monkeypatch):
         finally:
             is_thawed.set()
     assert diagnose(vitals, [], [], []) == Fault("hung", True)
+
+
+@on_loop
+async def test_a_pause_counts_before_the_meter_itself_has_woken_from_it():
+    async with measured(1) as (_, meter):
+        await asyncio.sleep(0)
+        time.sleep(1)  # noqa: ASYNC251
+        assert meter.vitals("w0").paused > 0
 
 
 @on_loop

@@ -12,11 +12,12 @@ from graphtide.metadata.membership import Member
 from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading
-from graphtide.node.worker.stragglers import diagnosis, links, loading, watch
+from graphtide.node.worker.stragglers import diagnosis, links, loading, messages, watch
 from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_with_vitals
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from tests.log.rig import LogCluster
+from tests.node.worker.stragglers.test_diagnosis import CRAWLING, STARVED
 
 CLOSED_PORT = 1
 MEMBERS = {
@@ -116,6 +117,31 @@ def test_a_starved_worker_gives_spares_the_share_of_cpu_that_their_own_test_find
         return [watch_of(log, 0, **niced), watch_of(log, 1), watch_of(log, 2)]
 
     assert request_of(cluster, 0, start) == Fault("starved", True, cpu_share=0.4)
+
+
+def test_a_worker_that_hardly_runs_asks_to_be_replaced_though_it_reads_no_answer_in_time(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr(messages, "ANSWER_TIMEOUT_S", -60.0)
+
+    def start(log):
+        return [watch_of(log, 0, **CRAWLING), watch_of(log, 1), watch_of(log, 2)]
+
+    fault = request_of(cluster, 0, start)
+    assert (fault.cause, fault.is_replaceable, fault.cpu_share < 0.02) == ("starved", True, True)
+
+
+def test_a_lone_worker_does_not_wait_for_witnesses_from_a_replica_that_has_retired(cluster):
+    ownership = ownership_of(0)
+    ownership.members = {(0, 0): MEMBERS[0, 0], (1, 0): MEMBERS[0, 1]}
+    epochs, met = SimpleNamespace(joined=1, peers=[], connections={}), SimpleNamespace(missing=[])
+    vitals = Vitals(node="w0", lag_s=5.0, **STARVED)
+    meter = SimpleNamespace(run=asyncio.Event().wait, vitals=lambda _: vitals)
+
+    def start(log):
+        return [StragglerWatch(log, ownership, epochs, met, meter, 1, "", {1}.__contains__).run()]
+
+    assert request_of(cluster, 0, start).cause == "starved"
 
 
 def test_a_worker_that_cannot_load_and_reaches_no_living_peer_asks_to_be_replaced(cluster):

@@ -30,6 +30,8 @@ PATIENCE_IN_RECOVERY = 5  # times the usual, for a lack of CPU
 
 _STARVED_SHARE = 0.6  # of the CPU time that it wanted
 _STARVED_CORES = 0.3  # less than this cannot be what holds a replica up
+_CRAWLING_CORES = 0.05  # half of what any spare must get
+_OFTEN_PAUSED = 0.5
 _HEAVY_CORES = 0.25
 _HEAVY_BYTES_PER_S = 10e6
 _HEAVY_TRAFFIC = 1.5  # among three workers, the busiest has at most twice the others'
@@ -65,6 +67,7 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     is_hung: bool = False
     working: float = 0.0  # the fraction of the time that it neither rested nor waited for peers
     waiting: float = 0.0  # likewise, for peers, in an epoch or before one
+    paused: float = 0.0  # likewise, that its event loop was due and the process did not run
     used_cores: float = 0.0
     denied_cores: float = 0.0  # that it was ready to use, and did not get
     bytes_per_s: float = 0.0  # to and from peers
@@ -76,6 +79,11 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_fresh(self) -> bool:
         return self.lag_s <= FRESH_FOR_S and not self.is_recovering
+
+    @property
+    def is_crawling(self) -> bool:
+        """Whether it runs so seldom that it cannot tell a late answer from its own lateness."""
+        return self.paused >= _OFTEN_PAUSED and self.used_cores <= _CRAWLING_CORES
 
     @property
     def cpu_share(self) -> float:
@@ -140,7 +148,7 @@ def _cpu_fault(own: Vitals, witnesses: Sequence[Vitals]) -> Fault | None:
 def _is_log_stalled(own: Vitals, witnesses: Sequence[Vitals]) -> bool:
     """A starved worker is itself slow to fetch and to probe, so others are the better judges."""
     if not witnesses:
-        return own.read_index_age_s > FRESH_FOR_S
+        return own.read_index_age_s > FRESH_FOR_S and not own.is_crawling
     return _usual(witnesses, _wait_for_log_s) > HELD_UP_LAG_S
 
 
@@ -185,8 +193,9 @@ def _is_bottleneck(own: Vitals) -> bool:
 
 
 def _is_starved(own: Vitals) -> bool:
+    """One that crawls seems to wait for its peers while it has yet to read what they sent."""
     is_short = own.cpu_share <= _STARVED_SHARE and own.denied_cores >= _STARVED_CORES
-    return is_short and own.waiting < _MOSTLY_WAITING
+    return is_short and (own.waiting < _MOSTLY_WAITING or own.is_crawling)
 
 
 def are_most(findings: Collection[object]) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import secrets
 import time
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
@@ -37,6 +38,30 @@ async def gather_vitals(log: Log, nodes: Iterable[str]) -> dict[str, Vitals]:
     answers = await asyncio.gather(*(if_answered(each, wait_s) for each in questions))
     found = (msgspec.msgpack.decode(each.body, type=Vitals) for each in answers if each)
     return {vitals.node: vitals for vitals in found}
+
+
+class VitalsPoll:
+    """For a worker that is too slow to wait for answers: each counts, however late it is read."""
+
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._inbox = f"_INBOX.{secrets.token_hex(12)}"
+        self._heard: dict[str, Vitals] = {}
+
+    def listening(self) -> AbstractContextManager[None]:
+        return self._log.subscription(self._inbox, self._note)
+
+    def ask_again(self, nodes: Iterable[str]) -> dict[str, Vitals]:
+        """Returns the answers that have come since the last call, by node."""
+        for node in set(nodes):
+            self._log.publish(_vitals_subject(node), b"", self._inbox)
+        heard, self._heard = self._heard, {}
+        return heard
+
+    def _note(self, answer: Message) -> None:
+        if answer.body:  # a server's "nobody is listening" has none
+            vitals = msgspec.msgpack.decode(answer.body, type=Vitals)
+            self._heard[vitals.node] = vitals
 
 
 def _vitals_subject(node: str) -> str:
@@ -105,6 +130,11 @@ class ReplacementRequests:
         """Why that worker is asking to be replaced, if it is."""
         fault, at_s = self._heard.get(member.incarnation if member else "", (None, -math.inf))
         return fault if time.monotonic() - at_s <= REQUEST_LIFE_S else None
+
+    def askers(self) -> set[str]:
+        """The incarnations that are asking."""
+        oldest_s = time.monotonic() - REQUEST_LIFE_S
+        return {key for key, (_, at_s) in self._heard.items() if at_s >= oldest_s}
 
     def has_insisted(self, member: Member) -> bool:
         """Whether that worker has looked again since the first such call, and has still asked.

@@ -121,6 +121,10 @@ class UsageMeter:
         self._lags = lags
         self._run_queues = threads.RunQueues()
         self._working_s = self._meeting_s = self._waiting_s = self._stalled_s = 0.0
+        self._tick = (
+            math.inf,
+            0.0,
+        )  # when the one under way is due, and how long the process had run
         self._worst = Lags(math.inf, 0.0, 0.0)  # since the last call of `vitals`
         self._history = deque([(self._read(), self._worst)])
 
@@ -129,9 +133,9 @@ class UsageMeter:
             began_s, ran_s = time.monotonic(), time.process_time()
             self._worst = _worst_of([self._worst, self._lags()])
             tick_s = STALE_TICK_S if self._worst.lag_s > FRESH_FOR_S else CALM_TICK_S
+            self._tick = began_s + tick_s, ran_s
             await asyncio.sleep(tick_s)
-            passed_s, ran_s = time.monotonic() - began_s, time.process_time() - ran_s
-            self._stalled_s += max(0.0, passed_s - tick_s - ran_s)
+            passed_s, self._stalled_s = time.monotonic() - began_s, self._stalled_by_now_s()
             if not self._driver.has_mesh:
                 self._meeting_s += passed_s
             elif self._driver.traffic.is_waiting:
@@ -157,17 +161,23 @@ class UsageMeter:
             is_hung=is_hung(spent),
             working=spent.working / spent.clock,
             waiting=(spent.meeting + spent.waiting) / spent.clock,
+            paused=spent.stalled / spent.clock,
             used_cores=spent.process_ran / spent.clock,
             denied_cores=denied_s(spent) / spent.clock,
             bytes_per_s=spent.exchanged_bytes / spent.clock,
         )
+
+    def _stalled_by_now_s(self) -> float:
+        """With the tick under way, which takes seconds in a process that hardly runs."""
+        due_s, ran_s = self._tick
+        return self._stalled_s + max(0.0, time.monotonic() - due_s - (time.process_time() - ran_s))
 
     def _read(self) -> Totals:
         traffic = self._driver.traffic
         return Totals(
             time.monotonic(),
             self._working_s,
-            self._stalled_s,
+            self._stalled_by_now_s(),
             time.process_time(),
             sum(map(threads.cpu_s, self._native_ids)),
             sum(map(self._run_queues.waited_s, self._native_ids)),

@@ -2,6 +2,9 @@
 
 While its replica keeps up, it sends nothing. Otherwise it asks about a dozen workers at most, only
 if it has symptoms of its own, and ever more rarely while they say that it is not to blame.
+
+With 1% of a CPU, one turn of the event loop takes a second, and waiting for an answer takes ten.
+So a worker that crawls waits for nothing: it asks in one look, and judges in the next.
 """
 
 import asyncio
@@ -9,7 +12,7 @@ import logging
 import socket
 import time
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
 
@@ -64,6 +67,10 @@ def some_of(replica: int, members: Mapping[tuple[int, int], Member], but: str) -
     return even_sample(one_for_each_host(workers, but))
 
 
+def _answers_of(members: Iterable[Member], heard: Mapping[str, Vitals]) -> list[Vitals]:
+    return [heard[each.node] for each in members if each.node in heard]
+
+
 class _Others(NamedTuple):
     """The other workers, as one of them sees them."""
 
@@ -93,6 +100,7 @@ class StragglerWatch:
         meter: UsageMeter,
         workers: int,
         token: str,
+        has_retired: Callable[[int], bool] = lambda _: False,
     ) -> None:
         self.verdict = Verdict(workers, time.monotonic())
         self._log = log
@@ -100,6 +108,7 @@ class StragglerWatch:
         self._epochs = epochs
         self._rendezvous = rendezvous
         self._meter = meter
+        self._has_retired = has_retired
         self._probe = partial(links.probe, token=token)
         self._own = ownership.member
         self._members: Mapping[tuple[int, int], Member] = {}
@@ -107,6 +116,8 @@ class StragglerWatch:
         self._links = links.LinkWatch()
         self._log_links = links.LogLinkWatch()
         self._losses = messages.ReportedLosses()
+        self._poll = messages.VitalsPoll(log)
+        self._polled_with: Vitals | None = None  # its own, if it asked that way in the last look
         self._lossy_hosts: set[str] = set()  # by its own counts, so that no report comes back
         self._vitals = Vitals(node=self._own.node, is_recovering=True)
         self._spares: list[Address] = []
@@ -122,6 +133,7 @@ class StragglerWatch:
             with (
                 messages.answering_with_vitals(self._log, self._own.node, lambda: self._vitals),
                 self._losses.listening(self._log, self._own.node),
+                self._poll.listening(),
             ):
                 while True:
                     await asyncio.sleep(max(0.0, looked_s + LOOK_EVERY_S - time.monotonic()))
@@ -131,14 +143,33 @@ class StragglerWatch:
     async def _look(self) -> None:
         self._follow_members()
         vitals = replace(self._meter.vitals(self._own.node), epoch=self._epochs.joined)
-        found = await self._examine_links(may_probe=vitals.lag_s > HELD_UP_LAG_S)
+        may_probe = vitals.lag_s > HELD_UP_LAG_S and not vitals.is_crawling
+        found = await self._examine_links(may_probe)
         bad = {host: trouble for host, trouble in found.items() if trouble}
         commonest = Counter(bad.values()).most_common(1)[0][0] if bad else None
         vitals = replace(vitals, links=len(found), bad_links=len(bad), link_trouble=commonest)
         vitals = replace(vitals, log_trouble=found[_LOG])
-        self._vitals, named = vitals, self.verdict.fault
-        fault = await self._diagnose_sparingly(bad)
-        self.verdict.note(fault, vitals.lag_s, time.monotonic(), is_recovering=vitals.is_recovering)
+        self._vitals = vitals
+        if vitals.is_crawling and has_symptoms(vitals):
+            await self._judge_without_waiting()
+        else:
+            self._polled_with = None
+            await self._judge(await self._diagnose_sparingly(bad))
+
+    async def _judge_without_waiting(self) -> None:
+        """Answers are compared with what it had measured when it asked. None is no evidence."""
+        witnesses, twins = self._witnesses(), self._others.twins
+        heard = self._poll.ask_again(each.node for each in [*witnesses, *twins])
+        own, self._polled_with = self._polled_with, self._vitals
+        if not witnesses:
+            await self._judge(diagnose(self._vitals, [], [], []))
+        elif own and (answers := _answers_of(witnesses, heard)):
+            await self._judge(diagnose(own, [], answers, _answers_of(twins, heard)))
+
+    async def _judge(self, fault: Fault | None) -> None:
+        vitals, named = self._vitals, self.verdict.fault
+        may_recover = vitals.is_recovering and not vitals.is_crawling
+        self.verdict.note(fault, vitals.lag_s, time.monotonic(), is_recovering=may_recover)
         if self.verdict.fault and not named:
             cause = self.verdict.fault.describe(self._own.node)
             logger.warning("the replica is held up by %s: %s", cause, vitals)
@@ -150,17 +181,20 @@ class StragglerWatch:
         """A spare tests itself at normal priority, and the dataflow may be at a low one for now.
 
         Compared with that, even a spare on the same crowded cores would seem to do better.
+        A worker that crawls is slow at normal priority too.
         """
         if self.verdict.fault is None:
             self._cpu_on_offer = None
-        elif fault and fault.cause == "starved":
+        elif fault and fault.cause == "starved" and not self._vitals.is_crawling:
             self._cpu_on_offer = self._cpu_on_offer or await cpu_on_offer()
             return replace(fault, cpu_share=max(fault.cpu_share, self._cpu_on_offer))
         return fault
 
     def _follow_members(self) -> None:
-        members, assignment = self._ownership.members, self._ownership.assignment
-        if members is self._members:
+        """Those of retired replicas stay listed until another joins, and would never answer."""
+        listed, assignment = self._ownership.members, self._ownership.assignment
+        members = {key: each for key, each in listed.items() if not self._has_retired(key[0])}
+        if members == self._members:
             return
         for key, member in members.items():
             if (
@@ -186,7 +220,8 @@ class StragglerWatch:
         found[_LOG] = self._log_links.trouble(self._log.sockets, time.monotonic())
         if may_probe:
             missing = self._elsewhere(filter(None, map(peers.get, self._rendezvous.missing)))
-            probes = [self._probe((each.exchange_address for each in missing), PEER_PROBES)]
+            addresses = [each.exchange_address for each in missing]
+            probes = [self._probe(addresses, PEER_PROBES)] if missing else []
             if (missing or any(found.values())) and len(self._elsewhere(peers.values())) < 2:
                 probes.append(self._probe_outsiders())
             for probed in await asyncio.gather(*probes):
@@ -217,21 +252,23 @@ class StragglerWatch:
         return fault
 
     async def _diagnose(self, bad: dict[str, LinkTrouble]) -> Fault | None:
-        """Its own replica has the same work, so others are asked only if that is one machine."""
-        peers, outsiders, twins = self._others
-        witnesses = self._elsewhere(peers.values())
-        linked = filter(None, map(peers.get, self._epochs.peers)) if witnesses else outsiders
+        (peers, outsiders, twins), witnesses = self._others, self._witnesses()
+        is_spread = self._elsewhere(peers.values())
+        linked = filter(None, map(peers.get, self._epochs.peers)) if is_spread else outsiders
         far_ends = self._elsewhere(each for each in linked if each.host in bad)
         for each in far_ends:
             if each.host in self._lossy_hosts:
                 messages.report_loss(self._log, each.node, self._own.host)
-        witnesses = witnesses or even_sample([*peers.values()] or outsiders)
         asked = far_ends, witnesses, twins
         heard = await messages.gather_vitals(self._log, (m.node for some in asked for m in some))
-        if witnesses and not any(each.node in heard for each in witnesses):
+        if witnesses and not _answers_of(witnesses, heard):
             return None
-        answers = ([heard[m.node] for m in some if m.node in heard] for some in asked)
-        return diagnose(self._vitals, *answers)
+        return diagnose(self._vitals, *(_answers_of(some, heard) for some in asked))
+
+    def _witnesses(self) -> list[Member]:
+        """Its own replica has the same work, so others are asked only if that is one worker."""
+        peers, outsiders, _ = self._others
+        return self._elsewhere(peers.values()) or even_sample([*peers.values()] or outsiders)
 
     def _elsewhere(self, members: Iterable[Member]) -> list[Member]:
         """A few of them, each on another machine."""
