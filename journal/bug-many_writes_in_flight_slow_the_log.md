@@ -21,5 +21,15 @@ With both fixes it failed six runs of seven. In four the flood saved 56 to 68% a
 How much of that is the cluster's doing is not known. Workers that are behind take writes in bursts, up to 7 s apart, so its count over 10 s ranged from 445 to 975 with no flood at all.
 The clients use 6 of 42 core-seconds, and their event loop stalls for up to 1.2 s. `overload_keeps_the_pace` in `checks/strict/bounds.py` gives them a core of their own.
 
+**Measured since.** In seven more runs, with an idle log beside them on the same cores, the flood saved 50 to 130% as much, and refusals took 7.4 to 8.9 s.
+
+- The cores are full in both phases. The niced dataflow nearly stops while writes come, so they are taken for about 3 s and then held for 3 to 4 s. Ten seconds hold one such burst, or two.
+- Each hold outlasts a write's 2 s. So what was on its way to the log when it began is stored and then withdrawn: 10 to 20% of the flood's appends, against 3% without it.
+- The first phase falls into the 8 s after the workers have joined, in which they report no lag (`PATIENT_RECOVERY_S`), even if they have caught up. Writes then went on at a lag of 5 s.
+- The clients take three times the CPU, and save next to nothing in their first 2 to 3 s. One enquiry, append, commit or withdrawal takes up to 1.9 s, and none of those counts towards the 5 s.
+
+**Tried.** Taking writes again once the backlog is 2 s of the workers' recent work, however old it is. Two of those runs had it, and gave 108% and 50%, so it was not kept.
+Not tried: counting answered requests towards the 5 s, and pacing writes at the workers' rate in place of stopping them.
+
 **Cost.** A write that has waited for the workers has that much less time in the queue. Among more than eight writers, one whose appends go unanswered
 is refused after 5 s of rests, like those that are queued behind it.
