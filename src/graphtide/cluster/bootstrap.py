@@ -114,8 +114,8 @@ def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
     needed = schema.conventions if model != stand_in() else ()  # it was trained on no graph
     if graph is None:
         return schema._replace(conventions=needed)
-    recorded = graph_files.conventions_of(graph, schema._replace(conventions=needed))
-    recorded = merged(backup.conventions_of(graph), recorded)
+    pieces = graph_files.find_pieces(graph, schema._replace(conventions=needed))
+    recorded = merged(backup.conventions_of(graph), graph_files.conventions_of(pieces))
     require_agreement(needed, recorded, f"{graph} is a backup: give its --model too")
     return schema._replace(conventions=merged(needed, recorded))
 

@@ -86,10 +86,10 @@ def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
     ]
 
 
-def conventions_of(folder: Path, schema: Schema) -> Conventions:
-    """Those that a graph's files record, once `find_pieces` has checked them."""
+def conventions_of(pieces: list[Piece]) -> Conventions:
+    """Those that their files record."""
     recorded = []
-    for path in {piece.path for piece in find_pieces(folder, schema)}:
+    for path in {piece.path for piece in pieces}:
         with _open(path) as file:
             recorded.append(_recorded_in(file.schema_arrow))
     return merged(*recorded)

@@ -19,6 +19,7 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.cluster import backup
+from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.loading import loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
@@ -39,7 +40,7 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.conventions import DIRECTED, EDGES
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Batch
+from graphtide.protocol.updates import Batch, Updates, check
 from graphtide.snapshots.saving import Snapshots, open_storage
 from tests.keys import PARTITIONER
 from tests.log.rig import LogCluster
@@ -282,6 +283,19 @@ def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatc
             restore(schema=SCHEMA._replace(conventions=((EDGES, DIRECTED),)))
         restore(founding=Founding(WORKERS, 1, loaders=2))
     assert asyncio.run(followed()) == ("a/slot",)
+
+
+def test_the_cluster_records_the_conventions_that_only_its_loaders_see(cluster, tmp_path):
+    async def recorded():
+        async with asyncio.timeout(60), log.connected() as connection:
+            return (await read_description(Registry(connection))).schema.conventions
+
+    log, _, load = cluster
+    directed = SCHEMA._replace(conventions=((EDGES, DIRECTED),))
+    write_batch(tmp_path / "saved", "a", check(Updates(0, [1], [2]), SCHEMA), directed)
+    with loaders(load, [tmp_path / "saved"] * 2, "--shared"):
+        load.from_loaders(2, timeout_s=300)
+    assert asyncio.run(recorded()) == directed.conventions
 
 
 def test_loaders_do_not_put_the_stand_in_in_place_of_a_backups_model(cluster, tmp_path):

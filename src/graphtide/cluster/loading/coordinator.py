@@ -25,8 +25,10 @@ from graphtide.cluster.loading.messages import (
 )
 from graphtide.log.nats.link import Message
 from graphtide.log.registry import Registry
+from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.conventions import merged
 
 _TICK_S = 0.05
 _FAREWELL_INTERVALS = 3  # for which loaders are told of a failure
@@ -75,11 +77,16 @@ class Standing:
     def has_saved(self) -> bool:
         return sum(each.has_saved for each in self._bulletins.values()) == self._orders.loaders
 
-    def is_backup(self) -> bool:
-        return any(each.is_backup for each in self._bulletins.values())
-
-    def followed(self) -> set[str]:
-        return {source for each in self._bulletins.values() for source in each.followed}
+    def description(self) -> Description:
+        """That of the orders, with what only the loaders have seen of the graph."""
+        wanted, bulletins = self._orders.description, self._bulletins.values()
+        conventions = merged(wanted.schema.conventions, *(each.conventions for each in bulletins))
+        founding = wanted.founding
+        if founding and any(each.is_backup for each in bulletins):
+            followed = sorted({source for each in bulletins for source in each.followed})
+            founding = replace(founding, followed=tuple(followed), is_restored=True)
+        schema = wanted.schema._replace(conventions=conventions)
+        return replace(wanted, schema=schema, founding=founding)
 
     def giants(self) -> Int64s:
         """The vertices that the samples show to be giants, largest first."""

@@ -101,10 +101,7 @@ class Load(NamedTuple):
         async def save(registry: Registry, layout: Layout, description: Description) -> None:
             orders = Orders(layout, loaders, description, is_model_chosen=self.is_model_chosen)
             standing = await coordinate(registry, orders, watch)
-            if description.founding and standing.is_backup():
-                followed = tuple(sorted(standing.followed()))
-                founding = replace(description.founding, followed=followed, is_restored=True)
-                await describe(registry, replace(description, founding=founding))
+            await describe(registry, standing.description())
 
         asyncio.run(self._run(save))
 

@@ -24,6 +24,7 @@ import numpy as np
 from graphtide.cluster import backup
 from graphtide.cluster.graph_files import (
     Piece,
+    conventions_of,
     find_pieces,
     fingerprints,
     listing_of,
@@ -56,7 +57,7 @@ from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
 from graphtide.node.tuning import return_freed_memory
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.conventions import require_agreement
+from graphtide.protocol.conventions import merged, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
@@ -241,14 +242,15 @@ class _Loader:
         remedy = f"It is a backup: give its {backup.MODEL} as --model"
         if not orders.is_model_chosen and backup.trained_model_in(folder):
             raise InvalidInput(f"the graph would be served by the untrained stand-in. {remedy}")
-        needed = orders.description.schema.conventions
-        require_agreement(needed, backup.conventions_of(folder), remedy)
+        self._bulletin.conventions = backup.conventions_of(folder)
+        require_agreement(orders.description.schema.conventions, self._bulletin.conventions, remedy)
         self._bulletin.is_backup = backup.is_backup(folder)
         self._bulletin.followed = backup.followed_in(folder)
 
     def _spill(self, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
         rows, sample = sum(piece.rows for piece in pieces), [np.zeros(0, np.int64)]
         self._bulletin.rows = rows
+        self._bulletin.conventions = merged(self._bulletin.conventions, conventions_of(pieces))
         random = np.random.default_rng(self._part.number)
         rate = SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
 

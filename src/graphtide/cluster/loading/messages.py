@@ -9,6 +9,7 @@ import msgspec
 from graphtide.metadata.description import Description
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.access import Address
+from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.formats import LOG_FORMAT
 
@@ -38,6 +39,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
     is_backup: bool = False  # whether its folder is
     followed: tuple[str, ...] = ()  # if its folder is a backup, as `Founding.followed`
+    conventions: Conventions = ()  # that its files record, or its backup's model
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them
     sample: bytes | None = None  # int64 ids; from when its rows are routed until it is answered
