@@ -1,9 +1,6 @@
 """One client's reads: each is sent when it is due, whatever became of the ones before."""
 
 import asyncio
-import logging
-import re
-from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
 
@@ -14,6 +11,7 @@ from graphtide.protocol.arrays import Bools, Int32s, Int64s
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT
 from graphtide_lab.compiled import compiled
 from graphtide_lab.runners.bench.board import Clock
+from graphtide_lab.runners.bench.reasons import Reasons
 from graphtide_lab.runners.bench.records import NO_ROW, READ, Rows, Table
 from graphtide_lab.workloads.requests import Request
 from graphtide_lab.workloads.scenario import Scenario
@@ -23,8 +21,6 @@ SAMPLE_SECONDS = 0.05  # answers to requests that are due within so long make on
 MOST_REMEMBERED = 1 << 22  # vertices
 
 _VERTEX, _POSITION = range(2)
-
-logger = logging.getLogger(__name__)
 
 
 class Reads(NamedTuple):
@@ -125,7 +121,7 @@ class Reader:
         self._sample_period = scenario.total_seconds / scenario.samples
         self._seen = _Seen(scenario.numbers)
         self._samples: dict[int, list[Rows]] = {}
-        self._failures: Counter[str] = Counter()  # by reason
+        self._failures = Reasons()
 
     async def run(self, blocks: Iterator[list[Request]], clock: Clock, nap_s: float = 0.0) -> Reads:
         """Send them all. The next block is made in a thread while this one goes out.
@@ -144,8 +140,7 @@ class Reader:
                         await clock.reach(max(request.due, now + nap_s))
                     tasks.create_task(self._read(request, clock, tables[-1], row))
                 block = await coming
-        for reason, count in self._failures.most_common():
-            logger.warning("%d reads failed: %s", count, reason)
+        self._failures.report("reads failed")
         return Reads(np.concatenate(tables), self._samples)
 
     async def _read(self, request: Request, clock: Clock, table: Table, row: int) -> None:
@@ -154,7 +149,7 @@ class Reader:
         try:
             result = await read_vertices(self._client, request.ids, READ_TIMEOUT_S)
         except Unavailable as error:
-            self._failures[re.sub(r"\d[\d.:]*", "N", str(error))] += 1
+            self._failures.note(error)
             ended, outcome = clock.now(), (True, 0, 0, NO_ROW, NO_ROW)
         else:
             ended = clock.now()

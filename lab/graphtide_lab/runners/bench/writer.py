@@ -13,6 +13,7 @@ import numpy as np
 
 from graphtide import AsyncClient, OutcomeUnknown, Overloaded, Unavailable, Updates
 from graphtide_lab.runners.bench.board import Board
+from graphtide_lab.runners.bench.reasons import Reasons
 from graphtide_lab.runners.bench.records import NOT_SAVED, WRITE, Table
 from graphtide_lab.workloads.changes import Changes
 from graphtide_lab.workloads.scenario import TICKS_PER_SECOND, Scenario
@@ -51,6 +52,7 @@ class Writer:
         self._coming = self._maker.submit(self._make_from, len(self._made))
         self._coming.result()
         self._refused: deque[_Batch] = deque()
+        self._refusals = Reasons()
         self._in_flight = 0
         self._table = np.zeros(scenario.ticks, WRITE)
 
@@ -70,6 +72,7 @@ class Writer:
                     size = self._scenario.batch_size(tick)
                     self._table[tick] = (self._index, -1, size, due, due, due, NOT_SAVED)
         self._maker.shutdown()
+        self._refusals.report("writes were refused")
         return Writes(self._table, self._ticks)
 
     def _make_from(self, tick: int, count: int = TICKS_AHEAD) -> list[_Batch]:
@@ -99,7 +102,8 @@ class Writer:
         began = clock.now()
         try:
             position = await self._settle(batch.updates)
-        except Overloaded:
+        except Overloaded as error:
+            self._refusals.note(error)
             position = NOT_SAVED
             self._refused.append(batch)
         self._table[tick] = (self._index, batch.number, size, due, began, clock.now(), position)
