@@ -49,6 +49,7 @@ MORE = (
     "well_after_30_s",
     "woken_clients_go_on",
     "ray_replaces_in_time",
+    "clocks_do_nothing",
 )
 # Faults of more than one machine, and those that are meant to refuse writes.
 MANY = (
@@ -346,6 +347,15 @@ class Checker(checker.Checker):
         times = [float(note.text) for note in self._noted("replaced")]
         self.figures["replaced after, s"] = times
         return (f"a worker was replaced after {took} s" for took in times if took > 25)
+
+    def clocks_do_nothing(self) -> Iterator[str]:
+        """No read fails or is marked, and no write is refused or waits for a second."""
+        for each in self.episodes:
+            span = each.began, each.until
+            if each.fault.startswith("move_clock") and (
+                any(self._trouble(*span)) or self._refused(*span) or self._wait(*span) >= 1
+            ):
+                yield self._cost(each)
 
     def costs(self) -> Iterator[str]:
         return map(self._cost, self.episodes)

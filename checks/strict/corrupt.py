@@ -50,6 +50,9 @@ def _errors_of_recovery(checker: Checker) -> Iterator[tuple[str, str, Record]]:
         record.notes = [n for n in record.notes if n.topic != "stopping" or n.ended > at]
         return record
 
+    for each in [e for e in checker.episodes if e.fault.startswith("move_clock")][:1]:
+        failure = Note("unavailable", "lone", each.began + 2)
+        yield "clocks_do_nothing", "a failed read", _with(checker.record, failure)
     for rule, fault, seconds in (
         ("restarts_in_time", "kill worker", 11.1),
         ("restarts_in_time", "wipe worker", 31.1),

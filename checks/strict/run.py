@@ -22,7 +22,7 @@ from pathlib import Path
 from checks.independent import network, run
 from checks.independent.faults import Failed, _choose, _command_line, _paused, _signal
 from checks.independent.run import Scenario
-from checks.strict import clients, hostile, sources
+from checks.strict import clients, clocks, hostile, sources
 
 QUIET_S = 3
 _SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, 2  # ext4's: what was not synced is lost
@@ -30,6 +30,7 @@ _LOOP_MAJOR = 7
 ON_DISKS = ("power", "freeze", "fill_one", "slow_disk", "disk_dies")
 DAMAGES = ("flip", "truncate", "zero", "delete")
 PAUSED = ("orders", "follows", "views", "ranker", "tokens")
+CLOCK_STEPS = (-3, 3 * 3600, -30 * 365 * 86400)
 FILES = ("blocks", "raft", "meta", "snapshots", "any")
 
 run.ROLES |= {
@@ -226,6 +227,14 @@ SCENARIOS = run.SCENARIOS | {
             *("crash_loop worker", "pause_clients", "pause_whole_log"),
         ],
     ),
+    "clocks": Scenario(
+        "--workers 2 --cores 1 --relays 1 --tls",
+        [
+            *(f"move_clock {who} {s}" for who in ("worker", "sequencer") for s in CLOCK_STEPS),
+            *("move_clock relay -10800", "pause worker", "kill sequencer", "pause_whole_log"),
+            "kill_everything",
+        ],
+    ),
     "calm": Scenario("--workers 2 --cores 1 --replicas 2", ["nothing"] * 8),
 }
 
@@ -374,6 +383,10 @@ class Run(run.Run):
             time.sleep(4)
             self.kill(other)
             self._watch(15)
+
+    def move_clock(self, node: dict, seconds: str) -> None:
+        clocks.move(self.folder, node["name"], int(seconds))
+        self._watch(4)
 
     def nothing(self) -> None:
         time.sleep(15)
@@ -533,6 +546,11 @@ class Run(run.Run):
         (self.folder / "gateway").write_text(self.status()["gateway_url"])
         (self.folder / "width").write_text(str(self._scenario.widths[0]))
         (self.folder / "scenario").write_text(self._scenario.up)
+
+    def _first_up(self, *options: object) -> None:
+        has_clocks = self._scenario.has("move_clock")
+        more = clocks.options(self.folder, self._scenario.nodes()) if has_clocks else ()
+        super()._first_up(*options, *more)
 
     def _snapshot_keepers(self) -> list[int]:
         return random.sample(self._programs(self._pids("log"), "store"), 2)

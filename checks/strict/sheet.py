@@ -45,7 +45,7 @@ def status():
     return json.loads(cli("status", "--json").stdout)
 
 
-def raises(kind, call, *arguments, **more):
+def raises(kind, call, /, *arguments, **more):
     try:
         found = call(*arguments, **more)
     except kind as error:
