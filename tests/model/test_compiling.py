@@ -82,6 +82,43 @@ def test_a_kernel_runs_though_the_disk_is_full_and_no_index_names_its_code(monke
     assert c_function(lambda number: 4 * number, "int64(int64)").ctypes(2) == 8
 
 
+def tripled(number):
+    return 3 * number
+
+
+@pytest.fixture
+def own_cache(tmp_path, monkeypatch):
+    monkeypatch.setattr("graphtide.model.compiling._cache_folder", lambda: str(tmp_path))
+    return tmp_path
+
+
+DAMAGE = {
+    "empty": lambda content: b"",
+    "zeros": lambda content: bytes(len(content)),
+    "one letter": lambda content: content.replace(b"int64", b"int65", 1),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+@pytest.mark.parametrize("pattern", ["*.nbi", "*.nbc"], ids=["index", "code"])
+def test_a_kernel_whose_file_is_damaged_is_compiled_and_saved_again(own_cache, pattern, damage):
+    kernel(tripled)(1)
+    [path] = own_cache.rglob(pattern)
+    path.write_bytes(DAMAGE[damage](path.read_bytes()))
+    later = kernel(tripled), kernel(tripled)
+    assert [(each(2), len(each.stats.cache_hits)) for each in later] == [(6, 0), (6, 1)]
+
+
+def test_code_for_other_types_is_not_taken_for_what_a_crash_kept_from_being_saved(own_cache):
+    kernel(tripled)(1)
+    [index], [code] = own_cache.rglob("*.nbi"), own_cache.rglob("*.nbc")
+    for_integers = code.read_bytes()
+    index.unlink()
+    kernel(tripled)(0.5)
+    code.write_bytes(for_integers)
+    assert kernel(tripled)(0.5) == 1.5
+
+
 BORROWER = """
 from graphtide.model.compiling import kernel
 from graphtide.model.lender import RELEASE

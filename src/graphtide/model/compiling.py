@@ -15,9 +15,10 @@ import stat
 import sys
 import tempfile
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
+from io import BytesIO
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar, cast
@@ -31,6 +32,7 @@ from numba.core.sigutils import normalize_signature
 
 CACHED_VERSIONS = 16
 
+_CHECKSUM_BYTES = 8
 _VERSION_PATTERN = "[0-9a-f]" * 16
 _UNTRUSTED = stat.S_IWGRP | stat.S_IWOTH | stat.S_ISVTX  # the last is set while it is being emptied
 _LENDERS = (
@@ -144,6 +146,40 @@ class _Located(caching.CompileResultCacheImpl):  # type: ignore[misc]
     _locator_classes = (_Locator,)
 
 
+class _CheckedFiles(caching.IndexDataCacheFile):  # type: ignore[misc]
+    """Numba neither syncs nor checks them, so a power cut can leave them torn, or out of step.
+
+    Each ends in a checksum, which pickle ignores, and code is kept with the types that it is for.
+    """
+
+    def save(self, key: Any, code: Any) -> None:
+        super().save(key, (key, code))
+
+    def load(self, key: Any) -> Any:
+        saved_for, code = super().load(key) or (None, None)
+        return code if saved_for == key else None
+
+    def _load_index(self) -> Any:
+        return super()._load_index() if _is_whole(self._index_path) else {}
+
+    def _load_data(self, name: str) -> Any:
+        return super()._load_data(name) if _is_whole(self._data_path(name)) else None
+
+    @contextmanager
+    def _open_for_write(self, path: str) -> Iterator[BytesIO]:
+        yield (content := BytesIO())
+        with super()._open_for_write(path) as file:
+            file.write(content.getvalue() + xxhash.xxh3_64_digest(content.getvalue()))
+
+
+def _is_whole(path: str) -> bool:
+    try:
+        content = Path(path).read_bytes()
+    except OSError:
+        return False
+    return xxhash.xxh3_64_digest(content[:-_CHECKSUM_BYTES]) == content[-_CHECKSUM_BYTES:]
+
+
 class _Cache(caching.FunctionCache):  # type: ignore[misc]
     """What cannot be loaded is compiled, and what cannot be saved runs all the same."""
 
@@ -151,6 +187,7 @@ class _Cache(caching.FunctionCache):  # type: ignore[misc]
 
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
+        self._cache_file.__class__ = _CheckedFiles
         if not isinstance(self._impl.locator, _Locator):  # by NUMBA_CACHE_LOCATOR_CLASSES
             self.disable()
 
