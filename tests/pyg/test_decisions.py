@@ -146,6 +146,37 @@ def if_it_fails(attempt):
     return forward
 
 
+def thins_many_edges(m, x, e):
+    if e.size(1) > 9 * HUB:
+        share = 9 * HUB / e.size(1)
+        assert 0 < share < 1, f"{e.size(1)} edges"
+        e = e[:, torch.rand(e.size(1)) < share]
+    return m.conv(x, e)
+
+
+def drops_excess_edges(m, x, e):
+    return m.conv(x, utils.dropout_edge(e, max(0.0, 1 - 9 * HUB / e.size(1)))[0])
+
+
+def rounds_a_large_graph_on_a_gpu(m, x, e):
+    if len(x) > HUB:
+        assert x.is_cuda
+        x = x.half().float()
+    return m.conv(x, e)
+
+
+def raises_after_two_comparisons(m, x, e):
+    is_large, is_dense = len(x) > HUB, e.size(1) > 9 * HUB
+    if is_large or is_dense:
+        raise ValueError(f"{len(x)} vertices")
+    return m.conv(x, e)
+
+
+def spares_a_lone_row(m, x, e):
+    """As is often done for batch norm."""
+    return m.conv(torch.cat([m.head(each) if len(each) > 1 else each for each in x.split(HUB)]), e)
+
+
 def shuffled(x):
     return np.random.default_rng(0).permutation(len(x))
 
@@ -212,6 +243,10 @@ FROZEN = [
     (zeroes_hubs, BRANCH),
     (needs_two_sizes, BRANCH),
     (halves, BRANCH),
+    (thins_many_edges, BRANCH),
+    (drops_excess_edges, BRANCH),
+    (rounds_a_large_graph_on_a_gpu, "rounds"),
+    (spares_a_lone_row, PIECES),
     (lambda m, x, e: m.conv(x, e) / len(range(0, len(x), HUB)), "as a number"),
     (lambda m, x, e: m.conv(x, e) / (len(x) // HUB + 1), SIZE),
     (lambda m, x, e: m.conv(x + (torch.arange(len(x)) >= HUB)[:, None], e), SIZE),
@@ -581,6 +616,8 @@ HARMLESS = [
     lambda m, x, e: m.conv(x, e) / len([*x.mean(0).cpu()]),
     lambda m, x, e: works_in_slices(m, works_in_slices(m, x, e), e),
     keeps_its_pieces_in_lists,
+    raises_after_two_comparisons,
+    lambda m, x, e: torch.cat([each[:, None].squeeze() for each in m.conv(x, e).split(HUB)]),
     if_it_fails(lambda x: x.t().view(-1)),
     needs_full_pieces(HUB, 1),
     lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)),

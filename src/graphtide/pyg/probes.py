@@ -43,12 +43,10 @@ _CANCELS = (
 
 def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
-    has_asked_for_device = False
     for way in chain([run], _other_ways(subject, program, trial, run)):
         _check_other_threads(subject, trial, way)
         _check_several_pieces(subject, program, trial, way, limit)
-        has_asked_for_device |= way.tracer.has_asked_for_device
-    if has_asked_for_device:
+    if run.tracer.has_asked_for_device:
         _check_on_a_gpu(subject, program, trial, run, limit)
     _check_weights_of_zero(subject, program, run, limit)
     _check_terms_that_cancel(subject, program, run, limit)
@@ -58,9 +56,17 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
 def _other_ways(subject: Subject, program: Program, trial: Trial, run: Run) -> Iterator[Run]:
     """A run for each other way that the model's comparisons of sizes may turn out.
 
-    On each, the model must do the same, or else raise.
+    On each, the model must do the same, or else raise. If it asks for its device on any of them,
+    that is noted in the first run's tracer.
     """
     content, guards, uses = save_program(program), set[frozenset[Branch]](), run.tracer.sizes.uses
+
+    def note_a_guard(flipped: frozenset[Branch], last: Branch | None) -> None:
+        """A later comparison may have raised, and only because the trial is small."""
+        if last is None or last in flipped | settled:
+            guards.add(flipped)
+        elif flipped | {last} not in ways:
+            ways.append(flipped | {last})
 
     def traced(flipped: frozenset[Branch], is_affordable: bool = True) -> Run | None:
         try:
@@ -71,8 +77,10 @@ def _other_ways(subject: Subject, program: Program, trial: Trial, run: Run) -> I
                 return other
         except InvalidInput as failure:
             if is_guard(failure.__cause__, flipped):
-                guards.add(flipped)
+                note_a_guard(flipped, subject.last_tracer.sizes.uses.last_comparison)
                 return None
+        finally:
+            run.tracer.has_asked_for_device |= subject.last_tracer.has_asked_for_device
         names = " and ".join(sorted({each.site.code.co_name for each in flipped}))
         raise run.tracer.refusal(Refused(_BRANCHES.format(names)))
 
@@ -163,9 +171,11 @@ def _check_several_pieces(
     # Only the same questions get the other answer, since those about pieces have other numbers.
     asked = (each for branch in uses.flipped for each in uses.questions.get(branch, [branch]))
     pretences = {"flipped": {*asked}, "is_on_a_gpu": run.tracer.is_on_a_gpu}
+    pretences |= {"splits_finely": True, "is_lenient": True}
+    _check_a_lone_row(subject, program, trial, run, pretences)
     for each in _trials_with_pieces(subject, trial, run, limit):
         try:
-            tracer, result = subject.call(each, splits_finely=True, is_lenient=True, **pretences)
+            tracer, result = subject.call(each, **pretences)
         except InvalidInput:  # it may rely on the size of a piece
             continue
         has_split = SPLITTING in tracer.sizes.uses.branches
@@ -173,6 +183,18 @@ def _check_several_pieces(
             return
         break
     raise run.tracer.refusal(Refused(_BY_PIECE))
+
+
+def _check_a_lone_row(
+    subject: Subject, program: Program, trial: Trial, run: Run, pretences: dict[str, Any]
+) -> None:
+    """A graph has two vertices at least, but its last piece may have one."""
+    try:
+        call = subject.call(trial, leaves_a_lone_row=True, **pretences)
+    except InvalidInput:  # so it gives no other answer
+        return
+    if not _gives_the_same(subject, program, trial, run, *call):
+        raise run.tracer.refusal(Refused(_BY_PIECE))
 
 
 def _trials_with_pieces(subject: Subject, trial: Trial, run: Run, limit: float) -> Iterator[Trial]:

@@ -49,6 +49,8 @@ class Expectation(NamedTuple):
 class Subject:
     """A copy of a model, and how it is called."""
 
+    last_tracer: Tracer  # of the last call, even if that raised
+
     def __init__(
         self, model: torch.nn.Module, layout: Layout, invocation: calling.Invocation
     ) -> None:
@@ -197,6 +199,7 @@ class Subject:
     def call(self, trial: Trial, **pretences: Any) -> tuple[Tracer, object]:
         """The tracer that has watched the model, and the result that is to be served."""
         tracer, offered = self._tracer(trial, **pretences), {}
+        self.last_tracer = tracer
         tensors = {slot: tensor.clone() for slot, tensor in trial.tensors.items()}
         for slot, tensor in tensors.items():
             tracer.mark(tensor, self._symbol(tracer, trial, slot, tensor))

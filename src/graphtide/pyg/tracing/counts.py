@@ -69,12 +69,14 @@ class Uses:
     vertices: Collection[int]  # of each type
     flipped: Collection[Branch]  # which are made to take the side that they otherwise do not
     splits_finely: bool = False  # so that a trial has several pieces, as a larger graph does
+    leaves_a_lone_row: bool = False  # for the last of just two
     branches: set[Branch] = field(default_factory=set)
     questions: dict[Branch, dict[Branch, None]] = field(
         default_factory=dict
     )  # each one's, in order
     reads: set[Site] = field(default_factory=set)
     flips: int = 0
+    last_comparison: Branch | None = None
     longest_piece: int = 0  # that it has asked for
     has_cut_rows: bool = False  # as x[:1000] does, though in a trial it keeps them all
 
@@ -213,9 +215,8 @@ class Count:
             is_settled = bool(is_tried or (is_for_none and is_of_vertices))
         if is_settled or not (site := asking_site()):
             return outcome
-        return self.uses.decide(
-            Branch(site, function, is_for_none), outcome, self.value, plain(other)
-        )
+        branch = self.uses.last_comparison = Branch(site, function, is_for_none)
+        return self.uses.decide(branch, outcome, self.value, plain(other))
 
 
 for _name in ("eq", "ne", "lt", "le", "gt", "ge"):

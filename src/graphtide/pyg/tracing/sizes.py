@@ -340,6 +340,8 @@ def empty_pieces(uses: Uses) -> int:
 def rows_of_a_piece(count: Count, asked: int) -> int:
     """How many a `split` of so many vertices or arcs puts in each, in this call."""
     count.uses.longest_piece = max(count.uses.longest_piece, asked)
+    if count.uses.leaves_a_lone_row:
+        return int(max(1, count.value - 1))
     few = max(1, math.ceil(count.value / SEVERAL_PIECES))
     return min(asked, few) if count.uses.splits_finely else asked
 

@@ -115,6 +115,7 @@ class Tracer(TorchFunctionMode):
     the `flipped` branches, and may be told that it `is_on_a_gpu`. To see other threads, it
     `watches_threads` by giving tensors another class, which a model could notice.
     If it `splits_finely`, the model's results are right, but are not rows that can be served.
+    It then makes several pieces, unless it `leaves_a_lone_row`, as some sizes of graph do.
     If it `is_lenient`, a decoder's picks are followed even from such rows, to compare them.
     """
 
@@ -128,10 +129,11 @@ class Tracer(TorchFunctionMode):
         is_on_a_gpu: bool = False,
         watches_threads: bool = False,
         splits_finely: bool = False,
+        leaves_a_lone_row: bool = False,
         is_lenient: bool = False,
     ) -> None:
         super().__init__()
-        uses = Uses(counts.values(), flipped, splits_finely)
+        uses = Uses(counts.values(), flipped, splits_finely, leaves_a_lone_row)
         self.sizes = Sizes(uses, self._symbol_of, self._type_of)
         self.has_asked_for_device, self.is_on_a_gpu = False, is_on_a_gpu
         self._is_lenient = is_lenient
