@@ -7,7 +7,6 @@ have new names in every run.
 import contextlib
 import os
 import secrets
-import select
 import signal
 import socket
 import socketserver
@@ -22,6 +21,7 @@ from pathlib import Path
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
+from graphtide.protocol.polling import readable
 from tests.cluster.waiting import eventually
 from tests.connectors.following import reserve_port
 
@@ -101,7 +101,7 @@ def tls_proxy(broker: Broker, identity: Path, login: bytes) -> Iterator[str]:
     def relay(client: ssl.SSLSocket, server: socket.socket) -> None:
         is_logged_in = False
         while True:
-            if client.pending() or client in select.select([client, server], [], [])[0]:
+            if client.pending() or client in readable([client, server]):
                 request = _frame(client)
                 is_logged_in |= login in request
                 if not is_logged_in and int.from_bytes(request[4:6]) not in _BEFORE_LOGIN:
@@ -158,7 +158,7 @@ class _Relay(socketserver.BaseRequestHandler):
         proxy, client, drops_at = self.server, self.request, self.server.drops_at
         with contextlib.suppress(OSError, EOFError), socket.create_connection(proxy.broker) as to:
             while proxy.drops_at == drops_at:
-                ready = select.select([client, to], [], [], 0.05)[0]
+                ready = readable([client, to], 0.05)
                 if client in ready:
                     if int.from_bytes((request := _frame(client))[4:6]) == drops_at:
                         proxy.dropped += 1

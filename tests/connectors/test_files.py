@@ -2,7 +2,9 @@
 
 import json
 import multiprocessing
+import resource
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
@@ -155,3 +157,14 @@ def test_a_large_dictionary_of_short_strings_is_not_taken_for_a_huge_row(
     monkeypatch.setattr("graphtide.protocol.parquet.MAX_READ_BYTES", 10_000)
     rows = [{"id": f"order-{number:030}", "src": number, "dst": 0} for number in range(1000)]
     assert read(write(tmp_path / "0.parquet", *rows)).src.tolist() == list(range(1000))
+
+
+def test_lines_are_read_in_a_process_that_has_over_a_thousand_files_open(tmp_path: Path) -> None:
+    path = write(tmp_path / "edges.jsonl", {"op": "add_edge", "src": 1, "dst": 2})
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with ExitStack() as stack:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(limits[0], 2048), limits[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        while stack.enter_context(path.open()).fileno() < 1024:
+            pass
+        assert read(path).dst.tolist() == [2]

@@ -2,7 +2,6 @@
 
 import asyncio
 import resource
-import select
 import socket
 import struct
 import threading
@@ -19,6 +18,7 @@ from graphtide.node.listener import CONNECTIONS, Listener
 from graphtide.node.store.server import StoreServer
 from graphtide.protocol import reads
 from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol.polling import readable
 from graphtide.protocol.tls import client_context
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
@@ -51,7 +51,7 @@ def connect():
 
 
 def is_dropped(connection):
-    return bool(select.select([connection], [], [], 0)[0])  # nobody has anything else to tell it
+    return bool(readable([connection], 0))  # nobody has anything else to tell it
 
 
 async def greet(connection, token):

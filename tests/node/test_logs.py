@@ -1,9 +1,9 @@
 import json
-import select
 import subprocess
 import sys
 
 from graphtide.node.logs import MOST_QUEUED_LINES
+from graphtide.protocol.polling import readable
 
 PROGRAM = """
 import logging
@@ -42,7 +42,7 @@ def test_output_that_nobody_takes_holds_up_no_work_and_its_loss_is_reported() ->
     patient = f"import graphtide.node.logs as logs; logs.FLUSH_S = 60{FLOOD}"
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
     with subprocess.Popen([sys.executable, "-c", patient], **pipes) as server:
-        has_gone_on = select.select([server.stdout], [], [], 30)[0]
+        has_gone_on = readable([server.stdout], 30)
         first = [server.stderr.readline() for _ in range(MOST_QUEUED_LINES)]
         server.stdin.close()
         *messages, last = (json.loads(line)["message"] for line in [*first, *server.stderr])

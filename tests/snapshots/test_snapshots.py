@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import select
 import shutil
 import socket
 from pathlib import Path
@@ -20,6 +19,7 @@ from graphtide.node.store.config import StoreConfig
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.protocol.formats import PEER_FORMAT, UnknownFormat
 from graphtide.protocol.partition import UNKEYED, Partitioner
+from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots import codec, saving
 from graphtide.snapshots.catalogue import Catalogue
@@ -474,7 +474,7 @@ def test_a_stranger_who_sends_a_byte_now_and_then_keeps_no_place(rig):
     with socket.create_connection(rig.stores.addresses[0]) as connection:
         connection.sendall(head(4096))
         for _ in range(100):
-            if select.select([connection], [], [], 0.2)[0]:
+            if readable([connection], 0.2):
                 return
             connection.sendall(b"?")
     pytest.fail("the store was still listening")

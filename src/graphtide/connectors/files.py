@@ -5,7 +5,6 @@ A row of JSON lines is a line, blank or not. Errors name the input, and the line
 
 import dataclasses
 import os
-import select
 import shutil
 import sys
 import tempfile
@@ -28,6 +27,7 @@ from graphtide.protocol.parquet import (
     open_parquet,
     read_rows,
 )
+from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
 from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check
@@ -84,7 +84,7 @@ def bounded_memory() -> AbstractContextManager[None]:
 
 
 def _read_head(file: IO[bytes]) -> bytes:
-    """Past the file's buffer, which would hide the bytes that follow from `select`."""
+    """Past the file's buffer, which would hide the bytes that follow from `readable`."""
     head = b""
     while more := os.read(file.fileno(), len(MAGIC) - len(head)):
         head += more
@@ -199,7 +199,7 @@ class _JsonLines:
         deadline_s = time.monotonic() + FILL_S
         while len(self._held) < rows and not self.is_ended:
             left_s = deadline_s - time.monotonic()
-            if left_s <= 0 or not select.select([self._descriptor], [], [], left_s)[0]:
+            if left_s <= 0 or not readable([self._descriptor], left_s):
                 break
             self._read()
             if self._held_bytes > _HELD_BYTES:

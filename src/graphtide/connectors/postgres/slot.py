@@ -1,7 +1,6 @@
 """A replication slot: making it, looking into it, and receiving from it."""
 
 import logging
-import select
 import struct
 import time
 from collections.abc import Iterator
@@ -15,6 +14,7 @@ from graphtide.connectors.postgres.pgoutput import Change, Decoder, lsn_number, 
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
+from graphtide.protocol.polling import readable
 
 _STATUS = struct.Struct(">cQQQQ?")  # received, saved and applied LSNs, time, whether to answer
 _POSTGRES_EPOCH_S = 946_684_800
@@ -90,7 +90,7 @@ class Slot:
     def receive(self, most: int, timeout_s: float) -> Iterator[bytes]:
         """The messages that have arrived. It waits only for the first."""
         connection = self._replication.pgconn
-        select.select([connection.socket], [], [], timeout_s)
+        readable([connection.socket], timeout_s)
         for _ in range(most):
             if not (message := _next_message(connection)):
                 return
