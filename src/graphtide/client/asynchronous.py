@@ -73,6 +73,7 @@ class _Session:
         self.loop = asyncio.get_running_loop()
         self.follower = follower
         self.backlog = Backlog()
+        self.predecessors = log.predecessors
         self._log = log
         self._writer = LogWriter(log)
         self._not_writing = asyncio.Event()
@@ -230,6 +231,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         else:
             abandon(session)
             log = Log(self._access.urls, self._access.token)
+            log.predecessors |= session.predecessors
             bind(log, self._origin)
             directory = Directory(Registry(log), self.partitioner)
             self._session = _Session(log, session.follower.forked(directory))

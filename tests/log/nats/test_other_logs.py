@@ -309,6 +309,19 @@ def test_whoever_was_with_two_old_nodes_stops_on_reaching_a_new_one(old_and_new)
     asyncio.run(asyncio.wait_for(main(), 60))
 
 
+def test_whoever_chose_the_new_log_waits_for_it_while_only_the_old_answers(old_and_new):
+    async def main():
+        async with connected(Access([new.urls[0], *old.urls[1:]], old.token)) as log:
+            await join_cluster(Registry(log))
+            new.kill(NODES[0])
+            assert not await happens_within(log.is_replaced, 1)  # it asks them 4 times a second
+            new.start(NODES[0])
+            await Registry(log).put("after", b"")
+
+    old, new = old_and_new
+    asyncio.run(asyncio.wait_for(main(), 60))
+
+
 def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(old_and_new):
     async def main():
         for _ in range(10):

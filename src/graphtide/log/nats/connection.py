@@ -30,7 +30,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from graphtide.log.nats.binding import Binding
+from graphtide.log.nats.binding import Binding, Origin
 from graphtide.log.nats.lateness import Lateness
 from graphtide.log.nats.link import Endpoint, Handler, Link, Message
 from graphtide.protocol.access import Access, Address
@@ -139,6 +139,7 @@ class Log:
         self.role = role_claimed(token)
         self.unanswered = 0  # requests that were sent in vain
         self.is_replaced = asyncio.Event()  # by another cluster; requests raise `AnotherCluster`
+        self.predecessors: set[Origin] = set()  # earlier clusters that answered beside its own
         self._binding: Binding | None = None
         self._login = (user or USERS[self.role], password(token))
         self._token = token
@@ -200,8 +201,9 @@ class Log:
         patience_s = _SLOWEST_ADDRESS_S + self._distance_s
         found = await binding.origins_behind(self._inboxes, patience_s)
         latest = max([binding.origin, *found.values()], key=lambda each: each.founded_s)
+        self.predecessors.update(filter(latest.succeeds, [binding.origin, *found.values()]))
         for link, origin in found.items():
-            if latest.succeeds(origin):
+            if origin in self.predecessors:
                 link.abort()
         if has_successor := latest.succeeds(binding.origin):
             self.bind(binding._replace(origin=latest))
@@ -444,7 +446,11 @@ class Log:
         self._binding.guard(link)
         if self._binding.admits(origin := await self._binding.origin_behind(link)):
             return True
-        if self._current is None or origin.succeeds(self._binding.origin):
+        if self._current and self._binding.origin.succeeds(origin):
+            self.predecessors.add(origin)
+        # Any other that answers in place of its own has replaced it, whatever their clocks said.
+        has_its_place = self._current is None and origin not in self.predecessors
+        if has_its_place or origin.succeeds(self._binding.origin):
             self.is_replaced.set()
         return False
 
