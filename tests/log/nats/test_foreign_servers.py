@@ -11,12 +11,16 @@ import msgspec
 import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET
+from graphtide.log.nats import connection
 from graphtide.log.nats.accounts import accounts_file
 from graphtide.log.nats.connection import Log, address_of, connect, connected
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.setup import create_streams, server_binary
+from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import sequencer_status
 from graphtide.log.writer import LogWriter
+from graphtide.metadata.description import Description, describe, join_cluster
+from graphtide.metadata.storage import Stores
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.protocol.access import Access
@@ -24,7 +28,8 @@ from graphtide.protocol.errors import Overloaded
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
 from tests.log.helpers import SCHEMA, all_copies_current, found_cluster, read_labels, record
-from tests.log.rig import TOKEN, free_ports
+from tests.log.nats.test_other_logs import found
+from tests.log.rig import TOKEN, LogCluster, free_ports
 from tests.node.proxy import intruders
 from tests.node.proxy.intruders import overhear
 
@@ -160,6 +165,30 @@ def test_guests_reach_only_the_proxies_and_follow_them(foreign: Foreign) -> None
     for number in range(3):
         foreign.start_server(number)
     asyncio.run(attack())
+
+
+def test_a_guest_waits_for_a_referral_from_each_address_before_it_chooses(
+    foreign: Foreign, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One of its addresses is of a restored log, whose proxy is the last to make itself known."""
+
+    async def join() -> None:
+        async with asyncio.timeout(180), connected(Access(list(foreign.urls), TOKEN)) as admin:
+            await create_streams(admin)
+            later = Description(schema=SCHEMA, storage=Stores(), identity="new", founded_s=1.0)
+            await describe(Registry(admin), later)
+            await found(old, "old")
+            urls = [foreign.urls[0], *old.urls[1:]]
+            async with connected(Access(urls, narrow(TOKEN, Role.WRITE))) as guest:
+                foreign.start_proxy("a")
+                await join_cluster(Registry(guest))
+                assert guest.identity == "new"
+
+    monkeypatch.setattr(connection, "_SLOWEST_ADDRESS_S", 60.0)  # none hangs, but any may be slow
+    for number in range(3):
+        foreign.start_server(number)
+    with LogCluster(tmp_path / "old", sequencers=False) as old:
+        asyncio.run(join())
 
 
 @pytest.mark.xfail(reason="journal/bug-readers_name_fills_a_foreign_server.md", strict=True)

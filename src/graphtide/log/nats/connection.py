@@ -42,6 +42,7 @@ USERS = {Role.READ: "graphtide-read", Role.WRITE: "graphtide-write", Role.ADMIN:
 SYSTEM_USER = "system"
 ADVICE_SUBJECT = "log.advice"  # the names of the servers to use, while that is not all of them
 PROXIES_SUBJECT = "log.proxies"  # on someone else's servers, where each proxy sends a `Referral`
+REFERRAL_INTERVAL_S = 0.5
 ADVICE_LIFE_S = 0.5  # short: if the fit nodes die, an unfit one must soon be used again
 RETRY_PAUSE_S = 0.03
 MOST_PATIENCE_S = 3.0
@@ -157,6 +158,7 @@ class Log:
         self._request_ids = itertools.count()
         self._first_contact: asyncio.Future[bool] = self._loop.create_future()
         self._untried = set(servers)
+        self._lobbies: set[Endpoint] = set()  # each counts as tried once it has given a referral
         self._all_tried = asyncio.Event()  # or waited for long enough
         random.shuffle(servers)  # the first to answer is used, and clients should spread out
         self._reconnectors = [asyncio.create_task(self._keep_linked(each)) for each in servers]
@@ -464,7 +466,8 @@ class Log:
                 link.subscribe(ADVICE_SUBJECT, functools.partial(self._take_advice, link))
                 self._move(None, link)
                 self._note_tried(endpoint)
-                self._loop.call_later(_SLOWEST_ADDRESS_S, self._all_tried.set)
+                referral_s = REFERRAL_INTERVAL_S if self._lobbies & self._untried else 0.0
+                self._loop.call_later(referral_s + _SLOWEST_ADDRESS_S, self._all_tried.set)
                 await _until_dead(link)
         finally:
             link.abort()
@@ -475,9 +478,13 @@ class Log:
                     request.finish(link.error or "the link was lost")
 
     async def _hear_referrals(self, link: Link, endpoint: Endpoint) -> None:
-        self._note_tried(endpoint)
+        def on_referral(message: Message) -> None:
+            self._follow_referral(message)
+            self._note_tried(endpoint)
+
+        self._lobbies.add(endpoint)
         try:
-            link.subscribe(PROXIES_SUBJECT, self._follow_referral)
+            link.subscribe(PROXIES_SUBJECT, on_referral)
             await _until_dead(link)
         finally:
             link.abort()
@@ -491,6 +498,7 @@ class Log:
         if reconnector:
             reconnector.cancel()
         endpoint = Endpoint(*referral.address, client_context(self._token))
+        self._untried.add(endpoint)
         reconnector = asyncio.create_task(self._keep_linked(endpoint))
         self._referred[referral.node] = referral.address, reconnector
         self._reconnectors = [each for each in self._reconnectors if not each.done()]

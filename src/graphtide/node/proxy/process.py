@@ -15,6 +15,7 @@ import uvloop
 from graphtide.log.nats.accounts import PROXY_USER
 from graphtide.log.nats.connection import (
     PROXIES_SUBJECT,
+    REFERRAL_INTERVAL_S,
     SYSTEM_USER,
     USERS,
     Log,
@@ -39,7 +40,6 @@ from graphtide.protocol.tokens import Role, password, role_granted
 MAX_GUESTS = 16_384  # or a third of the descriptors that the process may have, since each takes two
 
 _SHEDDING_INTERVAL_S = 0.05
-_REFERRAL_INTERVAL_S = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +77,7 @@ class Proxy:
         referral = msgspec.msgpack.encode(Referral(config.node, (config.host, self._port)))
         while True:
             lobby.publish(PROXIES_SUBJECT, referral)
-            await asyncio.sleep(_REFERRAL_INTERVAL_S)
+            await asyncio.sleep(REFERRAL_INTERVAL_S)
 
     async def _attend(self, caller: Caller) -> None:
         """Nothing that a caller sends is logged."""
