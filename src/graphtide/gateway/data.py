@@ -39,8 +39,9 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_UPDATES, Updates, check
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
-SMALL_READ_BYTES = 128 << 10  # of ids and `seen`, which any read of `MAX_JSON_IDS` fits in
-LARGE_READS_BYTES = 32 << 20  # of all the others that wait for their rows
+SMALL_READ_BYTES = 9 << 10  # of ids and `seen`; only the bound on connections holds these
+MEDIUM_READ_BYTES = 128 << 10  # which any read of `MAX_JSON_IDS` fits in
+WAITING_READS_BYTES = 32 << 20  # of all medium reads that wait for their rows, and again of larger
 
 
 def json_response(message: object, status: int = 200) -> Response:
@@ -52,7 +53,8 @@ class DataEndpoints:
         self._backend = backend
         # Apart, so that writes which wait for the log hold up no read.
         self._write_bodies, self._read_bodies = requests.Bodies(), requests.Bodies()
-        self._large_reads = ByteBudget(LARGE_READS_BYTES)
+        self._medium_reads = ByteBudget(WAITING_READS_BYTES)
+        self._large_reads = ByteBudget(WAITING_READS_BYTES)
 
     async def write(self, request: Request) -> Response:
         try:
@@ -104,9 +106,10 @@ class DataEndpoints:
         async with self._read_bodies.receive(request, deadline) as body:
             ids, seen = _arrow_read(body) if is_arrow else _json_read(body)
             if (size_bytes := 8 * len(ids) + len(seen or "")) > SMALL_READ_BYTES:
+                room = self._large_reads if size_bytes > MEDIUM_READ_BYTES else self._medium_reads
                 async with deadline.for_room():
-                    await self._large_reads.acquire(size_bytes)
-                held.callback(self._large_reads.release, size_bytes)
+                    await room.acquire(size_bytes)
+                held.callback(room.release, size_bytes)
         return ids, seen
 
     async def _read(
