@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import shutil
 import signal
+import subprocess
+import sys
 import threading
 from pathlib import Path
 
@@ -30,6 +32,7 @@ from graphtide.metadata.description import (
 )
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import StoreDirectory
+from graphtide.metadata.topology import Design, change_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.schema import Schema
@@ -320,6 +323,32 @@ def test_whoever_chose_the_new_log_waits_for_it_while_only_the_old_answers(old_a
 
     old, new = old_and_new
     asyncio.run(asyncio.wait_for(main(), 60))
+
+
+# There is no sequencer, so each child's write must time out.
+FORKING = """
+import contextlib, os, sys, graphtide
+with graphtide.connect(sys.argv[2:], token=sys.argv[1], timeout=60) as client:
+    for _ in range(10):
+        if os.fork() == 0:
+            with contextlib.suppress(graphtide.OutcomeUnknown):
+                client.remove_vertices([1], timeout=0.3)
+            os._exit(0)
+        assert os.wait()[1] == 0
+"""
+
+
+def test_the_children_of_a_client_that_chose_the_new_log_stay_with_it(old_and_new):
+    async def give_replicas():
+        async with new.connected() as log:
+            await change_topology(
+                Registry(log), lambda empty: empty.with_load_begun().with_first_replicas(design, 0)
+            )
+
+    (old, new), design = old_and_new, Design(1, 1, "no-model", 4)
+    asyncio.run(asyncio.wait_for(give_replicas(), 60))
+    urls = [new.urls[0], *old.urls[1:]]
+    subprocess.run([sys.executable, "-c", FORKING, new.token, *urls], check=True, timeout=120)
 
 
 def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(old_and_new):
