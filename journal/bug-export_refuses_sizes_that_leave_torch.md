@@ -13,6 +13,8 @@ cannot be followed. No answer is wrong.
 Since then: arithmetic on `np.ones(len(x))`; `np.int64`, `np.float32`, `np.sqrt` and `np.log` of a size; random draws of NumPy's and Python's by a size, on the side or for a decoder;
 `torch.Tensor(len(x), 4)`; the mean of a whole constant, as PyG's `LayerNorm` takes it; and these uses in a helper's module, or under other names.
 
+A third tester found two more, which are served again: a decoder that takes `edge_index[:, start : start + 4096]`, and `tqdm` around pieces or their starts, which is told that they have no length.
+
 **Fix.** In the modules of the model's classes and of the functions that those name, those names have stand-ins. A list, range or array that a size has made is a
 `Listing`. Its tensor is made again in torch, where sizes are followed, and any other use of it is refused. A loop over slices is traced as a `split`.
 
@@ -20,7 +22,8 @@ Since then: arithmetic on `np.ones(len(x))`; `np.int64`, `np.float32`, `np.sqrt`
 
 | what | instead |
 |---|---|
-| any other loop over a size, or over slices of edges | `split(4096)` |
+| any other loop over a size, such as `DataLoader(range(edge_index.size(1)))` | `split(4096)` |
+| `tqdm(total=len(pieces))` | `tqdm(pieces)` |
 | any other work of NumPy's, and a draw from a generator that was made beforehand | torch's functions |
 | a repeated list that is reshaped: `torch.tensor([1, 2] * len(x)).view(-1, 2)` | `[[1, 2]] * len(x)` |
 | a size in a set, or as a key | `==` |
@@ -31,6 +34,6 @@ Accepting them after trials of a few sizes would let `len(range(0, len(x), 10**6
 compares only keys with the same hash, so neither can be followed.
 
 **Test.** In `tests/pyg/test_decisions.py`: the first cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
-and the two tests after it, and `test_a_harmless_use_of_a_size_outside_torch_is_served`. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
+and the two tests after it, `test_a_decoder_may_take_the_edges_in_slices_and_show_its_progress`, and `test_a_harmless_use_of_a_size_outside_torch_is_served`. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
 
 **Cost.** None.

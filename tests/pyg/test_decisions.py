@@ -21,6 +21,7 @@ from torch.nn import functional
 from torch_geometric import nn, utils
 from torch_geometric.data import HeteroData
 from torch_geometric.nn.conv.gcn_conv import gcn_norm
+from tqdm import tqdm
 
 import graphtide
 from graphtide.pyg.subject import SIZES
@@ -244,6 +245,8 @@ FROZEN = [
     (needs_two_sizes, BRANCH),
     (halves, BRANCH),
     (thins_many_edges, BRANCH),
+    (lambda m, x, e: m.conv(x, e) / len(tqdm(range(0, len(x), HUB))), "as a number|no length"),
+    (lambda m, x, e: sum(m.conv(x, e[:, n : n + HUB]) for n in range(0, e.size(1), HUB)), "edge"),
     (drops_excess_edges, BRANCH),
     (rounds_a_large_graph_on_a_gpu, "rounds"),
     (spares_a_lone_row, PIECES),
@@ -754,6 +757,25 @@ def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():
 
     model, data = model_with(forward), graph()
     own = in_float64(model.conv, data.x, data.edge_index).clip(min=0)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "pieces",
+    [
+        lambda e: (e[:, start : start + HUB] for start in range(0, e.size(1), HUB)),
+        lambda e: (e[:, start : start + HUB] for start in tqdm(range(0, e.size(1), HUB))),
+        lambda e: tqdm(e.split(HUB, dim=1)),
+        lambda e: tqdm([*e.split(HUB, dim=1)]),
+    ],
+)
+def test_a_decoder_may_take_the_edges_in_slices_and_show_its_progress(pieces):
+    def forward(m, x, e):
+        h = m.conv(x, e)
+        return torch.cat([(h[src] * h[dst]).sum(dim=1) for src, dst in pieces(e)])
+
+    model, data = model_with(forward), graph()
+    own = in_float64(model.conv, data.x, data.edge_index)
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
 
 

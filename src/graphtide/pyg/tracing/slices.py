@@ -102,9 +102,13 @@ def in_torch(tensor: Tensor, key: Any) -> tuple[Tensor, Any]:
         return tensor, (torch.arange(*first.lengths), *rest)
     if isinstance(first, Drawn):
         return tensor, (first.as_tensor(torch.as_tensor(first.unit)), *rest)
-    if _is_a_piece(first) and first.start.count.equals_at_any_size(tensor.size(0)):
-        first.start.taken.add(first.start.place)
-        return torch.split(tensor, first.start.step)[first.start.place], (slice(None), *rest)
+    for axis, part in enumerate(parts := [first, *rest]):  # edges lie along the second
+        if _is_a_piece(part) and part.start.count.equals_at_any_size(tensor.size(axis)):
+            part.start.taken.add(part.start.place)
+            parts[axis] = slice(None)
+            return torch.split(tensor, part.start.step, axis)[part.start.place], (*parts,)
+        if type(part) is not slice:  # so it may take more axes than one, or none
+            break
     return tensor, key
 
 

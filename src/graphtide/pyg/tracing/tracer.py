@@ -263,9 +263,12 @@ class Tracer(TorchFunctionMode):
         return intercepted(self._model, functions, methods, shadows, LISTENERS)
 
     def _length(self, function: Function, sized: Any) -> Any:
+        are_many_pieces = self._are_many_pieces(function, sized)
+        if (are_many_pieces or type(sized) in (Pieces, slices.Starts)) and _is_asked_by_tqdm():
+            raise TypeError("pieces have no length for a progress bar")  # which then does without
         if isinstance(sized, Pieces) and not self._is_inside:
             return Count(function(sized), self.sizes.uses)
-        if self._are_many_pieces(function, sized):
+        if are_many_pieces:
             return Count(function(sized), self.sizes.uses, is_of_pieces=True)
         is_followed = isinstance(sized, Tensor) and not self._is_inside and sized.dim()
         return sized.size(0) if is_followed else function(sized)
@@ -593,6 +596,11 @@ class Tracer(TorchFunctionMode):
 
     def _leave(self, module: torch.nn.Module, args: Any, result: object) -> None:
         self._modules.pop()
+
+
+def _is_asked_by_tqdm() -> bool:
+    site = asking_site()
+    return site is not None and site.code.co_qualname.startswith("tqdm.")
 
 
 def _new(function: Function, like: Tensor, *args: Any, **kwargs: Any) -> Any:
