@@ -59,7 +59,7 @@ def stamped(changes: list[bytes], *times_ms: int) -> list[bytes]:
 
 
 def repeat_filter(progress: Progress, offset: int, reread: Reread) -> RepeatFilter:
-    held = HeldRows([Edges(src="a", dst="b")], reread, lambda _: False)
+    held = HeldRows([Edges(src="a", dst="b")], reread, lambda _: False, lambda *_: False)
     return RepeatFilter(progress, offset, reread, held)
 
 

@@ -90,11 +90,13 @@ def mapping(address: str, topic: str, settings: str = "", entries: str = "") -> 
     """
 
 
-def produce(broker: Broker, topic: str, *values: object, partition: int = 0) -> None:
+def produce(
+    broker: Broker, topic: str, *values: object, partition: int = 0, key: str | None = None
+) -> None:
     producer = Producer(broker.settings)
     for value in values:
         is_raw = value is None or isinstance(value, bytes)
-        producer.produce(topic, value if is_raw else json.dumps(value), partition=partition)
+        producer.produce(topic, value if is_raw else json.dumps(value), key, partition=partition)
     assert producer.flush(60) == 0
 
 
@@ -560,6 +562,11 @@ def test_a_record_before_the_start_that_is_dated_ahead_does_not_make_it_another_
         eventually(lambda end=end: connector.check_running() or committed(broker, topic) == end)
 
 
+def add_second_partition(broker: Broker, topic: str) -> None:
+    broker.admin.create_partitions([NewPartitions(topic, 2)])[topic].result()
+    eventually(lambda: len(broker.admin.list_topics(topic, 10).topics[topic].partitions) == 2)
+
+
 @pytest.mark.parametrize("partition", [0, 1], ids=["empty", "added"])
 def test_retention_is_noticed_in_a_partition_that_has_had_no_record(
     broker: Broker, connectors: Connectors, partition: int
@@ -568,8 +575,7 @@ def test_retention_is_noticed_in_a_partition_that_has_had_no_record(
     await_end(1, connector := connectors.start(text := mapping(broker.address, topic, ONLY)))
     eventually(lambda: committed(broker, topic) == 0)
     connector.kill()
-    broker.admin.create_partitions([NewPartitions(topic, 2)])[topic].result()
-    eventually(lambda: len(broker.admin.list_topics(topic, 10).topics[topic].partitions) == 2)
+    add_second_partition(broker, topic)
     produce(broker, topic, *edges_from(81, 5), partition=partition)
     [deletion] = broker.admin.delete_records([TopicPartition(topic, partition, 4)]).values()
     deletion.result()
@@ -578,9 +584,9 @@ def test_retention_is_noticed_in_a_partition_that_has_had_no_record(
     assert f"[{partition}] no longer has offset 0" in connectors.start(text).last_words()
 
 
-def committed(broker: Broker, topic: str) -> int:
+def committed(broker: Broker, topic: str, partition: int = 0) -> int:
     with closing(Consumer(broker.settings | {"group.id": topic})) as group:
-        return group.committed([TopicPartition(topic, 0)])[0].offset
+        return group.committed([TopicPartition(topic, partition)])[0].offset
 
 
 def commit(broker: Broker, topic: str, offset: int, *sequence: str) -> None:
@@ -933,6 +939,48 @@ def test_an_incremental_snapshot_is_looked_up_in_the_topic_while_that_is_whole(
     assert "may be from a second snapshot" in connectors.start(text).last_words()
     await_end(1, connectors.start(debezium_mapping(broker, topic, f'apply_again = "{topic}"')))
     assert graph_of(rig, range(171, 172)).edges == {(171, dst, 0): 1 for dst in (1, 2, 3, 4)}
+
+
+@pytest.mark.parametrize(
+    ("src", "snapshot", "key", "origin", "is_added"),
+    [
+        pytest.param(121, "incremental", "row", 0, True, id="to the added partition"),
+        pytest.param(122, "incremental", "row", 1, True, id="to an old partition"),
+        pytest.param(123, "true", "row", 0, True, id="an ordinary snapshot"),
+        pytest.param(124, "incremental", None, 0, False, id="without a key"),
+        pytest.param(
+            *(125, "incremental", "row", 0, False),
+            id="before the first start",
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bug-debezium_snapshot_in_another_partition.md"
+            ),
+        ),
+    ],
+)
+def test_a_snapshot_does_not_double_a_row_that_has_moved_to_another_partition(
+    rig: Rig,
+    broker: Broker,
+    connectors: Connectors,
+    src: int,
+    snapshot: str,
+    key: str | None,
+    origin: int,
+    is_added: bool,
+) -> None:
+    text = debezium_mapping(broker, topic := broker.new_topic())
+    if is_added:
+        connector = connectors.start(text)
+        eventually(lambda: committed(broker, topic) == 0)
+        connector.kill()
+    add_second_partition(broker, topic)
+    produce(broker, topic, change("c", 1, 1, 1, src), partition=origin, key=key)
+    connector = connectors.start(text)
+    eventually(lambda: committed(broker, topic, origin) == 1)
+    row = change("r", 1, 5, 5, src, snapshot=snapshot)
+    produce(broker, topic, row, partition=1 - origin, key=key)
+    eventually(lambda: connector.process.poll() or committed(broker, topic, 1 - origin) == 1)
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1}
+    assert "may be from a second snapshot" in connector.last_words()
 
 
 def test_repeats_from_mysql_are_known_to_a_process_that_did_not_see_the_first(

@@ -31,12 +31,18 @@ class HeldRows:
 
     `reread` says whether the graph can have no rows but those of the records that it gives.
     `is_insert` says whether the update at an offset added its row even if it changed nothing.
+    `may_have_moved` says whether the row at an offset may have been in another partition.
     """
 
     def __init__(
-        self, entries: list[Entry], reread: Reread, is_insert: Callable[[int], bool]
+        self,
+        entries: list[Entry],
+        reread: Reread,
+        is_insert: Callable[[int], bool],
+        may_have_moved: Callable[[int, Change], bool],
     ) -> None:
         self._entries, self._reread, self._is_insert = entries, reread, is_insert
+        self._may_have_moved = may_have_moved
         self._firsts: dict[int, tuple[int, Change]] = {}  # by table
         self._firsts_end = 0
         self._rows: _DigestSet | None = None  # of each row, once for each entry
@@ -60,7 +66,7 @@ class HeldRows:
         if not self._has_every_row:
             return Held.UNKNOWN
         if not any(isinstance(entry, Edges) for entry in held):
-            return Held.NO_EDGE
+            return Held.UNKNOWN if self._may_have_moved(offset, row) else Held.NO_EDGE
         return Held.ALL if row.key and held == self._entries else Held.UNKNOWN
 
     def note(self, offset: int, change: Change, value: bytes | None) -> None:

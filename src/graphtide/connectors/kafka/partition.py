@@ -15,6 +15,7 @@ from graphtide.connectors.kafka.compacted_history import RowUnknown
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.envelopes import Change
 from graphtide.connectors.kafka.first_read import Gaps
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.handover import hand_over, is_handed_over
@@ -94,7 +95,9 @@ class Partition:
         self._is_debezium = entries[0].format == "debezium"
         self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
         has_edges = any(isinstance(each, Edges) for each in entries)
-        self._held = HeldRows(entries, self._reread_held, self._is_insert) if has_edges else None
+        held = HeldRows(entries, self._reread_held, self._is_insert, self._may_have_moved)
+        self._held = held if has_edges else None
+        self._partitions = self._counted_until = 0  # the topic had no more before that offset
         self._is_repeating = False
         self.stream = Stream(
             group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
@@ -385,7 +388,18 @@ class Partition:
             return self._reread(min(max(first, begun), end), end)[0], True
         records, is_whole = self._reread(max(first, start), end)
         is_kept = start % SHORT_OFFSETS == memo.start or 0 < start <= first
-        return records, is_kept and (is_whole or start == end or end < memo.history_end)
+        is_whole = is_kept and (is_whole or start == end or end < memo.history_end)
+        return records, is_whole and not self._was_added()
+
+    def _may_have_moved(self, offset: int, row: Change) -> bool:
+        """Only its key keeps a row to one partition, and only while their number stays the same."""
+        group = self._group
+        if group.applies_again:
+            return False
+        if offset >= self._counted_until:
+            self._counted_until = group.topics.end(self._key)
+            self._partitions = group.topics.confirm(self._key[0])
+        return self._partitions > (self._memo.partitions if row.key else 1)
 
     def _is_insert(self, offset: int) -> bool:
         return self._may_be_thinned(offset) and not self._history.is_whole(offset)
