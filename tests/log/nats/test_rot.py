@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import struct
+from contextlib import closing
 
 import psutil
 import pytest
@@ -145,9 +146,9 @@ def largest(disk, pattern):
 
 
 def first_found(disk):
-    scrubber = disk.scrubber()
-    scrubber.follow()
-    return scrubber.find_rot(ALL_BYTES)[0]
+    with closing(disk.scrubber()) as scrubber:
+        scrubber.follow()
+        return scrubber.find_rot(ALL_BYTES)[0]
 
 
 @pytest.mark.parametrize(

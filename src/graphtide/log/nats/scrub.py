@@ -95,7 +95,7 @@ class Scrubber:
         except OSError as error:
             return f"it cannot be read: {error}"
         finally:
-            thread.submit(self._close)  # after whatever it is still reading
+            thread.submit(self.close)  # after whatever it is still reading
             thread.shutdown(wait=False)
 
     def follow(self) -> None:
@@ -122,6 +122,11 @@ class Scrubber:
                 if self._has_changed(path, inode, data) or self._fails_checksums(path, data):
                     return path, read
         return None, read
+
+    def close(self) -> None:
+        """It keeps the blocks open that it has followed."""
+        while self._blocks:
+            os.close(self._blocks.popitem()[1].descriptor)
 
     async def _scrub(
         self, thread: ThreadPoolExecutor, are_needed: AreNeeded, applied: Applied
@@ -203,10 +208,6 @@ class Scrubber:
                 return path
             del self._vanished[path]
         return None
-
-    def _close(self) -> None:
-        while self._blocks:
-            os.close(self._blocks.popitem()[1].descriptor)
 
 
 def _stream_of(block: Path) -> str:
