@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 
 from graphtide.dataflow.audit import StripeAudit
+from graphtide.dataflow.exchange.rounds import HELD_BYTES
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.recovery import introduce_to_newcomers
 from graphtide.dataflow.reserve import reserve_for
+from graphtide.dataflow.worker import Worker
 from graphtide.graph import features, lists
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
@@ -188,6 +190,11 @@ def test_among_many_workers_every_changed_row_was_reserved_for():
     replica.log.batches.append(batch(Op.SET_FEATURES, [owned], rows=np.ones((1, 16), np.float32)))
     replica.run_until_quiet()
     assert before - reserve_for(worker).state_bytes >= 0.98 * worker.layers[1].rows.array.nbytes
+
+
+@pytest.mark.parametrize(("workers", "stages"), [(1, 0), (2, 2), (16, 2), (17, 3)])
+def test_buffers_are_reserved_only_for_the_stages_that_an_exchange_has(workers, stages):
+    assert reserve_for(Worker(MODEL, 0, workers, None)).working_bytes // HELD_BYTES == stages
 
 
 def test_removing_vertices_changes_the_features_of_no_mirror():

@@ -32,7 +32,7 @@ _FREED_BYTES = 8  # for each vertex that gives up the place of its features
 _SLOT_BYTES = 4  # for each vertex, to find a row that a dump has kept
 _TOUCHED_BYTES = 8  # for each vertex whose list changes
 _CHANGED_BYTES = 24  # for each row that changes: waiting to be pushed, joined, and sifted
-_EXCHANGE_STAGES = 3  # sending, carrying and taking in, each with its own chunks
+_EXCHANGE_STAGES = 2  # sending and taking in, each with its own chunks. Carrying is a third
 _COPIES_OF_A_HUB = 2  # its totals, and as much again to audit them
 _CELLS_FOR_AN_ENTRY = 8  # in a hub's new table, and in the smaller ones that it has outgrown
 _SENDING_BYTES = 48  # for each owned vertex: listed as reached, sorted, and ordered to be sent
@@ -101,7 +101,8 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s) -> int:
     of_hubs += 2 * attribute_bytes * graph.most_arcs_kept  # in parts, and joined
     of_longest = graph.lists.cell_bytes * longest  # it is read whole, to be removed
     of_vertices = _TOUCHED_BYTES * len(graph.ids) + _SENDING_BYTES * graph.owned_count
-    of_exchange = _EXCHANGE_STAGES * HELD_BYTES * graph.pool.cores if graph.workers > 1 else 0
+    stages = _EXCHANGE_STAGES + worker.grid.has_carriers if graph.workers > 1 else 0
+    of_exchange = stages * HELD_BYTES * graph.pool.cores
     return of_hubs + of_longest + of_vertices + _CHANGED_BYTES * len(graph.index) + of_exchange
 
 
