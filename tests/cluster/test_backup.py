@@ -1,6 +1,7 @@
 """Backups of a graph with split vertices, from snapshots that lag the log by different amounts."""
 
 import asyncio
+import json
 import time
 
 import msgspec
@@ -11,6 +12,7 @@ import pytest
 from graphtide.cluster import backup
 from graphtide.cluster.backup import back_up
 from graphtide.cluster.graph_files import find_pieces, read_piece
+from graphtide.cluster.inventory import take_inventory
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
@@ -78,9 +80,11 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
     written, backed_up = multigraph(schema), multigraph(schema)
     for batch in stream:
         written.apply(batch)
-    for piece in find_pieces(tmp_path / "backup", schema):
+    for piece in (pieces := find_pieces(tmp_path / "backup", schema)):
         for batch in read_piece(piece, schema):
             backed_up.apply(batch)
+    files = take_inventory(tmp_path / "backup", (piece.path for piece in pieces))
+    assert json.loads((tmp_path / "backup" / backup.MANIFEST).read_bytes())["files"] == files
     assert (backed_up.features, backed_up.edges) == expected(written)[:2]
     assert {ids[0], ids[1]} <= {end for edge in written.edges for end in edge[:2]}
 

@@ -19,6 +19,7 @@ import msgspec
 import numpy as np
 
 from graphtide.cluster.graph_files import TABLES, write_batch
+from graphtide.cluster.inventory import Inventory, take_inventory
 from graphtide.cluster.loading.spill import Spill
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
@@ -37,6 +38,7 @@ from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import (
     Replica,
     current_topology,
+    model_name,
     read_model,
     read_topology,
     watch_topology,
@@ -71,6 +73,7 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     feature_limit: float
     followed: tuple[str, ...] = ()  # as `Founding.followed`
     founded_s: float = 0.0  # as `Description.founded_s`
+    files: Inventory | None = None  # earlier releases listed none
 
 
 class _Replaced(Exception):
@@ -126,6 +129,16 @@ def followed_in(folder: Path) -> tuple[str, ...]:
     return manifest.followed if manifest else ()
 
 
+def files_listed_in(folder: Path) -> Inventory | None:
+    """If it is a backup that lists them. Raises `InvalidInput`, also if its model is damaged."""
+    manifest, model = _manifest_in(folder), folder / MODEL
+    if manifest is None or manifest.files is None:
+        return None
+    if model.exists() and model_name(model.read_bytes()) != manifest.model:
+        raise InvalidInput(f"{model} is damaged, or is not the backup's own model: copy it again")
+    return manifest.files
+
+
 def founding_time_s(graph: Path | None) -> float:
     """For a new cluster. It follows the one that it restores, even if this clock is behind."""
     manifest = _manifest_in(graph) if graph else None
@@ -172,6 +185,7 @@ async def _attempt_patiently(
             feature_limit=description.schema.feature_limit,
             followed=followed,
             founded_s=description.founded_s,
+            files=await asyncio.to_thread(_files_in, draft),
         )
     raise ClusterError(
         "the log is trimmed, or the replicas are replaced, faster than one process can read them"
@@ -183,6 +197,10 @@ async def _followed(log: Log, description: Description) -> tuple[str, ...]:
     sources = {followed_source(writer.name) for writer in await list_writers(log)}
     sources.update(description.founding.followed if description.founding else ())
     return tuple(sorted(filter(None, sources)))
+
+
+def _files_in(draft: Path) -> Inventory:
+    return take_inventory(draft, sorted(draft.rglob("*.parquet")))
 
 
 def _clear(draft: Path) -> None:

@@ -20,6 +20,7 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.cluster import backup
 from graphtide.cluster.graph_files import write_batch
+from graphtide.cluster.inventory import take_inventory
 from graphtide.cluster.loading import loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
@@ -34,7 +35,7 @@ from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.widths import Widths
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Founding, read_description
-from graphtide.metadata.topology import Design, Topology, current_topology
+from graphtide.metadata.topology import Design, Topology, current_topology, model_name
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access
 from graphtide.protocol.conventions import DIRECTED, EDGES
@@ -283,6 +284,70 @@ def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatc
             restore(schema=SCHEMA._replace(conventions=((EDGES, DIRECTED),)))
         restore(founding=Founding(WORKERS, 1, loaders=2))
     assert asyncio.run(followed()) == ("a/slot",)
+
+
+def write_backup(folder: Path) -> tuple[dict[int, list[float]], Counter]:
+    expected, model = write_graph(folder, seed=4), stand_in()
+    files = take_inventory(folder, folder.glob("*/*"))
+    manifest = backup.BackupManifest(
+        position=1, model=model_name(model), feature_limit=9, files=files
+    )
+    (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    (folder / backup.MODEL).write_bytes(model)
+    return expected
+
+
+def test_a_backup_is_restored_only_with_all_its_files_and_no_others(cluster, tmp_path):
+    def restore():
+        part = loader.Part(0, folder, True, "127.0.0.1", tmp_path)
+        with ThreadPoolExecutor(1) as thread:
+            thread.submit(loader.load_part, load.access, part, timeout_s=300)
+            load.from_loaders(1, timeout_s=300)
+
+    log, _, load = cluster
+    expected = write_backup(folder := tmp_path / "backup")
+    write_graph(other := tmp_path / "other", seed=5)
+    (other / "model").write_bytes(stand_in(seed=1))
+    for source, name, reason in [
+        (folder / "edges/a.parquet", "edges/c.parquet", r"twice, as edges/a\.parquet and edges/c"),
+        (other / "edges/a.parquet", "edges/c.parquet", r"edges/c\.parquet is damaged, or is not"),
+        (other / "model", backup.MODEL, "is not the backup's own model"),
+    ]:
+        shutil.copy(source, folder / name)
+        with pytest.raises(InvalidInput, match=reason):
+            restore()
+        (folder / name).unlink()
+    moved = {path: path.rename(path.with_suffix(".part")) for path in folder.glob("*/b.parquet")}
+    with pytest.raises(InvalidInput, match=r"lacks 2 of its files, such as edges/b\.parquet"):
+        restore()
+    assert snapshots(log, load) is None
+    for path, unfinished in moved.items():
+        unfinished.rename(path)
+    restore()
+    assert contents(snapshots(log, load)) == expected
+
+
+def test_a_backup_with_none_of_its_files_is_not_an_empty_graph(cluster, tmp_path):
+    write_backup(folder := tmp_path / "backup")
+    for path in folder.glob("*/*"):
+        path.unlink()
+    with pytest.raises(InvalidInput, match="lacks 4 of its files"):
+        cluster[-1].from_folder(folder, tmp_path)
+
+
+def test_the_loaders_of_a_divided_backup_must_have_all_of_it_between_them(cluster, tmp_path):
+    log, _, load = cluster
+    folders = [tmp_path / "first", tmp_path / "second"]
+    expected = write_backup(folders[0])
+    shutil.copytree(folders[0] / "vertices", folders[1] / "vertices")
+    (folders[1] / "edges").mkdir()
+    mislaid = (folders[0] / "edges/b.parquet").rename(tmp_path / "mislaid")
+    with loaders(load, folders), pytest.raises(InvalidInput, match="lacks 1 of its files"):
+        load.from_loaders(2, timeout_s=300)
+    mislaid.rename(folders[1] / "edges/a.parquet")
+    with loaders(load, folders):
+        load.from_loaders(2, timeout_s=300)
+    assert contents(snapshots(log, load)) == expected
 
 
 def test_the_cluster_records_the_conventions_that_only_its_loaders_see(cluster, tmp_path):

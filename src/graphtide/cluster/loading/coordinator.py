@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from graphtide.cluster.inventory import Inventory, discrepancy
 from graphtide.cluster.loading.messages import (
     LOAD_SUBJECT,
     SAMPLES_OF_A_GIANT,
@@ -46,6 +47,8 @@ class Standing:
         self._bulletins: dict[int, Bulletin] = {}
         self._heard_s: dict[int, float] = {}
         self._samples: dict[int, Int64s] = {}
+        self._files: dict[int, Inventory] = {}
+        self._backup_files: dict[int, Inventory] = {}
         self._claimants: dict[int, int] = {}  # the part that has each fingerprint
         self._first_listing: tuple[int, int | None] | None = None  # and whose it is
 
@@ -56,6 +59,7 @@ class Standing:
             self._bulletins[bulletin.part], self._heard_s[bulletin.part] = bulletin, now_s
             if bulletin.sample is not None:
                 self._samples[bulletin.part] = np.frombuffer(bulletin.sample, np.int64)
+                self._note_files(bulletin)
         sources = self.sources if bulletin.awaits_sources else None
         return replace(self._orders, sources=sources, failure=self.failure)
 
@@ -98,6 +102,15 @@ class Standing:
         addresses = [self._bulletins[part].address for part in range(self._orders.loaders)]
         rows = sum(each.rows for each in self._bulletins.values())
         self.sources = Sources(addresses, split_ids.tobytes(), rows)
+
+    def _note_files(self, bulletin: Bulletin) -> None:
+        """A backup may be divided among the loaders, so only all together can have it whole."""
+        self._files[bulletin.part] = bulletin.files
+        if bulletin.backup_files is not None:
+            self._backup_files[bulletin.part] = bulletin.backup_files
+        listed, found = list(self._backup_files.values()), list(self._files.values())
+        if self.has_routed() and (reason := discrepancy(listed, found)):
+            self.failure = self.failure or Failure(reason, is_invalid_input=True)
 
     def _objection(self, bulletin: Bulletin) -> Failure | None:
         part, loaders = bulletin.part, self._orders.loaders

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from graphtide.cluster.backup import files_listed_in
 from graphtide.cluster.graph_files import find_pieces
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.coordinator import Standing, coordinate
@@ -50,10 +51,10 @@ class Load(NamedTuple):
     def from_folder(self, folder: Path, scratch: Path | None) -> None:
         """With loaders on this machine."""
         pieces = find_pieces(folder, self.description.schema)
-        if not pieces:
+        if not pieces and not files_listed_in(folder):  # or a loader will say what is missing
             return self.from_nothing()
         cores = len(os.sched_getaffinity(0))
-        loaders = min(_MOST_LOCAL_LOADERS, cores, len(pieces))
+        loaders = min(_MOST_LOCAL_LOADERS, cores, len(pieces) or 1)
         threads = math.ceil(cores / min(loaders, self.design.workers))
         with processes(loaders) as pool:
             parts = (

@@ -31,6 +31,7 @@ from graphtide.cluster.graph_files import (
     read_piece,
     share_of,
 )
+from graphtide.cluster.inventory import take_inventory
 from graphtide.cluster.loading import shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.download import download_share
@@ -176,7 +177,7 @@ class _Loader:
             if orders.failure:
                 raise orders.failure.as_error()
             if sent.sample is not None:
-                bulletin.sample = None
+                bulletin.sample, bulletin.files, bulletin.backup_files = None, {}, None
             if sent.claims:
                 bulletin.claims = {}
             return orders
@@ -226,7 +227,7 @@ class _Loader:
                 )
                 self._bulletin.listing = listing
                 self._heed_backup(folder, orders)
-                return self._spill(find_pieces(folder, schema), orders, spill)
+                return self._spill(folder, find_pieces(folder, schema), orders, spill)
         pieces = find_pieces(part.graph, schema)
         self._heed_backup(part.graph, orders)
         if part.is_shared:
@@ -235,7 +236,7 @@ class _Loader:
         else:
             # A vertex's row may come twice, but an edge's would be two edges.
             self._bulletin.claims = fingerprints([each for each in pieces if each.table == "edges"])
-        return self._spill(pieces, orders, spill)
+        return self._spill(part.graph, pieces, orders, spill)
 
     def _heed_backup(self, folder: Path, orders: Orders) -> None:
         """Whoever runs `init` need not see the graph, and so cannot know that it is a backup."""
@@ -247,7 +248,7 @@ class _Loader:
         self._bulletin.is_backup = backup.is_backup(folder)
         self._bulletin.followed = backup.followed_in(folder)
 
-    def _spill(self, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
+    def _spill(self, folder: Path, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
         rows, sample = sum(piece.rows for piece in pieces), [np.zeros(0, np.int64)]
         self._bulletin.rows = rows
         self._bulletin.conventions = merged(self._bulletin.conventions, conventions_of(pieces))
@@ -265,8 +266,17 @@ class _Loader:
                     yield batch
 
         spill.write(batches())
+        self._take_inventory(folder, pieces)
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
+
+    def _take_inventory(self, folder: Path, pieces: list[Piece]) -> None:
+        """Unless it sees the whole graph, it cannot know that no other has a backup's list."""
+        listed, part = backup.files_listed_in(folder), self._part
+        if listed is not None or not part.is_shared or isinstance(part.graph, Bucket):
+            paths = [piece.path for piece in pieces if piece.first_row == 0]
+            self._bulletin.files = take_inventory(folder, paths)
+        self._bulletin.backup_files = listed
 
     async def _build(self, orders: Orders, sources: Sources, split_ids: Int64s) -> None:
         layout, registry = orders.layout, Registry(self._log)

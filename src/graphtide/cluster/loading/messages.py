@@ -6,6 +6,7 @@ repeated, so they say how things stand, and not what has happened.
 
 import msgspec
 
+from graphtide.cluster.inventory import Inventory
 from graphtide.metadata.description import Description
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.access import Address
@@ -43,6 +44,8 @@ class Bulletin(msgspec.Struct, kw_only=True):
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them
     sample: bytes | None = None  # int64 ids; from when its rows are routed until it is answered
+    files: Inventory = {}  # whose first rows it has read; sent with the sample
+    backup_files: Inventory | None = None  # if its folder lists them; sent with the sample
     awaits_sources: bool = False
     has_saved: bool = False
     failure: Failure | None = None
