@@ -10,5 +10,4 @@
 
 **Test.** `test_each_of_several_files_that_begin_alike_is_recognised` in `tests/connectors/test_ingest.py`.
 
-**Cost.** A new file takes two more requests for each earlier one that begins alike, and each file still takes two names. An admin who forgets a file
-also hides the earlier ones that begin like it, until they are next ingested under their own paths.
+**Cost.** A new file takes two more requests for each earlier one that begins alike, and each file still takes two names.

@@ -21,12 +21,14 @@ from graphtide.cluster.local import commands as local
 from graphtide.connectors import exactly_once
 from graphtide.connectors.exactly_once import Sender
 from graphtide.connectors.files import open_input
-from graphtide.connectors.ingest import Ingester, _Reading
-from graphtide.log.named_writers import move_bookmark
+from graphtide.connectors.ingest import Ingester, _Reading, writer_name
+from graphtide.log.named_writers import list_writers, move_bookmark
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.protocol.updates import count_additions
+from tests.cluster.test_commands import start as start_command
+from tests.cluster.test_commands import succeed
 from tests.cluster.waiting import eventually
 from tests.connectors.forms import as_lines, as_table
 from tests.e2e.rig import IDS, WIDTH, Rig, open_rig
@@ -399,6 +401,30 @@ def test_each_of_several_files_that_begin_alike_is_recognised(rig: Rig, tmp_path
         assert "Ingested 905 rows" in ingest(rig, *days)
         for path, rows in zip(days, (302, 301, 302), strict=True):
             assert f"begins with the {rows} rows" in ingest(rig, path.rename(f"{path}.moved"))
+
+
+def test_forgetting_a_file_hides_no_other_that_begins_alike(rig: Rig, tmp_path: Path) -> None:
+    def forget(*numbers: int) -> None:
+        names = [writer_name(str(days[number])) for number in numbers]
+        succeed(start_command("writers", "forget", "--dir", rig.folder, *names))
+
+    async def count_names() -> int:
+        async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
+            return sum(1 + len(each.aliases) for each in await list_writers(log))
+
+    same, tails = rig.batch(300), [rig.batch(1) for _ in range(5)]
+    days = [tmp_path / f"{day}.jsonl" for day in range(len(tails))]
+    for path, tail in zip(days, tails, strict=True):
+        path.write_bytes(b"".join(as_lines(same) + as_lines(tail)))
+    names = asyncio.run(count_names())
+    with applying_once(rig, *(part for tail in tails for part in (same, tail))):
+        assert "Ingested 1,505 rows" in ingest(rig, *days, "--batch-rows", 100)
+        forget(1, 3, 4)
+        for path in days[0], days[2]:
+            assert "begins with the 301 rows" in ingest(rig, path.rename(f"{path}.moved"))
+    assert asyncio.run(count_names()) == names + 4
+    forget(0, 2)
+    assert asyncio.run(count_names()) == names
 
 
 @pytest.mark.parametrize("start", ["a line", "no newline", "a blank"])

@@ -8,7 +8,12 @@ from typing import Annotated, TypeVar
 import typer
 
 from graphtide.cli import options as shared
-from graphtide.log.named_writers import forget_writers, forgotten_among, list_writers
+from graphtide.log.named_writers import (
+    forget_aliases,
+    forget_writers,
+    forgotten_among,
+    list_writers,
+)
 from graphtide.log.nats.connection import Log
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import InvalidInput, Unavailable
@@ -75,9 +80,8 @@ def forget(
         if unknown := set(names or ()) - idle_s.keys():
             raise InvalidInput(f"there is no writer named {min(unknown)!r}")
         chosen = {name for name in names or idle_s if idle_s[name] >= 3600 * (idle_hours or 0)}
-        their_aliases = [name for each in writers if each.name in chosen for name in each.aliases]
         await forget_writers(connection, list(chosen), erase=erase)
-        await forget_writers(connection, their_aliases, erase=True)
+        await forget_aliases(connection, writers, chosen)
         return len(chosen)
 
     count = _run(shared.access(folder, log, token), forget_chosen, timeout)

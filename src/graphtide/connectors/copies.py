@@ -5,7 +5,7 @@ bookmark is the name of that writer. An alias only says where to look. It is the
 bookmark that shows whether a file begins with the rows that were applied.
 
 Several files may have one sample. The newest has its alias, and each has a link to the one before
-it: another alias, made from the sample and its own writer. So the oldest can be forgotten first.
+it: another alias, made from that one and its own writer.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ import xxhash
 
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, writer_name
-from graphtide.log.named_writers import ALIAS_PREFIX, move_bookmark, read_bookmark
+from graphtide.log.named_writers import ALIAS_PREFIX, link_from, move_bookmark, read_bookmark
 from graphtide.log.nats.connection import Log
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.parquet import MAGIC
@@ -53,27 +53,27 @@ def _beginnings(sample: bytes) -> list[bytes]:
 
 async def _owners(log: Log, sample: bytes) -> set[str]:
     """The writers of all the files that have had this sample."""
-    owners, owner = set[str](), ""
-    while owner := (await read_bookmark(log, _alias(sample, owner))).decode(errors="replace"):
+    owners, alias = set[str](), _alias(sample)
+    while owner := (await read_bookmark(log, alias)).decode(errors="replace"):
         if owner in owners:
             break
         owners.add(owner)
+        alias = link_from(owner, alias)
     return owners
 
 
 async def _take_alias(log: Log, sample: bytes, writer: str) -> None:
     """The link comes first, so that a crash hides no file."""
-    alias, link, own = _alias(sample), _alias(sample, writer), writer.encode()
-    last = await read_bookmark(log, alias)
+    alias, own = _alias(sample), writer.encode()
+    link, last = link_from(writer, alias), await read_bookmark(log, alias)
     while last != own:
         if last:
             await move_bookmark(log, link, await read_bookmark(log, link), last)
         last = await move_bookmark(log, alias, last, own)
 
 
-def _alias(sample: bytes, after: str = "") -> str:
-    """Or the link from a writer to the one before it."""
-    return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(after.encode() + sample)
+def _alias(sample: bytes) -> str:
+    return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
 
 
 async def _require_other_rows(ingester: Ingester, path: Path, originals: set[str]) -> None:

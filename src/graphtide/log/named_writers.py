@@ -155,6 +155,30 @@ async def list_writers(log: Log) -> list[NamedWriter]:
     )
 
 
+def link_from(writer: str, alias: str) -> str:
+    """Of the files that share an alias, the link from that writer's to the one before it.
+
+    Any of their links will do for the alias.
+    """
+    return f"{alias.partition('/')[0]}/{xxhash.xxh3_128_hexdigest(writer.encode())}"
+
+
+async def forget_aliases(log: Log, writers: list[NamedWriter], forgotten: set[str]) -> None:
+    """Those of writers that were forgotten. One that also led to others now leads past them."""
+    owners = {alias: each.name for each in writers for alias in each.aliases}
+    theirs = {alias: owner for alias, owner in owners.items() if owner in forgotten}
+    links = {link_from(owner, alias) for alias, owner in theirs.items()} & owners.keys()
+    unwanted = links | theirs.keys()
+    for alias in theirs.keys() - links:
+        heir = theirs[alias]
+        while heir in forgotten:
+            heir = owners.pop(link_from(heir, alias), "")
+        if heir:
+            await move_bookmark(log, alias, theirs[alias].encode(), heir.encode())
+            unwanted.remove(alias)
+    await forget_writers(log, list(unwanted), erase=True)
+
+
 async def forgotten_among(log: Log, names: Iterable[str]) -> set[str]:
     """Those that have a tombstone."""
     tombstones = (await _current_state(log)).tombstones
