@@ -867,6 +867,27 @@ def test_compaction_is_noticed_after_it_has_been_turned_off(
         assert graph_of(rig, range(106, 107)).edges == {(106, 1, 0): 2}
 
 
+def test_compaction_is_noticed_by_a_process_that_was_paused_until_it_had_been_turned_off(
+    broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic(**{"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"})
+    text = mapping(broker.address, topic, ONLY).replace(f"= {SESSION_S * 1000}", "= 600000")
+    config = broker.settings | {"group.id": "other", "enable.partition.eof": True}
+    connector = connectors.start(text)
+    eventually(lambda: committed(broker, topic) == 0)
+    connector.process.send_signal(signal.SIGSTOP)
+    time.sleep(1)  # until its fetch has been answered
+    shorten_segments(broker, topic)
+    for key, edge in zip("xxy", edges_from(108, 3), strict=True):
+        produce(broker, topic, edge, key=key)
+    eventually(lambda: not list(reread(config, (topic, 0), 0, 1)))
+    configure(broker, topic, "cleanup.policy", "delete")
+    connector.process.send_signal(signal.SIGCONT)
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == 3)
+    assert connector.process.poll()
+    assert "compaction has removed records" in connector.last_words()
+
+
 def test_compaction_of_the_last_records_stops_it(broker: Broker, connectors: Connectors) -> None:
     """A delete gives way to its tombstone, which expires. Only aborted records come after."""
     settings = {"min.cleanable.dirty.ratio": "0", "delete.retention.ms": "1"}

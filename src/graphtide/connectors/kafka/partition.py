@@ -116,7 +116,6 @@ class Partition:
             raise SourceError(f"another group has taken over {self._name}. {self._advice()}")
         self._memo = self._first_memo()
         self._next = self._whole_until = 0
-        self._backlog_end = group.topics.end(self._key)
         self._latest_ms = 0  # of the records so far
         self._unsampled: Message | None = None  # the last record, until the topic is confirmed
         latest_s = sum((self._memo.oldest or ())[2:])  # or 0, if the bookmark has none
@@ -328,18 +327,14 @@ class Partition:
             raise self._compaction(f"after offset {self._whole_until}")
 
     def _is_compacted(self, first: int, end: int) -> bool:
-        """Whether a range has lost a record that matters."""
+        """Whether a range has lost a record that matters. The policy may have changed since."""
         group, first = self._group, max(first, self._whole_until)
-        while first < end and self._needs_every_record and self._may_be_compacted(first):
+        while first < end and self._needs_every_record:
             self._whole_until = group.gaps.whole_until(self._key, first)
             if self._whole_until == first:
                 return True
             first = self._whole_until
         return False
-
-    def _may_be_compacted(self, first: int) -> bool:
-        """The topic's policy says nothing of what was done before this process began."""
-        return first < self._backlog_end or self._group.topics.may_be_compacted(self._key[0])
 
     def _compaction(self, where: str) -> SourceError:
         removal = f"compaction has removed records of {self._name} {where}"
@@ -374,9 +369,7 @@ class Partition:
 
     def _reread(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
         group, start = self._group, self._group.topics.start(self._key)
-        is_whole = start <= first
-        if is_whole and self._may_be_compacted(first):
-            is_whole = group.gaps.is_whole(self._key, first, end)
+        is_whole = start <= first and group.gaps.is_whole(self._key, first, end)
         records = reread(group.config, self._key, first, end) if start < end else ()
         return ((each.offset() or 0, each.key(), each.value()) for each in records), is_whole
 
