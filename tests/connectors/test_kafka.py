@@ -1004,6 +1004,19 @@ def test_a_snapshot_does_not_double_a_row_that_has_moved_to_another_partition(
     assert "may be from a second snapshot" in connector.last_words()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+def test_a_change_to_a_row_that_an_incremental_snapshot_has_yet_to_reach_loses_no_edge(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    """The second row has the first one's edge. Debezium leaves the third out of its chunk."""
+    topic, row = broker.new_topic(), {"a": 126, "b": 2}
+    produce(broker, topic, incremental(1, 5, src=126), key="first")
+    produce(broker, topic, {"op": "d", "before": row | {"b": 1}}, key="second")
+    produce(broker, topic, {"op": "u", "before": row, "after": row | {"note": 1}}, key="third")
+    await_end(1, connectors.start(debezium_mapping(broker, topic)))
+    assert graph_of(rig, range(126, 127)).edges == {(126, 1, 0): 1, (126, 2, 0): 1}
+
+
 def test_repeats_from_mysql_are_known_to_a_process_that_did_not_see_the_first(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
