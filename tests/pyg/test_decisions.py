@@ -140,7 +140,7 @@ def if_it_fails(attempt):
     def forward(m, x, e):
         try:
             attempt(x)
-        except (ArithmeticError, RuntimeError, ValueError):
+        except (ArithmeticError, IndexError, RuntimeError, ValueError):
             return m.conv(x, e)
         return x + m.conv(x, e)
 
@@ -748,6 +748,16 @@ def test_a_model_that_counts_its_pieces_by_itself_is_refused():
 
     with pytest.raises(graphtide.InvalidInput):
         served(model_with(forward), graph())
+
+
+@pytest.mark.xfail(reason="journal/bug-export_misses_a_caught_error.md", strict=True)
+@pytest.mark.parametrize(
+    "attempt",
+    [lambda x: x.view(HUB, WIDTH), lambda x: torch.ones(HUB).index_select(0, torch.arange(len(x)))],
+)
+def test_a_model_that_catches_what_only_another_size_raises_or_does_not_is_refused(attempt):
+    with pytest.raises(graphtide.InvalidInput):
+        served(model_with(if_it_fails(attempt)), graph())
 
 
 def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():
