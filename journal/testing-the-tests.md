@@ -101,7 +101,7 @@ The review of `4293658` listed them. This is what became of each.
 
 | what had been let go | now |
 |---|---|
-| Relays never called themselves busy in the clients' tests. | They are real relays again, since [the bug](bug-relay_that_keeps_up_refuses_reads.md) that this hid is fixed. |
+| Relays never called themselves busy in the clients' tests. | They are real relays again, since [the bug](bug-relay_that_keeps_up_refuses_reads.md) that this hid is fixed. Two tests that pile up reads do not count the time that the machine keeps the relay from a core: with stalls of 0.1 s, each failed in 2 or 3 runs of 4. |
 | The sweep had a registry that never lags, and no long copy. | It has the real registry, and a copy that is held. |
 | No slow recovery, and no dead peer beside a starved one. | Each hid a bug, and has that bug's test. |
 | The median queue could be as long as the product's own constant. | It is pinned at 0.26 s, and measures 0.24 to 0.25. It was 0.2 until writers were [kept from starving](starved-writers.md), which cost that much. |
@@ -114,6 +114,7 @@ The review of `4293658` listed them. This is what became of each.
 | A watcher's first looks were not counted. | They are, for a watcher whose first copy did not lag. |
 | Two copies of a snapshot were enough. | Three are needed. |
 | Models were refused only at 15 sums, and at a feature limit of 1e39. | Those are the limits since rows may be float64. What is just inside each must now be exact. |
+| Two of the exporter's tests were given a seed. | They keep it, and pass with four others. |
 | A client could first hear of the fresh replica. | Unchanged, since the old test raced with that news. The client must get it unprompted. |
 | A row's tolerance counts the row itself. | Unchanged: the contract counts every magnitude that the reference touches. |
 

@@ -131,7 +131,8 @@ async def test_a_read_that_queues_at_an_overloaded_worker_is_not_sent_to_the_oth
 
 @on_both_routes
 @on_loop
-async def test_reads_wait_for_a_paused_worker_since_it_is_not_overloaded(relays):
+async def test_reads_wait_for_a_paused_worker_since_it_is_not_overloaded(relays, monkeypatch):
+    monkeypatch.setattr(server, "STARVED_TICK_S", 600)  # a relay without a core is rightly busy
     async with fake_cluster(1, relays=relays) as cluster:
         cluster[0, 0].flowing.clear()
         reads = []

@@ -180,7 +180,10 @@ async def test_a_new_relay_that_has_seen_less_does_not_take_a_client_backwards()
 
 
 @on_loop
-async def test_reads_that_pile_up_behind_a_dead_partition_are_not_all_asked_again_and_again():
+async def test_reads_that_pile_up_behind_a_dead_partition_are_not_all_asked_again_and_again(
+    monkeypatch,
+):
+    monkeypatch.setattr(server, "STARVED_TICK_S", 600)  # a relay without a core is rightly busy
     count = 100
     async with fake_cluster(2, relays=2) as cluster:
         cluster[0, 0].kill()
