@@ -50,7 +50,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
 
     async def scenario(log, storage):
         registry, writer = Registry(log), LogWriter(log)
-        await found_cluster(log, schema, layout.workers)
+        await found_cluster(log, schema, layout.workers, founded_s=7.0)
         await registry.put("models.no-model", b"a model")
         split_ids = await extend_split_list(registry, ids[:4])
         snapshots = Snapshots(
@@ -70,6 +70,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
                     await snapshots.save_first(index, take_image(graphs[index], position))
         manifest = await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
         assert manifest.position >= position
+        assert manifest.founded_s == 7.0
 
     async def main(storage):
         async with cluster.connected() as log:

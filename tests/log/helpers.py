@@ -83,10 +83,13 @@ async def all_copies_current(log: Log) -> None:
         await asyncio.sleep(0.1)
 
 
-async def found_cluster(log, schema, workers=1, replicas=1, output_width=4):
+async def found_cluster(log, schema, workers=1, replicas=1, output_width=4, founded_s=0.0):
     """Describe a cluster, and give it replicas, without loading any graph."""
     registry, design = Registry(log), Design(replicas, workers, "no-model", output_width)
-    await describe(registry, Description(schema=schema, storage=Stores(), partitioner=PARTITIONER))
+    description = Description(
+        schema=schema, storage=Stores(), partitioner=PARTITIONER, founded_s=founded_s
+    )
+    await describe(registry, description)
     await change_topology(
         registry, lambda old: old.with_load_begun().with_first_replicas(design, 0)
     )

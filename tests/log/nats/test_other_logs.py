@@ -353,7 +353,10 @@ def test_the_children_of_a_client_that_chose_the_new_log_stay_with_it(old_and_ne
 
 def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(old_and_new):
     async def main():
-        for _ in range(10):
+        for attempt in range(10):
+            if attempt == 9:  # this time, the old nodes are sure to answer first
+                new.signal(signal.SIGSTOP, NODES[0])
+                asyncio.get_running_loop().call_later(0.2, new.signal, signal.SIGCONT, NODES[0])
             log = Log([new.urls[0], *old.urls[1:]], old.token)
             bind(log, Origin("old"))
             with pytest.raises(AnotherCluster):
