@@ -25,7 +25,7 @@ The clients use 6 of 42 core-seconds, and their event loop stalls for up to 1.2 
 
 - The cores are full in both phases. The niced dataflow nearly stops while writes come, so they are taken for about 3 s and then held for 3 to 4 s. Ten seconds hold one such burst, or two.
 - Each hold outlasts a write's 2 s. So what was on its way to the log when it began is stored and then withdrawn: 10 to 20% of the flood's appends, against 3% without it.
-- The first phase falls into the 8 s after the workers have joined, in which they report no lag (`PATIENT_RECOVERY_S`), even if they have caught up. Writes then went on at a lag of 5 s.
+- The first phase fell into the 8 s after the workers had joined, in which they reported no lag, even if they had caught up. Writes then went on at a lag of 5 s. [That is fixed](bug-writers_run_ahead_of_workers_that_have_just_joined.md).
 - The clients take three times the CPU, and save next to nothing in their first 2 to 3 s. One enquiry, append, commit or withdrawal takes up to 1.9 s, and none of those counts towards the 5 s.
 
 **Tried.** Taking writes again once the backlog is 2 s of the workers' recent work, however old it is. Two of those runs had it, and gave 108% and 50%, so it was not kept.

@@ -36,7 +36,8 @@ class Epochs:
         self.joined: int | None = None  # the epoch whose workers are all connected
         self.peers = driver.worker.grid.peers
         self.connections: dict[int, Connection] = {}  # in that epoch, by peer
-        self._joined_s = 0.0
+        self._patient_until_s = 0.0
+        self._windows_before = 0  # that it had published when it joined
         self._ownership = ownership
         self._rendezvous = rendezvous
         self._driver = driver
@@ -61,7 +62,9 @@ class Epochs:
         """What writers should be paced by: nothing during a fault that they need not feel."""
         if self.joined is None:
             return None
-        if lag_s > PROMISE_S and time.monotonic() - self._joined_s < PATIENT_RECOVERY_S:
+        if lag_s <= PROMISE_S and self._worker.counters.windows > self._windows_before:
+            self._patient_until_s = 0.0  # it has caught up, so any later lag is the load's
+        if lag_s > PROMISE_S and time.monotonic() < self._patient_until_s:
             return None
         position = self._worker.position if self._worker.recovering else self._worker.published
         return Progress(replica, self._worker.index, position or 0, room=room)
@@ -79,7 +82,8 @@ class Epochs:
     async def _work(self, epoch: Epoch, mesh: Mesh, over: asyncio.Task[bool]) -> None:
         logger.info("joining epoch %d at position %d", epoch.number, self._worker.position)
         over.add_done_callback(lambda _: mesh.abort())
-        self.joined, self._joined_s = epoch.number, time.monotonic()
+        self.joined, self._windows_before = epoch.number, self._worker.counters.windows
+        self._patient_until_s = time.monotonic() + PATIENT_RECOVERY_S
         try:
             await self._driver.run(mesh)
         except (LinkBroken, Garbled, Trimmed) as error:
