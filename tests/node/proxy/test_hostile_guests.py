@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import socket
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -11,9 +12,11 @@ import psutil
 import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
-from graphtide.log.nats.connection import address_of, connect
+from graphtide.log.nats.connection import ADVICE_SUBJECT, SYSTEM_USER, Log, address_of, connect
 from graphtide.log.nats.link import Message
+from graphtide.log.nats.raft import inspect_server
 from graphtide.log.registry import Registry
+from graphtide.log.rpc import if_answered
 from graphtide.log.writer import LogWriter
 from graphtide.node.proxy.parties import ANSWER_BYTES_PER_S
 from graphtide.protocol.access import Address
@@ -94,6 +97,34 @@ def test_a_servers_own_ports_let_no_guest_in(
 ) -> None:
     answers = asyncio.run(sweep(cluster, role, addresses(cluster, offset)))
     assert not any(b"PONG" in each for each in answers)
+
+
+async def subscriptions_on_server(system: Log) -> list[list[str]]:
+    """The subjects of each connection to the first."""
+    while True:
+        asking = inspect_server(system, NODES[0], "CONNZ", subscriptions=True)
+        if answer := await if_answered(asking):
+            connections = json.loads(answer)["data"]["connections"]
+            return [each.get("subscriptions_list", []) for each in connections]
+
+
+def test_a_guest_can_neither_add_nor_end_a_subscription_to_advice(cluster: LogCluster) -> None:
+    """A server may count one out twice, and then tell the others that none of its nodes listens."""
+
+    async def scenario() -> None:
+        system = await connect(cluster.urls[:1], cluster.token, SYSTEM_USER)
+        reader, writer = await asyncio.open_connection(*addresses(cluster)[0])
+        landmark = "stored.registry.landmark"
+        writer.write(intruders.login(cluster.token, Role.READ) + f"SUB {landmark} 0\r\n".encode())
+        for commands in "SUB log.advice 1\r\nSUB log.advice 2\r\n", "UNSUB 1\r\nUNSUB 2\r\n":
+            writer.write(f"{commands}PING\r\n".encode())
+            await reader.readuntil(b"PONG")
+            [own] = [each for each in await subscriptions_on_server(system) if landmark in each]
+            assert own.count(ADVICE_SUBJECT) == 1
+        writer.close()
+        await system.close()
+
+    asyncio.run(scenario())
 
 
 def test_a_guest_neither_hears_nor_answers_another(cluster: LogCluster) -> None:

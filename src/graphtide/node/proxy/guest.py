@@ -64,6 +64,7 @@ class Guest:
         self._party: Party
         self._inbox = f"{_INBOX_PREFIX}{secrets.token_hex(8)}."
         self._inboxes: dict[str, str] = {}  # the guest's patterns, by its ids for them
+        self._for_advice: set[str] = set()  # its ids for subscriptions to that
         self._forwarded: dict[str, int] = {}  # its other subscriptions, with their ids on the link
         self._questions: dict[str, _Question] = {}  # in flight, by their reply address
         self._for_registry = asyncio.Queue[_Question]()
@@ -85,6 +86,8 @@ class Guest:
         """Until either end hangs up. Raises a group of `Violation`, `EOFError` or `OSError`."""
         self._party = party
         self._server.subscribe(f"{self._inbox}*", self._on_answer)
+        # Never ended: the server might count it out twice, and the nodes there would hear no more.
+        self._server.subscribe(ADVICE_SUBJECT, self._on_advice)
         async with self._tasks:
             self._tasks.create_task(self._keep_obeying())
             self._tasks.create_task(self._keep_asking(self._for_registry, party.to_registry))
@@ -107,6 +110,7 @@ class Guest:
             await self._publish(command.subject, body, command.reply)
             return
         self._inboxes.pop(command.id, None)
+        self._for_advice.discard(command.id)
         if command.id in self._forwarded:
             self._server.unsubscribe(self._forwarded.pop(command.id))
         if isinstance(command, wire.Subscribe):
@@ -125,11 +129,13 @@ class Guest:
         self._server.ping(pong)
 
     def _subscribe(self, pattern: str, subscription: str) -> None:
-        if len(self._inboxes) + len(self._forwarded) >= MAX_SUBSCRIPTIONS:
+        if len(self._inboxes) + len(self._for_advice) + len(self._forwarded) >= MAX_SUBSCRIPTIONS:
             raise wire.Violation("Maximum Subscriptions Exceeded")
         if pattern.startswith(_INBOX_PREFIX):
             self._inboxes[subscription] = pattern
-        elif pattern == ADVICE_SUBJECT or registry_reads.is_announcements(pattern):
+        elif pattern == ADVICE_SUBJECT:
+            self._for_advice.add(subscription)
+        elif registry_reads.is_announcements(pattern):
             deliver = functools.partial(self._deliver, subscription)
             self._forwarded[subscription] = self._server.subscribe(pattern, deliver)
         else:
@@ -197,6 +203,10 @@ class Guest:
 
     def _forward(self, subject: str, body: bytes, reply: str) -> None:
         self._server.publish(subject, body, f"{self._inbox}x{reply.encode().hex()}")
+
+    def _on_advice(self, message: Message) -> None:
+        for subscription in self._for_advice:
+            self._deliver(subscription, message)
 
     def _on_answer(self, message: Message) -> None:
         reply = bytes.fromhex(message.subject.removeprefix(f"{self._inbox}x")).decode()
