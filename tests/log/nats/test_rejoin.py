@@ -84,6 +84,14 @@ def test_a_server_starts_only_on_new_answers_from_both_peers(heard):
     assert gate_after([stopped("b", (1, 5))], [stopped("c", (1, 5))]).may_start
 
 
+def test_the_answer_of_a_node_under_this_ones_own_name_does_not_count():
+    """It lists the log's hosts in another order. Once that is mended, it answers again."""
+    misnamed, other, mended = (stopped(node, (1, 5)) for node in "abc")
+    assert not gate_after([misnamed, other]).may_start
+    assert not gate_after([misnamed], [mended]).may_start
+    assert gate_after([misnamed, other], [mended, other]).may_start
+
+
 def test_all_servers_of_a_new_log_start_and_vote():
     gate = gate_after([replace(stopped(node, (0, 0)), stored={}) for node in "bc"])
     assert gate.may_vote_for("order", (0, 0))

@@ -59,6 +59,8 @@ class RejoinGate:
     def hear(self, own: Presence, peers: Sequence[Presence]) -> None:
         """Call it again and again, also once the server runs."""
         for peer in peers:
+            if peer.node == own.node:  # one of the two is misnamed, and would be counted twice
+                continue
             if self.question.is_answered(peer.stored_after, own):
                 self._note_disk(peer)
             if peer.node in self._answers and self.question.is_answered(peer.groups_after, own):

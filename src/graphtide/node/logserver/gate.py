@@ -150,6 +150,11 @@ class Gatekeeper:
                 f"another {own.node}, as after a restore on other hosts, or if this one lists the "
                 "log's hosts in another order"
             )
+        if not self.gate.may_start and any(peer.node == own.node for peer in peers):
+            return (
+                f"an operator, since two log nodes are called {own.node}. Restart whichever lists "
+                "the log's hosts in another order than the third, with the same list"
+            )
         if not self.gate.may_start:
             applied = ", ".join(f"{each.node} {each.progress:,}" for each in [own, *peers])
             return (
