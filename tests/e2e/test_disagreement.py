@@ -1,10 +1,14 @@
 """A worker hears a digest that differs from its own, as from a replica whose memory has failed."""
 
 import asyncio
+import os
+import re
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 
 import graphtide
@@ -20,7 +24,7 @@ from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import read_topology
 from graphtide.protocol.errors import ClusterError
 from tests.cluster.waiting import eventually
-from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
+from tests.e2e.rig import IDS, PATIENCE_S, WIDTH, Rig, open_rig
 
 
 async def announce(folder: Path, **digest: int) -> None:
@@ -48,6 +52,23 @@ def refuses_reads(rig: Rig) -> bool:
     return False
 
 
+def has_saved(rig: Rig, position: int) -> bool:
+    return any(each and each.position >= position for each in local.status(rig.folder).snapshots)
+
+
+def spoil_memory(pid: int, old: bytes, new: bytes) -> None:
+    """Only in its smaller mappings, since the large ones are mostly unused."""
+    maps = Path(f"/proc/{pid}/maps").read_text()
+    with Path(f"/proc/{pid}/mem").open("r+b", buffering=0) as memory:
+        for bounds in re.findall(r"^(\w+)-(\w+) rw-p \w+ 00:00 ", maps, re.MULTILINE):
+            start, end = (int(each, 16) for each in bounds)
+            if end - start < 200 << 20:
+                for each in re.finditer(
+                    re.escape(old), os.pread(memory.fileno(), end - start, start)
+                ):
+                    os.pwrite(memory.fileno(), new, start + each.start())
+
+
 def test_rows_in_dispute_are_withheld_until_most_replicas_uphold_them(tmp_path: Path) -> None:
     with open_rig(tmp_path, workers=1) as rig:
         rig.write()
@@ -67,8 +88,7 @@ def test_an_outvoted_worker_saves_no_snapshot_for_the_others_to_load(tmp_path: P
             asyncio.run(announce(rig.folder, replica=replica, position=own.position, digest=digest))
 
     def is_saved() -> bool:
-        snapshots = local.status(rig.folder).snapshots
-        return any(each and each.position >= rig.position for each in snapshots)
+        return has_saved(rig, rig.position)
 
     def has_declined() -> bool:
         return "have outvoted" in ClusterFolder(rig.folder).run("worker-0").output.read_text()
@@ -86,6 +106,50 @@ def test_an_outvoted_worker_saves_no_snapshot_for_the_others_to_load(tmp_path: P
         assert not is_saved()
         hear(own.digest, 10, 11)
         eventually(is_saved)
+
+
+def test_of_two_replicas_that_disagree_neither_replaces_the_snapshot(tmp_path: Path) -> None:
+    def has_declined() -> bool:
+        return "may be wrong" in ClusterFolder(rig.folder).run("worker-0").output.read_text()
+
+    with open_rig(tmp_path, workers=1, snapshot_interval_s=0.5) as rig:
+        [own] = rig.audit().reports.values()
+        eventually(lambda: has_saved(rig, own.position))
+        asyncio.run(announce(rig.folder, replica=8, position=own.position, digest=own.digest ^ 1))
+        eventually(lambda: refuses_reads(rig))
+        position = rig.write()
+        eventually(lambda: has_saved(rig, position) or has_declined())
+        assert has_declined()
+
+
+def test_a_majority_replaces_the_snapshot_without_waiting_for_its_turn(tmp_path: Path) -> None:
+    with open_rig(tmp_path, workers=1, snapshot_interval_s=3600) as rig:
+        rig.write()
+        [own] = rig.audit().reports.values()
+        assert not has_saved(rig, own.position)
+        for replica, digest in (8, own.digest), (9, own.digest ^ 1):
+            asyncio.run(announce(rig.folder, replica=replica, position=own.position, digest=digest))
+        eventually(lambda: has_saved(rig, own.position))
+
+
+@pytest.mark.xfail(reason="journal/bug-spoiled_snapshot_outlives_its_audit.md")
+def test_a_restart_does_not_spread_a_fault_that_no_audit_has_found_yet(tmp_path: Path) -> None:
+    row = np.full((1, WIDTH), 7.125, np.float32)
+    with open_rig(tmp_path, workers=1, replicas=2, snapshot_interval_s=0.5) as rig:
+        faulty, sound = (rig.worker(name).pid for name in ("worker-0", "worker-1"))
+        position = rig.write(graphtide.Updates(np.array([2]), IDS[:1], features=row))
+        eventually(lambda: (rig.worker("worker-0").published or 0) >= position)
+        with rig.paused("worker-1"):
+            with rig.paused("worker-0"):
+                spoil_memory(faulty, row.tobytes(), (-row).tobytes())
+            position = rig.write(graphtide.Updates(np.array([2]), IDS[1:2], features=2 * row))
+            eventually(lambda: has_saved(rig, position))
+            os.kill(sound, signal.SIGKILL)
+        eventually(lambda: (now := rig.worker("worker-1")).pid != sound and now.serving)
+        rig.audit()  # which makes the faulty one's rows from its spoiled features
+        rig.audit()
+        if not refuses_reads(rig):
+            rig.check_all_is_there()
 
 
 def test_a_worker_that_withholds_its_rows_is_neither_fresh_nor_ready(

@@ -3,11 +3,15 @@
 The dataflow repairs its own findings. Digests that differ although no worker found itself wrong
 mean that some rows differ. Unless a majority shares its digest, a worker cannot tell whether it is
 the wrong one. So it gives no rows until that stripe's vertices are found equal, or it is restarted.
-If a majority shares another digest, it is the wrong one, and saves no snapshots meanwhile either.
+
+All replicas load the same snapshots, so a wrong one would spread. A worker in dispute saves none,
+unless no majority is against it and the others have gone. A majority replaces the snapshot at once.
 """
 
 import asyncio
 import logging
+import math
+import time
 from collections import Counter, deque
 from collections.abc import Sequence
 from typing import Protocol
@@ -22,6 +26,7 @@ from graphtide.node.worker.config import Assignment
 
 CHECK_INTERVAL_S = 0.5
 POSITIONS_KEPT = 64
+ALONE_AFTER_S = 20.0  # a worker that has only crashed, or been replaced, has its snapshot by then
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +63,12 @@ class Digests:
         if replica not in by_replica or len(by_replica) < 2:
             return None
         return 2 * list(by_replica.values()).count(by_replica[replica]) > len(by_replica)
+
+    def has_any(self, position: int) -> bool:
+        return position in self._by_position
+
+    def is_unanimous(self, position: int) -> bool:
+        return len(set(self._by_position[position].values())) == 1
 
     def has_majority(self, position: int) -> bool:
         """Whether any replica's digest is upheld."""
@@ -112,10 +123,21 @@ class AuditWatch:
         self._outlets = outlets
         self._disputes = Disputes()
         self._verdicts = Disputes()  # only those comparisons that a majority has decided
+        self._dissent = Disputes()  # in which only a digest that all share counts as upheld
+        self._unanswered_s = math.inf  # its first announcement since another's was heard
 
-    def is_outvoted(self) -> bool:
-        """Whether the other replicas have shown that this one's graph is wrong."""
-        return self._verdicts.is_any_open
+    def objection(self) -> str:
+        """Why this worker must save no snapshot now, if it must not."""
+        if self._verdicts.is_any_open:
+            return "the other replicas have outvoted this one"
+        is_alone = time.monotonic() - self._unanswered_s > ALONE_AFTER_S
+        if self._disputes.is_any_open and not is_alone:
+            return "another replica disagrees, and either may be wrong"
+        return ""
+
+    def has_outvoted_another(self) -> bool:
+        """Whether it is of a majority, against a replica that may have saved the snapshot."""
+        return self._dissent.is_any_open and not self._disputes.is_any_open
 
     async def run(self) -> None:
         """Watch until cancelled."""
@@ -134,6 +156,8 @@ class AuditWatch:
             logger.critical("AUDIT FAILED, so the derived state is being rebuilt: %s", report)
             return  # its digest would only cast doubt on the others
         announcement = _Announcement(self._assignment.replica, report.position, report.digest)
+        if not self._digests.has_any(report.position):
+            self._unanswered_s = min(self._unanswered_s, time.monotonic())
         self._log.publish(self._subject, msgspec.msgpack.encode(announcement))  # also to ourselves
 
     def _compare(self, message: Message) -> None:
@@ -142,6 +166,8 @@ class AuditWatch:
         except msgspec.DecodeError as error:
             logger.warning("ignoring a malformed digest: %s", error)
             return
+        if heard.replica != self._assignment.replica:
+            self._unanswered_s = math.inf
         if dissenters := self._digests.dissenters(heard.replica, heard.position, heard.digest):
             self.disagreements += 1
             logger.critical(
@@ -159,6 +185,7 @@ class AuditWatch:
             for report in list(self._reports):
                 if report.position == position:
                     self._disputes.note(report, is_upheld)
+                    self._dissent.note(report, self._digests.is_unanimous(position))
                     if self._digests.has_majority(position):
                         self._verdicts.note(report, is_upheld)
             for outlet in self._outlets:

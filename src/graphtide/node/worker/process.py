@@ -182,13 +182,7 @@ class WorkerProcess:
         tasks.create_task(keep_reporting_growth(self._log, worker, copies))
         audits = AuditWatch(self._log, replica, assignment, worker.audits, [self._view, dumps])
         snapshotter = Snapshotter(
-            driver,
-            self._registry,
-            snapshots,
-            schedule,
-            copies,
-            self._view.lag_s,
-            audits.is_outvoted,
+            driver, self._registry, snapshots, schedule, copies, self._view.lag_s, audits
         )
         capacity = Capacity(config.node, model, workers, config.cores)
         meter = UsageMeter(

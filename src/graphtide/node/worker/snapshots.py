@@ -6,7 +6,8 @@ snapshot, so this bounds its size too. But records never bring snapshots so clos
 saving takes more than its share of the disks and cores: beyond that rate, a replay gets longer.
 Saving takes time from the windows, so a worker that is short of time puts it off, within limits.
 Any replica's snapshot of a partition counts for all of them. One that has too few copies is
-replaced at once, even if nothing has been written since.
+replaced at once, even if nothing has been written since. So is one that an outvoted replica may
+have saved.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from typing import NamedTuple, Self
 
 from graphtide.log.registry import Registry
 from graphtide.metadata.split_list import read_split_list
+from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
@@ -33,6 +35,7 @@ URGENT_BYTES_PER_S = 50e6  # at least, of each copy, in place of a snapshot that
 GRACE_PERIODS_OF_TIME = 0.5
 GRACE_PERIODS_OF_RECORDS = 2.0
 SHORT_OF_TIME_LAG_S = 1.2
+PROMPT_TRIES = 3  # one may lose to another worker's; later ones wait for a turn
 LAGS_KEPT = 10  # the lag falls with every window, so it is judged by its recent peak
 CHECK_INTERVAL_S = 0.2
 FIRST_CHECK_INTERVAL_S = 1.0
@@ -122,7 +125,7 @@ class Snapshotter:
         schedule: Schedule,
         copies: CopyWatch,
         lag_s: Callable[[], float],
-        is_outvoted: Callable[[], bool],
+        audits: AuditWatch,
     ) -> None:
         self.saved = 0
         self._driver = driver
@@ -131,7 +134,9 @@ class Snapshotter:
         self._schedule = schedule
         self._copies = copies
         self._lag_s = lag_s
-        self._is_outvoted = is_outvoted
+        self._audits = audits
+        self._tries = 0  # to replace the snapshot, since it began to outvote another replica
+        self._has_replaced = False
         self._newest_known = driver.worker.position
 
     async def run(self) -> None:
@@ -151,6 +156,12 @@ class Snapshotter:
             is_due = self._schedule.is_due(now_s, worker.counters.records, max(lags_s))
             if worker.recovering:
                 continue
+            if not self._audits.has_outvoted_another():
+                self._tries, self._has_replaced = 0, False
+            elif not self._has_replaced and (is_due or self._tries < PROMPT_TRIES):
+                self._schedule.restart(now_s, worker.counters.records)
+                await self._replace_suspect()
+                continue
             if endangered := self._copies.take_endangered(worker.position):
                 logger.warning("saving a snapshot, since %s has too few copies", endangered.name)
                 await self._save(endangered)
@@ -158,6 +169,12 @@ class Snapshotter:
                 self._schedule.restart(now_s, worker.counters.records)
                 if worker.position > self._newest_known:
                     await self._save_unless_another_has()
+
+    async def _replace_suspect(self) -> None:
+        logger.warning("saving a snapshot, since an outvoted replica may have saved the last")
+        newest, saved = await self._snapshots.newest(self._driver.worker.index), self.saved
+        await self._save(newest.blob if newest else None)
+        self._tries, self._has_replaced = self._tries + 1, self.saved > saved
 
     async def _save_unless_another_has(self) -> None:
         newest = await self._snapshots.newest(self._driver.worker.index)
@@ -167,8 +184,8 @@ class Snapshotter:
             await self._save()
 
     async def _save(self, endangered: Blob | None = None) -> None:
-        if self._is_outvoted():  # the sound replicas would skip their turns, and load this one
-            logger.warning("no snapshot this time, since the other replicas have outvoted this one")
+        if objection := self._audits.objection():
+            logger.warning("no snapshot this time, since %s", objection)
             return
         partition, image = self._driver.worker.index, await self._driver.image()
         # Read only now: `take_off_leaving` counts on that.
