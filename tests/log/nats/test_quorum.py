@@ -1,3 +1,4 @@
+import pytest
 from msgspec.structs import replace
 
 from graphtide.log.nats.quorum import (
@@ -25,6 +26,16 @@ def test_one_of_two_witnesses_calls_an_election_and_repeats_it_only_after_a_whil
     assert not elections.due(first, [second], ELECTION_S / 2)
     assert elections.due(first, [second], ELECTION_S)
     assert not Elections().due(second, [first], 0)
+
+
+@pytest.mark.xfail(reason="journal/bug-failed_election_on_starved_cores.md", strict=True)
+def test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election():
+    elections = Elections()
+    assert elections.due(running("a", "c", "ab"), [running("b", "c", "ab")], 0)
+    own, *peers = (running(node, "", term=3) for node in "abc")
+    unaware = replace(peers[0], hears=frozenset("ab"))
+    assert not elections.due(own, [unaware, peers[1]], ELECTION_S * 0.9)
+    assert elections.due(own, peers, ELECTION_S * 1.1)
 
 
 def test_no_election_is_called_alone_or_against_a_leader_that_the_other_hears():
