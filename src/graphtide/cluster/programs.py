@@ -176,6 +176,7 @@ def _worker(node: NodeSettings) -> WorkerConfig:
         assignment=Assignment(*node.assignment) if node.assignment else None,
         replica=node.replica,
         is_spare=node.is_spare,
+        lost_nodes=node.lost_nodes,
         host=node.host,
         read_port=node.port,
         exchange_port=node.port_at(EXCHANGE_OFFSET),

@@ -10,7 +10,9 @@ import asyncio
 import logging
 import sys
 import time
+from collections import deque
 from dataclasses import replace
+from typing import NamedTuple
 
 from graphtide.cluster.config import ClusterConfig, Node, Placement, load_config
 from graphtide.cluster.layout import PLACER, ClusterFolder
@@ -26,15 +28,25 @@ from graphtide.log.rpc import if_answered
 from graphtide.metadata.topology import Topology, current_topology
 from graphtide.node.logs import log_as_json
 from graphtide.node.relay.status import gather_relay_status
-from graphtide.node.worker.status import gather_status
+from graphtide.node.worker.status import WorkerStatus, gather_status
 from graphtide.node.worker.stragglers.messages import ReplacementRequests
 from graphtide.snapshots.retirement import try_to_release
 
 HEARTBEAT_S = 2.0
 RELEASE_PATIENCE_S = 5 * HEARTBEAT_S
 SHUN_S = 120.0  # for which a machine that has lost a worker is used only if no other has room
+REMEMBERED_LOSSES = 1000  # a new worker waits out the silence of any earlier one for itself
 
 logger = logging.getLogger("graphtide.cluster.ray.placer")
+
+
+class _Heard(NamedTuple):
+    """The answers to one heartbeat."""
+
+    workers: list[WorkerStatus]
+    log_nodes: set[str]
+    topology: Topology | None
+    relays: set[str]
 
 
 class Placer:
@@ -48,6 +60,7 @@ class Placer:
         self._requests = ReplacementRequests()
         self._has_room = True  # for every replica's own workers
         self._shunned_until: dict[str, float] = {}
+        self._lost = deque[str](maxlen=REMEMBERED_LOSSES)
         self._sizes: dict[int, Size] = {}  # of the replicas
 
     async def run(self) -> None:
@@ -60,15 +73,8 @@ class Placer:
     async def _follow(self, log: Log, system: Log) -> None:
         config, is_whole = self._config, False
         while True:
-            if not is_whole:
-                await asyncio.to_thread(self._place)
-            answers, log_nodes, topology, relays = await asyncio.gather(
-                gather_status(log, None, HEARTBEAT_S),
-                verified_nodes(system, config.shape.log_names()),
-                if_answered(current_topology(Registry(log)), HEARTBEAT_S),
-                if_answered(gather_relay_status(log, HEARTBEAT_S / 2), HEARTBEAT_S),
-            )
-            relaying = {relay.node for relay in relays or [] if relay.counters}
+            listen = self._listen if is_whole else self._listen_while_placing
+            answers, log_nodes, topology, relaying = await listen(log, system)
             answered = {status.node for status in answers}
             before = list(self._pool.workers)
             # so the log's majority is in reach, and silence means something
@@ -88,6 +94,27 @@ class Placer:
                 == sum(size.workers for size in self._sizes.values())
             )
 
+    async def _listen(self, log: Log, system: Log) -> _Heard:
+        workers, log_nodes, topology, relays = await asyncio.gather(
+            gather_status(log, None, HEARTBEAT_S),
+            verified_nodes(system, self._config.shape.log_names()),
+            if_answered(current_topology(Registry(log)), HEARTBEAT_S),
+            if_answered(gather_relay_status(log, HEARTBEAT_S / 2), HEARTBEAT_S),
+        )
+        relaying = {relay.node for relay in relays or [] if relay.counters}
+        return _Heard(workers, log_nodes, topology, relaying)
+
+    async def _listen_while_placing(self, log: Log, system: Log) -> _Heard:
+        """Knocking at a dead machine takes as long as a heartbeat, and must not slow their count.
+
+        If Ray takes much longer, as without its head, the answers are too old to judge by.
+        """
+        placing = asyncio.create_task(asyncio.to_thread(self._place))
+        heard = await self._listen(log, system)
+        in_time, _ = await asyncio.wait([placing], timeout=HEARTBEAT_S / 2)
+        await placing
+        return heard if in_time else await self._listen(log, system)
+
     def _dismiss(self, topology: Topology, answered: set[str]) -> None:
         """Give up on workers that are lost or left over, or whose replica is gone."""
         self._sizes = {
@@ -100,6 +127,7 @@ class Placer:
             )
         workers = [each for each in self._pool.workers if each.replica in self._sizes]
         lost = self._absences.lost([each.name for each in workers], answered)
+        self._lost.extend(lost)
         surplus = self._spares.surplus(self._pool, self._sizes, self._has_room)
         for worker in workers:
             if worker.name in lost:
@@ -159,7 +187,9 @@ class Placer:
     def _worker(self, worker: PlacedWorker) -> NodeSettings:
         node = Node(worker.name, Placement(worker.host), 0)
         settings = self._config.settings_of(node, worker.cores)
-        return replace(settings, replica=worker.replica, is_spare=False)
+        return replace(
+            settings, replica=worker.replica, is_spare=False, lost_nodes=tuple(self._lost)
+        )
 
     def _relays(
         self, machines: list[Machine], actors: dict[str, str], taken: list[str]

@@ -2,6 +2,7 @@ from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.topology import Design, Topology
 from graphtide.node.worker.assignments.rules import (
     ASSIGNMENTS_PER_HEARTBEAT,
+    LAST_HEARTBEATS,
     MISSED_HEARTBEATS,
     Applicant,
     Heartbeats,
@@ -54,6 +55,21 @@ def test_one_answer_starts_the_count_again() -> None:
 
 def test_a_holder_that_has_just_registered_is_given_the_full_time() -> None:
     assert nearly_given_up().abandoned_assignments(membership("a", "b", revision=2), {"a"}) == []
+
+
+def calls_until_abandoned(heartbeats: Heartbeats) -> int:
+    calls = (heartbeats.abandoned_assignments(membership("a"), ()) for _ in range(100))
+    return next(number for number, found in enumerate(calls, 1) if found)
+
+
+def test_a_lost_holder_is_not_waited_for_again_unless_it_answers() -> None:
+    assert calls_until_abandoned(Heartbeats([(0, 0)], ["b"])) == MISSED_HEARTBEATS
+    heartbeats = Heartbeats([(0, 0)], ["a"])
+    assert calls_until_abandoned(heartbeats) == LAST_HEARTBEATS
+    heartbeats.count_afresh(Assignment(0, 0))  # for another spare, which has reserved it
+    assert calls_until_abandoned(heartbeats) == MISSED_HEARTBEATS
+    heartbeats.abandoned_assignments(membership("a"), {"a"})
+    assert calls_until_abandoned(heartbeats) == MISSED_HEARTBEATS
 
 
 def test_an_assignment_that_nobody_ever_took_is_abandoned_too() -> None:

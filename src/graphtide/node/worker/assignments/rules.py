@@ -8,13 +8,14 @@ from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
-from graphtide.metadata.membership import Membership
+from graphtide.metadata.membership import Member, Membership
 from graphtide.metadata.topology import Replica, Topology
 from graphtide.node.worker.config import Assignment, WorkerConfig
 
 HEARTBEAT_S = 0.5
 # Long enough for a supervisor to restart a worker in place, which leaves the spare for later.
 MISSED_HEARTBEATS = 8
+LAST_HEARTBEATS = 2  # for a holder that was given up on before the spare started
 # Among many machines some are always stalling, and a needless takeover holds up all of them.
 ASSIGNMENTS_PER_EXTRA_HEARTBEAT = 100
 ASSIGNMENTS_PER_HEARTBEAT = 128  # besides those that have missed the last
@@ -132,13 +133,17 @@ class Heartbeats:
     """A spare's count of how often in a row each assignment's holder has failed to answer.
 
     It counts calls and not seconds, so the time that the spare itself spends paused or cut off
-    from the log's majority is held against nobody.
+    from the log's majority is held against nobody. `lost_nodes` have been waited for by
+    someone else already, which counts unless they answer.
     """
 
-    def __init__(self, assignments: Sequence[tuple[int, int]]) -> None:
+    def __init__(
+        self, assignments: Sequence[tuple[int, int]], lost_nodes: Collection[str] = ()
+    ) -> None:
         self.assignments = assignments  # each (replica, partition) that should have a worker
         self._missed: dict[tuple[Assignment, int], int] = {}  # by assignment and revision
         self._calls = 0
+        self._lost_nodes = set(lost_nodes)
 
     def due(self) -> list[Assignment]:
         """Whom the next call is for: those who missed the last, and the others by turns."""
@@ -156,11 +161,12 @@ class Heartbeats:
         """Note which nodes answered one call, and return the assignments that may be taken over."""
         called, earlier, self._missed = self.due(), self._missed, {}
         self._calls += 1
+        self._lost_nodes.difference_update(answered)
         for assignment in called:
             holder = membership.members.get(assignment.key)
             if holder is None or holder.node not in answered:
                 holding = assignment, membership.revisions.get(assignment.key, 0)
-                self._missed[holding] = earlier.get(holding, 0) + 1
+                self._missed[holding] = earlier.get(holding, self._missed_before(holder)) + 1
         return self._silent_for(self._enough)
 
     def silent_assignments(self) -> list[Assignment]:
@@ -180,8 +186,12 @@ class Heartbeats:
 
     def count_afresh(self, assignment: Assignment) -> None:
         self._missed = {
-            held: count for held, count in self._missed.items() if held[0] != assignment
+            held: 0 if held[0] == assignment else count for held, count in self._missed.items()
         }
+
+    def _missed_before(self, holder: Member | None) -> int:
+        is_lost = holder is not None and holder.node in self._lost_nodes
+        return self._enough - LAST_HEARTBEATS if is_lost else 0
 
     @property
     def _enough(self) -> int:

@@ -107,7 +107,7 @@ class _Search:
         self._registry = registry
         self._config = config
         self._topology = topology
-        self._heartbeats = Heartbeats([])
+        self._heartbeats = Heartbeats([], config.lost_nodes)
         self._reservations: dict[str, Entry] = {}
         self._waited_for: dict[Assignment, Entry] = {}  # other spares' takeovers
         self._planned: dict[int, int | None] = {}  # this machine's replica, by the first new one
