@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -21,9 +22,10 @@ from graphtide import InvalidInput
 from graphtide.cluster import backup
 from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.inventory import take_inventory
-from graphtide.cluster.loading import loader, shuffle
+from graphtide.cluster.loading import coordinator, loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
+from graphtide.cluster.loading.messages import Failure
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.exchange.routing import route
@@ -402,6 +404,49 @@ def test_loaders_that_share_a_graph_must_see_the_same_files(cluster, tmp_path):
     with loaders(load, folders, "--shared"), pytest.raises(ClusterError, match="different files"):
         load.from_loaders(2, timeout_s=300)
     assert snapshots(log, load) is None
+
+
+@pytest.mark.parametrize("reason", ["a bad row", "the coordinator gives up"])
+def test_a_loader_that_comes_late_hears_that_the_load_has_failed(
+    cluster, tmp_path, monkeypatch, reason
+):
+    def check(standing):
+        standings.append(standing)
+        if reason == "a bad row":
+            standing.failure = Failure(reason)
+        else:
+            raise ClusterError(reason)
+
+    _, _, load = cluster
+    monkeypatch.setattr(coordinator, "_FAREWELL_S", 120, raising=False)
+    part, standings = loader.Part(0, tmp_path, True, "127.0.0.1", tmp_path), []
+    with ThreadPoolExecutor(1) as thread:
+        loading = thread.submit(load._from_loaders, 1, check)
+        eventually(lambda: standings)
+        time.sleep(1)
+        with pytest.raises(ClusterError, match=reason):
+            loader.load_part(load.access, part, timeout_s=30)
+        with pytest.raises(ClusterError, match=reason):
+            loading.result(60)  # it has nobody else to wait for
+
+
+def test_a_loader_whose_part_another_has_loaded_does_not_succeed(cluster, tmp_path, monkeypatch):
+    """It has its orders, but the load ends before the coordinator hears from it again."""
+
+    def let_the_other_finish(log, origin):
+        monkeypatch.undo()
+        with loaders(load, [tmp_path / "earlier"]):
+            loading.result(300)
+
+    _, _, load = cluster
+    write_graph(tmp_path / "earlier", seed=1)
+    write_graph(tmp_path / "later", seed=2)
+    monkeypatch.setattr(loader, "bind", let_the_other_finish)
+    part = loader.Part(0, tmp_path / "later", False, "127.0.0.1", tmp_path)
+    with ThreadPoolExecutor(1) as thread:
+        loading = thread.submit(load.from_loaders, 1, 300)
+        with pytest.raises(ClusterError, match="without this one's files"):
+            loader.load_part(load.access, part, timeout_s=300)
 
 
 @pytest.mark.parametrize("step", ["reading", "fetching"])

@@ -30,9 +30,11 @@ from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.conventions import merged
+from graphtide.protocol.errors import ClusterError
 
 _TICK_S = 0.05
-_FAREWELL_INTERVALS = 3  # for which loaders are told of a failure
+_FAREWELL_S = 5.0  # for which a failure waits for loaders that are busy, or still starting
+_FAREWELL_INTERVALS = 3  # and then for those whose answer was lost to ask again
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +48,7 @@ class Standing:
         self._orders = orders
         self._bulletins: dict[int, Bulletin] = {}
         self._heard_s: dict[int, float] = {}
+        self._told: set[int] = set()  # of the failure
         self._samples: dict[int, Int64s] = {}
         self._files: dict[int, Inventory] = {}
         self._backup_files: dict[int, Inventory] = {}
@@ -60,6 +63,8 @@ class Standing:
             if bulletin.sample is not None:
                 self._samples[bulletin.part] = np.frombuffer(bulletin.sample, np.int64)
                 self._note_files(bulletin)
+        if self.failure:
+            self._told.add(bulletin.part)
         sources = self.sources if bulletin.awaits_sources else None
         return replace(self._orders, sources=sources, failure=self.failure)
 
@@ -71,6 +76,9 @@ class Standing:
     def missing(self) -> list[int]:
         """The parts that have not been heard from."""
         return [part for part in range(self._orders.loaders) if part not in self._bulletins]
+
+    def has_told_all(self) -> bool:
+        return self._told.issuperset(range(self._orders.loaders))
 
     def done(self) -> float:
         return sum(each.done for each in self._bulletins.values()) / self._orders.loaders
@@ -148,13 +156,30 @@ async def coordinate(
         log.publish(message.reply, msgspec.msgpack.encode(reply))
 
     with log.subscription(LOAD_SUBJECT, answer):
-        while standing.failure is None and not standing.has_saved():
-            watch(standing)
-            if standing.has_routed() and standing.sources is None:
-                standing.begin_building(await extend_split_list(registry, standing.giants()))
-            await asyncio.sleep(_TICK_S)
-            standing.notice_silence(time.monotonic())
+        try:
+            await _follow(registry, standing, watch)
+        except ClusterError as error:
+            standing.failure = standing.failure or Failure(str(error))
         if standing.failure is not None:
-            await asyncio.sleep(_FAREWELL_INTERVALS * bulletin_interval_s(orders.loaders))
+            await _bid_farewell(standing, orders.loaders)
             raise standing.failure.as_error()
     return standing
+
+
+async def _follow(
+    registry: Registry, standing: Standing, watch: Callable[[Standing], None]
+) -> None:
+    while standing.failure is None and not standing.has_saved():
+        watch(standing)
+        if standing.has_routed() and standing.sources is None:
+            standing.begin_building(await extend_split_list(registry, standing.giants()))
+        await asyncio.sleep(_TICK_S)
+        standing.notice_silence(time.monotonic())
+
+
+async def _bid_farewell(standing: Standing, loaders: int) -> None:
+    """A loader that is not told of the failure would go on waiting for a coordinator."""
+    deadline_s = time.monotonic() + _FAREWELL_S
+    while not standing.has_told_all() and time.monotonic() < deadline_s:  # noqa: ASYNC110
+        await asyncio.sleep(_TICK_S)
+    await asyncio.sleep(_FAREWELL_INTERVALS * bulletin_interval_s(loaders))

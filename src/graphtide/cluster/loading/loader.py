@@ -148,6 +148,11 @@ class _Loader:
                 await asyncio.sleep(bulletin_interval_s(orders.loaders))
                 if work.done():
                     work.result()
+            if not self._bulletin.has_saved:
+                raise ClusterError(
+                    f"the graph was loaded with another loader as part {self._part.number}, "
+                    "and without this one's files"
+                )
         finally:
             work.cancel()
             self._is_over.set()
