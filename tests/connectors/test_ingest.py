@@ -67,6 +67,7 @@ def updates_applied(rig: Rig) -> int:
 
 @contextmanager
 def applying_once(rig: Rig, *parts: Updates) -> Iterator[None]:
+    """The parts are noted at a position each, so they must take at least as many batches."""
     before = updates_applied(rig)
     yield
     assert updates_applied(rig) - before == sum(len(part.op) for part in parts)
@@ -398,7 +399,7 @@ def test_each_of_several_files_that_begin_alike_is_recognised(rig: Rig, tmp_path
     for path, tail in zip(days, tails, strict=True):
         path.write_bytes(b"".join(as_lines(same) + as_lines(tail)))
     with applying_once(rig, *(part for tail in tails for part in (same, tail))):
-        assert "Ingested 905 rows" in ingest(rig, *days)
+        assert "Ingested 905 rows" in ingest(rig, *days, "--batch-rows", 100)
         for path, rows in zip(days, (302, 301, 302), strict=True):
             assert f"begins with the {rows} rows" in ingest(rig, path.rename(f"{path}.moved"))
 
