@@ -10,7 +10,8 @@ said "Serving" for each, and the embeddings were wrong.
 **Fix.** `backup.json` lists a digest of each file. Each loader reports those of the files that it has read, and nothing is saved unless together they are the list's.
 So the files may still be divided among loaders, and renamed. The model beside `backup.json` must be the one that it names.
 
-A backup from an earlier release has no list, and nor has a copy that lacks `backup.json` itself. Those are loaded as before, like any folder of Parquet files.
+**Still open.** A backup from an earlier release has no list, and nor has a copy that lacks `backup.json` itself. Those are loaded as before, like any folder of Parquet files.
+Without its last file, such a folder is also the whole backup of a smaller graph, so to refuse the one would refuse the other. Its test is expected to fail.
 
 **Test.** `test_a_backup_is_restored_only_with_all_its_files_and_no_others`, and the two after it, in `tests/cluster/loading/test_loading.py`.
 

@@ -337,6 +337,17 @@ def test_a_backup_with_none_of_its_files_is_not_an_empty_graph(cluster, tmp_path
         cluster[-1].from_folder(folder, tmp_path)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-partly_copied_backup_is_restored.md")
+def test_a_backup_that_has_no_list_of_its_files_is_not_restored_without_one(cluster, tmp_path):
+    write_backup(folder := tmp_path / "backup")
+    manifest = msgspec.json.decode((folder / backup.MANIFEST).read_bytes())
+    del manifest["files"]  # as earlier releases wrote it
+    (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    (folder / "edges/b.parquet").unlink()
+    with pytest.raises(InvalidInput):
+        cluster[-1].from_folder(folder, tmp_path)
+
+
 def test_the_loaders_of_a_divided_backup_must_have_all_of_it_between_them(cluster, tmp_path):
     log, _, load = cluster
     folders = [tmp_path / "first", tmp_path / "second"]
