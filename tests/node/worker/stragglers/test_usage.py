@@ -84,6 +84,15 @@ async def test_a_pause_counts_before_the_meter_itself_has_woken_from_it():
 
 
 @on_loop
+async def test_a_worker_that_runs_again_after_a_pause_no_longer_crawls(monkeypatch):
+    async with measured(1) as (_, meter):
+        now = meter._read()
+        later = (now._replace(clock=now.clock + n, stalled=now.stalled + 60) for n in (60, 61))
+        monkeypatch.setattr(meter, "_read", later.__next__)
+        assert [meter.vitals("w0").paused > 0.5 for _ in range(2)] == [True, False]
+
+
+@on_loop
 async def test_one_whose_peer_is_missing_or_silent_only_waits():
     ours, theirs = socket.socketpair()
     async with measured(2) as (driver, meter):

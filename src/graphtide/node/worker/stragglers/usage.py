@@ -121,10 +121,7 @@ class UsageMeter:
         self._lags = lags
         self._run_queues = threads.RunQueues()
         self._working_s = self._meeting_s = self._waiting_s = self._stalled_s = 0.0
-        self._tick = (
-            math.inf,
-            0.0,
-        )  # when the one under way is due, and how long the process had run
+        self._tick = math.inf, 0.0  # when the current one is due, and how long the process had run
         self._worst = Lags(math.inf, 0.0, 0.0)  # since the last call of `vitals`
         self._history = deque([(self._read(), self._worst)])
 
@@ -146,6 +143,8 @@ class UsageMeter:
     def vitals(self, node: str) -> Vitals:
         """Over the last few seconds, with nothing about links. Call it about once a second."""
         history, now = self._history, self._read()
+        last = history[-1][0]
+        paused_lately = (now.stalled - last.stalled) / (now.clock - last.clock)
         history.append((now, self._worst))
         self._worst = self._lags()
         while now.clock - history[1][0].clock >= SPAN_S:
@@ -161,7 +160,7 @@ class UsageMeter:
             is_hung=is_hung(spent),
             working=spent.working / spent.clock,
             waiting=(spent.meeting + spent.waiting) / spent.clock,
-            paused=spent.stalled / spent.clock,
+            paused=min(spent.stalled / spent.clock, paused_lately),  # one that is over is no cause
             used_cores=spent.process_ran / spent.clock,
             denied_cores=denied_s(spent) / spent.clock,
             bytes_per_s=spent.exchanged_bytes / spent.clock,
