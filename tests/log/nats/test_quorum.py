@@ -7,6 +7,7 @@ from graphtide.log.nats.quorum import (
     Elections,
     Presence,
     RaftGroup,
+    losing_log,
 )
 from graphtide.log.nats.streams import STREAMS
 
@@ -64,3 +65,9 @@ def test_a_leader_is_not_deposed_because_its_group_is_newer_than_its_last_word()
     assert not elections.due(own, [other, leader], ELECTION_S)
     assert not elections.due(own, [other, earlier], 2 * ELECTION_S)
     assert elections.due(own, [other, earlier], 4 * ELECTION_S)  # so it has lost those groups
+
+
+@pytest.mark.xfail(reason="journal/bug-restart_with_a_bad_disk_needs_two_elections.md", strict=True)
+def test_of_three_voters_one_with_an_old_log_is_kept_from_standing():
+    own, *peers = running("a", "", index=3), running("b", "", index=9), running("c", "", index=10)
+    assert losing_log(META_GROUP, own, peers) >= own.groups[META_GROUP].last_entry
