@@ -1,4 +1,4 @@
-# A change that overtakes Debezium's incremental snapshot can lose an edge (open)
+# A change that overtakes Debezium's incremental snapshot can lose an edge (partly open)
 
 **How it showed.** Debezium 3.6.3 filled an empty graph from a table of PostgreSQL's by an incremental snapshot, while an unmapped column of its rows was being updated. Of 1,733 edges,
 2 were never added, and the connector ran on. With envelopes written by hand, the delete of a row that the snapshot had yet to reach removed another row's copy of the same edge.
@@ -8,15 +8,21 @@
 **Cause.** A change is applied as if the graph had its old row. And Debezium leaves a row out of its chunk if it changes while that is read, as the change says what the row now is.
 But an update of no mapped column adds nothing.
 
-**Fix.** None. Three were worked out, and none was built, since each makes a right graph wrong:
-- *Count a change as an insert if the topic has not shown its old row.* A graph that was loaded by `up --graph` has such rows. It would lose their deletes, and double their updates.
-- *Do so only after a row of an incremental snapshot.* That misses the first chunk, where one of the two was. And a snapshot may be of only the rows that a loaded graph lacks,
-  with the very same records. Nothing in the partition says which it is, or when a snapshot has ended.
-- *At each row of a snapshot, add those that were updated just before it.* That has the same doubt. And after an upgrade in the middle of a snapshot, rows would count as added that never were.
+**Fix.** Once an incremental snapshot has brought a row that the graph lacked, each change to that table is looked up too. If the topic has not shown its old row, the right
+thing depends on whether the graph had that row, and nothing proves that: a cluster that was founded empty may have been filled by any writer, and a loaded one may lack the table.
+So where it matters, the connector stops and asks for `backfill`. With `"all"`, the change is an insert, and the snapshot's first row brings with it the rows that updates passed over
+before. With `"some"`, changes are applied as they were. If an earlier change may already have taken another row's edge, it stops even with `"all"`.
 
-A fix needs a setting which says that the graph began without the table. Until then, use Debezium's ordinary snapshot, or take the incremental one while the table is idle.
-A second incremental snapshot adds the rows that were left out, while the topic is whole. It does not bring back a copy that was removed.
+The offset of that first row is saved under a name of its own. So after an upgrade in the middle of a snapshot, no row counts as added that never was.
+Without an incremental snapshot, nothing is looked up.
 
-**Test.** `test_a_change_to_a_row_that_an_incremental_snapshot_has_yet_to_reach_loses_no_edge` in `tests/connectors/test_kafka.py`, which is expected to fail.
+**Test.** In `tests/connectors/test_kafka.py`, `test_a_change_to_a_row_that_an_incremental_snapshot_has_yet_to_reach_loses_no_edge`,
+`test_it_stops_until_it_is_told_whether_the_graph_had_a_row_that_no_snapshot_has_brought` and `test_an_edge_that_was_taken_before_an_incremental_snapshot_began_stops_it`.
 
-**Cost.** None.
+**Cost.** An incremental snapshot of a busy table will usually stop until the setting is given. After one, each new process reads the partition again at its first update or delete,
+for as long as the topic has all its records. That must take less than `max.poll.interval.ms`, and keeps about 30 bytes for each row and entry that there ever was. `backfill = "some"` ends that.
+Each partition asks the cluster one more question when it is assigned, and one that has had such a snapshot takes one more name.
+
+**Still open.** A partition knows only its own records. Before its first row of the snapshot, a change can still take the same edge from a row of another partition, and if the snapshot
+never brings it a row, its updated rows stay out. `test_a_partition_that_an_incremental_snapshot_has_yet_to_reach_takes_no_edge_from_another` is expected to fail.
+With `apply_again` or `backfill = "some"`, a row of the snapshot that changes before it is brought can be lost as before. So can the features of a table without edges.

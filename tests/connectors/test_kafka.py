@@ -51,6 +51,7 @@ KILLS = 4
 SESSION_S = 6  # the least that a broker allows by default
 ONLY = 'group.instance.id = "only"\n'
 EARLIEST = 'auto.offset.reset = "earliest"\n'
+ALL_ROWS = 'backfill = "all"\n'
 REMADE = "is not what the cluster has followed under that name"
 
 needs_one_broker = pytest.mark.skipif(bool(OTHER_BROKER), reason="a proxy stands before one broker")
@@ -1004,17 +1005,103 @@ def test_a_snapshot_does_not_double_a_row_that_has_moved_to_another_partition(
     assert "may be from a second snapshot" in connector.last_words()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+def overtaking(src: int, old: int, new: int | None, place: int) -> dict:
+    """An update of a column that is not mapped, and perhaps of one that is. Or else a delete."""
+    envelope = json.loads(change("u" if new else "d", old, place, place, src))
+    row = envelope["after"]
+    return envelope | {"before": row, "after": new and row | {"b": new, "note": 1}}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_change_to_a_row_that_an_incremental_snapshot_has_yet_to_reach_loses_no_edge(
+    rig: Rig, broker: Broker, connectors: Connectors, restarts: bool
+) -> None:
+    src, text = 126 + restarts, debezium_mapping(broker, topic := broker.new_topic(), ALL_ROWS)
+    produce(broker, topic, overtaking(src, 3, 3, 2), key="left out of the first chunk")
+    produce(broker, topic, overtaking(src, 4, 4, 3), key="in the first chunk")
+    produce(broker, topic, overtaking(src, 5, 5, 4), overtaking(src, 5, None, 5), key="gone")
+    produce(broker, topic, incremental(1, 6, src), key="first")
+    if restarts:
+        await_end(1, connector := connectors.start(text))
+        connector.kill()
+    produce(broker, topic, overtaking(src, 1, None, 7), key="has the first one's edge")
+    produce(broker, topic, incremental(4, 8, src), key="in the first chunk")
+    produce(broker, topic, overtaking(src, 2, 2, 9), key="left out of a later chunk")
+    produce(broker, topic, overtaking(src, 1, 6, 10), incremental(6, 11, src), key="moves")
+    produce(broker, topic, incremental(7, 12, src), overtaking(src, 7, None, 13), key="reached")
+    await_end(1, connectors.start(text))
+    expected = {(src, dst, 0): 1 for dst in (1, 2, 3, 4, 6)}
+    assert graph_of(rig, range(src, src + 1)).edges == expected
+
+
+def test_an_edge_that_was_taken_before_an_incremental_snapshot_began_stops_it(
+    broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    produce(broker, topic, change("c", 1, 1, 1, 128), key="first")
+    produce(broker, topic, overtaking(128, 1, None, 2), key="has the first one's edge")
+    produce(broker, topic, incremental(2, 3, 128), key="third")
+    connector = connectors.start(debezium_mapping(broker, topic))
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == 3)
+    assert connector.process.poll()
+    assert "The graph may lack edges" in connector.last_words()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+def test_a_partition_that_an_incremental_snapshot_has_yet_to_reach_takes_no_edge_from_another(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
-    """The second row has the first one's edge. Debezium leaves the third out of its chunk."""
-    topic, row = broker.new_topic(), {"a": 126, "b": 2}
-    produce(broker, topic, incremental(1, 5, src=126), key="first")
-    produce(broker, topic, {"op": "d", "before": row | {"b": 1}}, key="second")
-    produce(broker, topic, {"op": "u", "before": row, "after": row | {"note": 1}}, key="third")
+    connector = connectors.start(debezium_mapping(broker, topic := broker.new_topic(2)))
+    produce(broker, topic, incremental(1, 5, 129), key="first")
+    eventually(lambda: committed(broker, topic) == 1)
+    produce(broker, topic, overtaking(129, 1, None, 6), key="second", partition=1)
+    eventually(lambda: connector.process.poll() or committed(broker, topic, 1) == 1)
+    assert graph_of(rig, range(129, 130)).edges == {(129, 1, 0): 1}
+
+
+@pytest.mark.parametrize(
+    ("src", "order", "new", "answer", "dsts"),
+    [
+        pytest.param(130, 1, 1, "all", [1, 1], id="updated"),
+        pytest.param(131, -1, 1, "all", [1, 1], id="updated before the first row"),
+        pytest.param(132, 1, None, "all", [1], id="deleted"),
+        pytest.param(133, 1, 1, "some", [1], id="the graph had it"),
+    ],
+)
+def test_it_stops_until_it_is_told_whether_the_graph_had_a_row_that_no_snapshot_has_brought(
+    rig: Rig,
+    broker: Broker,
+    connectors: Connectors,
+    src: int,
+    order: int,
+    new: int | None,
+    answer: str,
+    dsts: list[int],
+) -> None:
+    topic = broker.new_topic()
+    records = [("first", incremental(1, 5, src)), ("second", overtaking(src, 1, new, 6))][::order]
+    for key, value in records:
+        produce(broker, topic, value, key=key)
+    connector = connectors.start(debezium_mapping(broker, topic))
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == 2)
+    assert connector.process.poll()
+    assert "offset 1: a row has changed before an incremental snapshot" in connector.last_words()
+    await_end(1, connectors.start(debezium_mapping(broker, topic, f'backfill = "{answer}"')))
+    assert graph_of(rig, range(src, src + 1)).edges == Counter((src, dst, 0) for dst in dsts)
+
+
+def test_changes_that_overtake_an_incremental_snapshot_harmlessly_need_no_setting(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    insert, delete = change("c", 6, 1, 1, 134), overtaking(134, 6, None, 2)
+    produce(broker, topic, insert, delete, delete, key="its delete is repeated")
+    produce(broker, topic, overtaking(134, 1, None, 3), key="deleted early")
+    produce(broker, topic, incremental(2, 4, 134), overtaking(134, 2, 2, 5), key="reached")
+    produce(broker, topic, overtaking(134, 3, 4, 6), incremental(4, 7, 134), key="moves")
+    produce(broker, topic, overtaking(134, 5, None, 8), key="deleted")
     await_end(1, connectors.start(debezium_mapping(broker, topic)))
-    assert graph_of(rig, range(126, 127)).edges == {(126, 1, 0): 1, (126, 2, 0): 1}
+    assert graph_of(rig, range(134, 135)).edges == {(134, 2, 0): 1, (134, 4, 0): 1}
 
 
 def test_repeats_from_mysql_are_known_to_a_process_that_did_not_see_the_first(

@@ -12,6 +12,7 @@ from typing import Any
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
 
 from graphtide.connectors.claims import APPLY_AGAIN
+from graphtide.connectors.kafka.backfill import BACKFILL
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.partition import Group, Partition
 from graphtide.connectors.kafka.topics import Key, Topics
@@ -47,6 +48,7 @@ class KafkaSource:
         self._settings = _client_settings(mapping.settings)
         starts_at_committed = self._settings.pop("start", "beginning") == "committed"
         applies_again = self._settings.pop(APPLY_AGAIN, None) == self._settings["group.id"]
+        backfill = self._settings.pop(BACKFILL, None)
         self._partitions: dict[tuple[Any, Any], Partition] = {}  # by topic and number
         self._opening: dict[Key, int] = {}  # the group's offsets, until ours are read
         self._refusal: KafkaError | None = None
@@ -65,6 +67,7 @@ class KafkaSource:
             starts_at_committed,
             accepts_loss=self._settings["auto.offset.reset"] != "error",
             applies_again=applies_again,
+            backfill=backfill,
         )
 
     def follow(self) -> None:
@@ -188,4 +191,6 @@ def _client_settings(given: dict[str, str]) -> dict[str, str]:
             raise InvalidInput(f"in [kafka], {name} can only be {value}")
     if given.get("start", "beginning") not in ("beginning", "committed"):
         raise InvalidInput('in [kafka], start is "beginning" or "committed"')
+    if given.get(BACKFILL, "all") not in ("all", "some"):
+        raise InvalidInput(f'in [kafka], {BACKFILL} is "all" or "some"')
     return _DEFAULTS | given | _REQUIRED

@@ -12,6 +12,7 @@ PostgreSQL's sequence never falls unless its times rise, or two of Debezium's co
 name. But the rows of one COPY share a sequence and may be equal, so those are counted.
 """
 
+from collections.abc import Callable
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -95,15 +96,17 @@ class RepeatFilter:
         reread: Reread,
         held: HeldRows | None,
         history_end: int = 0,
+        prepare: Callable[[int, Change, bytes | None], None] = lambda *_: None,
     ) -> None:
         """`held` is given if there are edges.
 
         Before `history_end`, records may have been lost that the graph never had.
+        `prepare` is given each new change while `held` is as it was before that.
         """
         self._progress = progress
         self._first_offset, self._history_end = offset, history_end
         self._older = OlderChanges(reread)
-        self._reread, self._held = reread, held
+        self._reread, self._held, self._prepare = reread, held, prepare
         self._saw_place_begin = False
         self._last_new: Change | None = None  # if nothing has been passed over since
         now = Horizon(offset, progress.time_ms if progress.table else -1)
@@ -131,6 +134,7 @@ class RepeatFilter:
         if change.op == "r" and change.is_incremental:
             verdict = _BY_HELD[self._held.find(offset, change, value)]
         if verdict.is_new:
+            self._prepare(offset, change, value)
             self._held.note(offset, change, value)
         return verdict
 

@@ -11,7 +11,8 @@ import msgspec
 from confluent_kafka import Message, TopicPartition
 
 from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names
-from graphtide.connectors.kafka.compacted_history import RowUnknown
+from graphtide.connectors.kafka.backfill import BACKFILL, Backfill
+from graphtide.connectors.kafka.compacted_history import RowUnknown, as_insert
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
@@ -25,6 +26,7 @@ from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.samples import SHORT_OFFSETS, Sample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Edges, Entry, Vertices
+from graphtide.connectors.rows import RowMapper
 from graphtide.connectors.streams import (
     Destination,
     SourceError,
@@ -33,8 +35,17 @@ from graphtide.connectors.streams import (
     bookmark_of,
 )
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.updates import most_updates
 
 _ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
+_ADVICE_ON_BACKFILL = (
+    f'If the graph began without the table, give {BACKFILL} = "all". If it had the rows that the '
+    f'snapshot does not bring, give {BACKFILL} = "some"'
+)
+_ADVICE_ON_DAMAGE = (
+    "The graph may lack edges for that. Fill a new one by an ordinary snapshot, or to go on all "
+    f'the same, give {BACKFILL} = "some"'
+)
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +62,7 @@ class Group:
     starts_at_committed: bool
     accepts_loss: bool
     applies_again: bool
+    backfill: str | None
 
     def writer(self, key: Key) -> str:
         return f"kafka/{self.name}/{key[0]}/{key[1]}"
@@ -95,8 +107,11 @@ class Partition:
         self._is_debezium = entries[0].format == "debezium"
         self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
         has_edges = any(isinstance(each, Edges) for each in entries)
-        held = HeldRows(entries, self._reread_held, self._is_insert, self._may_have_moved)
+        held = HeldRows(
+            entries, self._reread_held, self._is_insert, self._may_have_moved, self._may_fill
+        )
         self._held = held if has_edges else None
+        self._entries, self._lacks_old_row = entries, False
         self._partitions = self._counted_until = 0  # the topic had no more before that offset
         self._is_repeating = False
         self.stream = Stream(
@@ -104,6 +119,11 @@ class Partition:
         )
         self.stream.check_source, self.stream.finish_memo = self._confirm, self._finished
         self.stream.shorten_memo = _shortened
+        self._backfill: Backfill | None = None
+        is_waived = group.applies_again or group.backfill == "some"
+        if self._is_debezium and has_edges and not is_waived:
+            stream = self.stream.writer.encode() + group.topics.origin(topic)
+            self._backfill = Backfill(group.destination, stream)
         names = claim_names("kafka", [group.topics.origin(topic), topic], entries)
         claims = {f"{name}/{number}": self._name for name in names}
         self._claims = Claims(group.destination, self.stream.writer, claims)
@@ -134,8 +154,9 @@ class Partition:
         if self.stream.saved and self.stream.saved.has_begun:
             self._take_claims()  # an earlier release took none
         self._claims.leave_receipt()
+        memo = self._memo
         self._repeats = RepeatFilter(
-            self._memo.debezium, self._next, self._reread, self._held, self._memo.history_end
+            memo.debezium, self._next, self._reread, self._held, memo.history_end, self._prepare
         )
         return self._next
 
@@ -358,6 +379,7 @@ class Partition:
         self.stream.flush(even_if_empty=True)  # or if that took too long for the group, it recurs
 
     def _is_new(self, record: Message, offset: int) -> bool:
+        self._lacks_old_row = False
         is_new, complaint = self._repeats.judge(offset, record.key(), record.value())
         if complaint:
             self.stream.reject(f"offset {offset}", complaint, record.value() or b"")
@@ -366,6 +388,50 @@ class Partition:
         self._is_repeating = not is_new or (self._is_repeating and record.value() is None)
         self._remember(debezium=self._repeats.progress)
         return is_new
+
+    def _may_fill(self, offset: int) -> bool:
+        return self._backfill is not None and self._backfill.has_begun(offset)
+
+    def _prepare(self, offset: int, change: Change, value: bytes | None) -> None:
+        """For a change that is new, or a snapshot's row that the graph lacks."""
+        if not (held := self._held) or not self._backfill:
+            return
+        if change.op == "r" and change.is_incremental:
+            self._backfill.begin(offset)
+            self._add_owed(held, offset, change.table)
+        elif held.lacks_old_row(offset, change, value):
+            self._lacks_old_row = self._group.backfill == "all"
+            if not self._lacks_old_row and (self._partitions > 1 or held.matters(change, value)):
+                raise self._overtaken(offset, _ADVICE_ON_BACKFILL)
+
+    def _add_owed(self, held: HeldRows, offset: int, table: int) -> None:
+        """They must fit in one batch with the row at that offset."""
+        count = held.count_owed(table)
+        if held.is_robbed(table) or count > most_updates(self._group.destination.schema) // 2:
+            raise self._overtaken(offset, _ADVICE_ON_DAMAGE)
+        if count and self._group.backfill != "all":
+            raise self._overtaken(offset, _ADVICE_ON_BACKFILL)
+        for entry, row in held.owed(table):
+            try:
+                RowMapper([entry]).change(None, row, self.stream.out)
+            except InvalidInput as error:
+                reason = f"a row that was updated before it is bad: {error}"
+                self.stream.reject(f"offset {offset}", reason, msgspec.json.encode(row))
+
+    def _overtaken(self, offset: int, advice: str) -> SourceError:
+        """It is no bad record, as the rows that follow depend on the answer."""
+        self.stream.flush()
+        self.stream.wait()
+        return SourceError(
+            f"{self._name}, offset {offset}: a row has changed before an incremental snapshot "
+            f"brought it. {advice}"
+        )
+
+    def _without_old_row(self, value: bytes | None) -> bytes | None:
+        """Its vertices are still removed, as they may have edges from other sources."""
+        if vertices := [each for each in self._entries if not isinstance(each, Edges)]:
+            decoder_for(vertices)(value, self.stream.out)
+        return as_insert(value)
 
     def _reread(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
         group, start = self._group, self._group.topics.start(self._key)
@@ -400,6 +466,8 @@ class Partition:
     def _apply(self, record: Message, offset: int) -> None:
         """Raises `InvalidInput`."""
         key, value, out = record.key(), record.value(), self.stream.out
+        if self._lacks_old_row:
+            value = self._without_old_row(value)
         if key is None or not self._may_be_thinned(offset):
             return self._decode(value, out)
         try:
