@@ -14,6 +14,7 @@ itself, and the registry's compare-and-set still decides.
 On four full cores it now takes [18 to 23 s](../checks/PROMISES.md#the-missed-times-measured-again), of which 5 to 8 s go to starting the processes. So 20 s can still be missed there.
 
 **Test.** The last two in `tests/cluster/ray/test_placer.py`, and `test_a_lost_holder_is_not_waited_for_again_unless_it_answers`.
+`test_a_lost_worker_is_replaced_within_20_s` is expected to fail on busy cores.
 
 **Cost.** A worker's configuration has a new field. While a machine is dead, a silent worker has 10 s and a starting one 80 s, as at other times, and no longer up to twice that.
 A placer that has been restarted knows of no earlier loss, so that successor waits as before.

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -54,6 +55,9 @@ class Ray:
         for process in self._processes(host):
             with suppress(psutil.NoSuchProcess):
                 process.send_signal(number)
+
+    def dead(self) -> list[str]:
+        return [host for host in MACHINES if host not in self._machines]
 
     def kill_all(self) -> None:
         for host in list(self._machines):
@@ -211,6 +215,21 @@ def test_down_and_up_lose_nothing(folder: Path, expected: Expected) -> None:
     eventually(lambda: not processes_naming(folder))
     succeed(start("up", "--dir", folder))
     expected.check_and_write(folder)
+
+
+@pytest.mark.xfail(reason="journal/bug-ray_replacement_takes_over_20_s.md", raises=TimeoutError)
+def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
+    ray.start(*ray.dead())
+    await_healthy(folder)
+    lost = nodes(folder, "worker")[0].host
+    ray.kill(lost)
+    began_s = time.monotonic()
+    eventually(lambda: len({node.host for node in nodes(folder, "worker")} - {lost, ""}) == 2)
+    took_s = time.monotonic() - began_s
+    ray.start(lost)
+    await_healthy(folder)
+    if took_s > 20:
+        raise TimeoutError(f"it took {took_s:.1f} s")
 
 
 def test_up_loads_a_graph_from_a_folder(ray: Ray, folder: Path, tmp_path: Path) -> None:
