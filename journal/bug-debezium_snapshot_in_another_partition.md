@@ -10,10 +10,13 @@ were doubled, and the connector ran on. So were those of rows without keys, in a
 **Fix.** A row that is not found there is a bad record if it may have been in another. For an incremental snapshot, that is if the topic has gained partitions since the connector first began,
 or if it has several and the row has no key. For a table's first ordinary snapshot, it is if the row is in an added partition.
 
+Kafka does not say whether partitions were added before the connector first began. But the last partition has no record from before it was added. So at its first row of a snapshot,
+a process reads the other partitions as far as the time of that one's oldest record, and keeps where each row was first. A snapshot's row that was first in another is a bad record too.
+This relies on the records' times being in order, as they are when Kafka Connect or the broker sets them.
+
 **Test.** `test_a_snapshot_does_not_double_a_row_that_has_moved_to_another_partition` in `tests/connectors/test_kafka.py`.
+`test_a_row_that_moves_to_another_partition_after_its_snapshot_stops_nothing` shows what must still pass.
 
 **Cost.** Those snapshots need `apply_again`, even if the graph does lack their rows. During an incremental one, the brokers are asked two more questions whenever the connector has caught up.
-
-**Still open.** Partitions that were added before the connector first began, if the topic still had records from before that. Kafka does not say that it happened. To find out,
-every process would have to read the whole topic and keep all its keys, within `max.poll.interval.ms`. That was not built: it would stall large topics that never changed.
-The test's last case is expected to fail.
+Each process reads the records that are older than the last partition's, once, and keeps 16 bytes for each of their rows. In a topic that never gained partitions those are few,
+unless its last partition is left empty.

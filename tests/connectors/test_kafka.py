@@ -970,13 +970,8 @@ def test_an_incremental_snapshot_is_looked_up_in_the_topic_while_that_is_whole(
         pytest.param(122, "incremental", "row", 1, True, id="to an old partition"),
         pytest.param(123, "true", "row", 0, True, id="an ordinary snapshot"),
         pytest.param(124, "incremental", None, 0, False, id="without a key"),
-        pytest.param(
-            *(125, "incremental", "row", 0, False),
-            id="before the first start",
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bug-debezium_snapshot_in_another_partition.md"
-            ),
-        ),
+        pytest.param(125, "incremental", "row", 0, False, id="before the first start"),
+        pytest.param(135, "true", "row", 0, False, id="an ordinary one, before the first start"),
     ],
 )
 def test_a_snapshot_does_not_double_a_row_that_has_moved_to_another_partition(
@@ -1003,6 +998,18 @@ def test_a_snapshot_does_not_double_a_row_that_has_moved_to_another_partition(
     eventually(lambda: connector.process.poll() or committed(broker, topic, 1 - origin) == 1)
     assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1}
     assert "may be from a second snapshot" in connector.last_words()
+
+
+@pytest.mark.parametrize(("src", "snapshot"), [(136, "true"), (137, "incremental")])
+def test_a_row_that_moves_to_another_partition_after_its_snapshot_stops_nothing(
+    rig: Rig, broker: Broker, connectors: Connectors, src: int, snapshot: str
+) -> None:
+    topic = broker.new_topic(2)
+    produce(broker, topic, change("r", 1, 5, 5, src, snapshot=snapshot), key="moves")
+    produce(broker, topic, change("r", 2, 5, 5, src, snapshot=snapshot), key="new", partition=1)
+    produce(broker, topic, overtaking(src, 1, 1, 6), key="moves", partition=1)
+    await_end(2, connectors.start(debezium_mapping(broker, topic)))
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 2, 0): 1}
 
 
 def overtaking(src: int, old: int, new: int | None, place: int) -> dict:

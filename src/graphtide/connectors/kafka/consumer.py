@@ -14,6 +14,7 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Topic
 from graphtide.connectors.claims import APPLY_AGAIN
 from graphtide.connectors.kafka.backfill import BACKFILL
 from graphtide.connectors.kafka.compaction import GapReader
+from graphtide.connectors.kafka.moved_keys import MovedKeys
 from graphtide.connectors.kafka.partition import Group, Partition
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Mapping
@@ -63,6 +64,7 @@ class KafkaSource:
             destination,
             self._topics,
             GapReader(self._config()),
+            MovedKeys(self._topics, self._config()),
             self._config(),
             starts_at_committed,
             accepts_loss=self._settings["auto.offset.reset"] != "error",

@@ -200,6 +200,8 @@ class RepeatFilter:
             return _SECOND_SNAPSHOT
         if row.table != before.table and (refusal := self._refuse_table(self._held, offset, row)):
             return refusal
+        if self._held.may_have_moved(offset, row):
+            return _MAY_BE_HELD
         if not self._is_same_log(row):
             before = Progress(time_ms=before.time_ms)
         self._progress = before._replace(table=row.table, log=row.log, snapshot=place)

@@ -49,7 +49,7 @@ class HeldRows:
         may_fill: Callable[[int], bool] = lambda _: False,
     ) -> None:
         self._entries, self._reread, self._is_insert = entries, reread, is_insert
-        self._may_have_moved, self._may_fill = may_have_moved, may_fill
+        self.may_have_moved, self._may_fill = may_have_moved, may_fill
         self._filled: set[int] = set()  # tables
         self._owed = defaultdict[int, dict[int, tuple[int, int]]](dict)  # offset, edge by row
         self._ever = _DigestSet()  # the rows that were ever added, with and without their keys
@@ -77,7 +77,7 @@ class HeldRows:
         if not self._has_every_row:
             return Held.UNKNOWN
         if not any(isinstance(entry, Edges) for entry in held):
-            return Held.UNKNOWN if self._may_have_moved(offset, row) else Held.NO_EDGE
+            return Held.UNKNOWN if self.may_have_moved(offset, row) else Held.NO_EDGE
         return Held.ALL if row.key and held == self._entries else Held.UNKNOWN
 
     def lacks_old_row(self, offset: int, change: Change, value: bytes | None) -> bool:
@@ -89,7 +89,7 @@ class HeldRows:
             return False
         old = self._digests(change, _rows_in(value)[0])
         is_lacking = bool(old) and not any(each in rows for each in old)
-        return is_lacking and not self._may_have_moved(offset, change)
+        return is_lacking and not self.may_have_moved(offset, change)
 
     def matters(self, change: Change, value: bytes | None) -> bool:
         """Whether the graph depends on taking that change for an insert, by this partition."""

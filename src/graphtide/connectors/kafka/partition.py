@@ -22,6 +22,7 @@ from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.handover import hand_over, is_handed_over
 from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
+from graphtide.connectors.kafka.moved_keys import MovedKeys
 from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.samples import SHORT_OFFSETS, Sample
 from graphtide.connectors.kafka.topics import Key, Topics
@@ -58,6 +59,7 @@ class Group:
     destination: Destination
     topics: Topics
     gaps: GapReader
+    moved_keys: MovedKeys
     config: dict[str, Any]  # of a consumer
     starts_at_committed: bool
     accepts_loss: bool
@@ -454,6 +456,10 @@ class Partition:
         """Only its key keeps a row to one partition, and only while their number stays the same."""
         group = self._group
         if group.applies_again:
+            return False
+        if group.moved_keys.began_elsewhere(self._key, self._memo.partitions, row):
+            return True
+        if row.op == "r" and not row.is_incremental:  # which is judged by its table's first record
             return False
         if offset >= self._counted_until:
             self._counted_until = group.topics.end(self._key)
