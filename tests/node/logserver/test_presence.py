@@ -5,10 +5,12 @@ import socket
 
 from msgspec.structs import replace
 
-from graphtide.log.nats.quorum import Presence
+from graphtide.log.nats.disk import LogDisk
+from graphtide.log.nats.quorum import Presence, Question, StoredGroup
 from graphtide.log.nats.setup import ServerConfig
 from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.logserver import presence
+from graphtide.node.logserver.gate import Gatekeeper
 from graphtide.node.logserver.presence import Neighbours
 from tests.client.fakes import on_loop
 from tests.log.rig import free_ports
@@ -120,3 +122,32 @@ async def test_a_newcomer_that_takes_a_running_nodes_name_by_mistake_stops_only_
         assert [each.neighbours.is_left_out for each in members] == [False, False, True]
     for each in members:
         each.resolving.cancel()
+
+
+@on_loop
+async def test_a_misnamed_node_that_is_mended_does_not_answer_a_gate_twice(tmp_path) -> None:
+    """The disk that waits may be an old copy, of which only the absent node would know."""
+    ports, question = free_ports(3), Question(0)
+    waiting = await Member.start("log-1", ports[1], ports[0], ports[2])
+    keeper = Gatekeeper(LogDisk(tmp_path), waiting.neighbours, 2, question)
+    keeping = asyncio.create_task(keeper.run(lambda: waiting.presence))
+    first, last = [await Member.start("log-0", ports[each], ports[1]) for each in (0, 2)]
+
+    async def answer(member: Member, name: str, index: int) -> None:
+        """As a new process, whose log ends at that index."""
+        member.presence = replace(
+            member.presence,
+            node=name,
+            heartbeat=index << 40,
+            stored={"order": StoredGroup(index, (1, index))},
+            stored_after=frozenset([question.heartbeat]),
+        )
+        await talk_until(lambda: keeper.gate.terms == {"order": index}, waiting, member)
+
+    await answer(last, "log-0", 5)
+    await answer(last, "log-2", 6)
+    assert not keeper.gate.may_start
+    await answer(first, "log-0", 9)
+    assert keeper.gate.floor("order") == (1, 9)
+    for task in keeping, waiting.resolving, first.resolving, last.resolving:
+        task.cancel()

@@ -55,6 +55,17 @@ class RejoinGate:
         self._known: Floors | None = None
         self._answers: dict[str, dict[str, EntryId]] = {}  # by peer, then by group
         self._lineages: dict[str, Lineage] = {}  # by peer
+        self._names: dict[int, str] = {}  # by place in this node's list of peers
+
+    def note_names(self, names: Mapping[int, str]) -> None:
+        """Call it before `hear`, with what the peer at each place in the list calls itself.
+
+        One that was misnamed and has been mended would count twice, so all must then answer anew.
+        """
+        is_renamed = any(self._names.get(place, name) != name for place, name in names.items())
+        self._names.update(names)
+        if is_renamed and not self.has_all_answers:
+            self._answers.clear()
 
     def hear(self, own: Presence, peers: Sequence[Presence]) -> None:
         """Call it again and again, also once the server runs."""
@@ -99,7 +110,7 @@ class RejoinGate:
     def do_peers_share_a_log(self) -> bool:
         """Whether each of them holds streams, and of the same one."""
         holders = sum(map(bool, self._lineages.values()))
-        return holders == self._peer_count and not self.are_peers_rivals
+        return self.has_all_answers and holders == self._peer_count and not self.are_peers_rivals
 
     @property
     def are_peers_rivals(self) -> bool:

@@ -94,6 +94,15 @@ class Neighbours:
         now_s = self._now()
         return [presence for presence, at_s in self._heard.values() if now_s - at_s < SILENCE_S]
 
+    def present_by_place(self) -> dict[int, Presence]:
+        """Likewise, by the place in this node's list at which each was the last to answer."""
+        return {
+            place: presence
+            for presence in self.present()
+            for place in range(len(self._peers))
+            if (echo := self._echoes.get(place)) and _is_one_run(presence.heartbeat, echo.heartbeat)
+        }
+
     @property
     def is_left_out(self) -> bool:
         """Whether a peer has gone on with another node under this one's name."""
