@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import signal
 import time
 from functools import partial
 from pathlib import Path
@@ -11,6 +12,7 @@ import typer
 
 from graphtide.cli import options as shared
 from graphtide.cli import parsing
+from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import Role
 
@@ -93,7 +95,8 @@ def _follow(
     logging.getLogger("graphtide.connectors").setLevel(logging.INFO)
     address = parsing.addresses(metrics, METRICS_PORT)[0] if metrics else None
     options = Options(batch_rows, rate, dead_letter, address)
-    follow(shared.connected(cluster, Role.WRITE), read_mapping(mapping), options)
+    with interrupted_by(signal.SIGINT):  # other commands leave that to asyncio
+        follow(shared.connected(cluster, Role.WRITE), read_mapping(mapping), options)
 
 
 def _ingest_files(

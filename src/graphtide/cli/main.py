@@ -11,10 +11,12 @@ from typing import Annotated
 import typer
 
 from graphtide.cli import bulk, cluster, fleet, plan, replicas, verify, writers
+from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.errors import Error
 
 DATA = "Data in and out"
 SEVERAL_MACHINES = "On several machines"
+INTERRUPTED = 130  # the exit status that Typer gives for Ctrl-C
 
 app = typer.Typer(
     help="Exact, fresh graph neural network embeddings on a changing graph.",
@@ -67,11 +69,10 @@ def main() -> None:
 
 def run(commands: typer.Typer, name: str) -> None:
     """Run a command, and exit with a plain message if it raises an error that callers expect."""
-    # Being terminated cleans up just as Ctrl-C does.
-    for number in signal.SIGTERM, signal.SIGHUP:
-        if signal.getsignal(number) != signal.SIG_IGN:
-            signal.signal(number, signal.default_int_handler)
     try:
-        commands(prog_name=name)
+        with interrupted_by(signal.SIGTERM, signal.SIGHUP):  # which clean up just as Ctrl-C does
+            commands(prog_name=name)
+    except KeyboardInterrupt:
+        sys.exit(INTERRUPTED)
     except Error as error:
         sys.exit(f"error: {error}")
