@@ -12,9 +12,11 @@ from graphtide.cluster import replacement
 from graphtide.cluster.bootstrap import Patience, report_nothing
 from graphtide.cluster.config import Node, Placement, load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
+from graphtide.cluster.local import commands as local
 from graphtide.cluster.local import ports, processes
 from graphtide.cluster.local.nodes import LocalNodes
 from graphtide.cluster.local.options import Options
+from graphtide.cluster.locks import exclusive
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Design, Topology, change_topology
@@ -115,3 +117,23 @@ def test_the_ports_of_a_retired_replica_are_released(folder):
     LocalNodes(folder).fit(rolled_out(Topology().with_load_begun().with_first_replicas(FIRST, 0)))
     reserved = {int(link.name) for link in ports.reservations_folder().glob("[0-9]*")}
     assert reserved == {node.port for node in load_config(folder.config_file).nodes}
+
+
+@pytest.mark.parametrize("command", [local.rotate_tokens, local.up])
+def test_a_command_gives_up_on_a_paused_one_that_holds_the_folder(folder, command):
+    before = folder.config_file.read_bytes()
+    with ThreadPoolExecutor() as pool, exclusive(folder.lock):
+        waiting = pool.submit(command, folder.path, timeout_s=0.1)
+        with pytest.raises(ClusterError, match="another command"):
+            waiting.result(60)
+    assert folder.config_file.read_bytes() == before
+    assert not folder.stop_mark.exists()
+
+
+def test_so_does_a_resize_that_has_nodes_to_start_or_stop(folder):
+    topology = rolled_out(Topology().with_load_begun().with_first_replicas(FIRST, 0))
+    with ThreadPoolExecutor() as pool, exclusive(folder.lock):
+        waiting = pool.submit(LocalNodes(folder, timeout_s=0.1).fit, topology)
+        with pytest.raises(ClusterError, match="another command"):
+            waiting.result(60)
+    assert folder.data("worker-0").exists()

@@ -7,6 +7,7 @@ process, and a pid that has been reused is never signalled.
 import fcntl
 import os
 import struct
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,6 +15,7 @@ from pathlib import Path
 from graphtide.protocol.errors import ClusterError
 
 _FLOCK_RECORD = struct.Struct("hhqqi4x")  # Linux: type, whence, start, length, pid
+_POLL_S = 0.02
 
 
 @contextmanager
@@ -22,6 +24,24 @@ def exclusive(path: Path) -> Iterator[int]:
     with path.open("a") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield file.fileno()
+
+
+@contextmanager
+def taking_turns(path: Path, timeout_s: float) -> Iterator[None]:
+    """`exclusive` for an operator's commands, one of which may have been paused for good.
+
+    The lock is never taken from that: it would go on to save a configuration that is out of date.
+    """
+    deadline_s = time.monotonic() + timeout_s
+    with path.open("a") as file:
+        while not _try_lock(file.fileno()):
+            if time.monotonic() > deadline_s:
+                raise ClusterError(
+                    f"gave up after {timeout_s:g} s of waiting for another command, which holds "
+                    f"{path}. If that is paused, resume it or kill it"
+                )
+            time.sleep(_POLL_S)
+        yield
 
 
 @contextmanager
@@ -36,12 +56,9 @@ def is_held(path: Path) -> bool:
     """Whether anyone holds the `exclusive` or `shared` lock."""
     try:
         with path.open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return True
+            return not _try_lock(file.fileno())
     except FileNotFoundError:
         return False
-    return False
 
 
 @contextmanager
@@ -64,3 +81,11 @@ def claimant(path: Path) -> int | None:
     except FileNotFoundError:
         return None
     return None if kind == fcntl.F_UNLCK else int(pid)
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

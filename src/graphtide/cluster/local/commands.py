@@ -8,6 +8,7 @@ because the access file is written after it.
 """
 
 import asyncio
+import logging
 import os
 import shutil
 from collections.abc import Iterator
@@ -31,7 +32,7 @@ from graphtide.cluster.local.ports import (
     keep_ports,
     reserve_ports,
 )
-from graphtide.cluster.locks import exclusive
+from graphtide.cluster.locks import exclusive, is_held, taking_turns
 from graphtide.cluster.ray import launch
 from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.replacement import Wish, replace_replicas
@@ -61,6 +62,8 @@ __all__ = [
 
 DEFAULTS = Options()
 
+logger = logging.getLogger(__name__)
+
 
 class Origin(msgspec.Struct, frozen=True):
     """The graph that a cluster starts from."""
@@ -85,7 +88,7 @@ def up(
     folder = ClusterFolder.at(path)
     try:
         folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with exclusive(folder.lock):
+        with taking_turns(folder.lock, timeout_s):
             was_stopped = folder.stop_mark.exists()
             _up(folder, options, report, timeout_s)
         if was_stopped:
@@ -128,6 +131,8 @@ def down(path: Path | str) -> None:
     folder = ClusterFolder.at(path)
     if not folder.lock.exists():
         raise ClusterError(f"there is no cluster in {folder.path}")
+    if is_held(folder.lock):
+        logger.warning("waiting for another command, which holds %s", folder.lock)
     with exclusive(folder.lock):
         if folder.config_file.exists():
             _shut_down(folder)
@@ -139,7 +144,7 @@ def replace(
     """Resize the cluster or roll out a model, and return a replica that then serves."""
     folder = ClusterFolder.at(path)
     access = load_config(folder.config_file).access
-    nodes = LocalNodes(folder)
+    nodes = LocalNodes(folder, timeout_s)
     patience = bootstrap.Patience(timeout_s, report, nodes.require_up)
     return replace_replicas(access, wish, nodes, patience)
 
@@ -154,7 +159,7 @@ def rotate_tokens(
     """
     folder = ClusterFolder.at(path)
     load_config(folder.config_file)  # to make no lock where there is no cluster
-    with exclusive(folder.lock):
+    with taking_turns(folder.lock, timeout_s):
         _refuse_older_nodes(folder)
         report("stopping the nodes", None)
         _shut_down(folder)

@@ -4,6 +4,7 @@ The configuration file changes first, and the watchdog follows it. On Ray there 
 note: the placer follows the topology by itself.
 """
 
+import math
 import shutil
 from collections.abc import Collection
 from itertools import cycle
@@ -14,7 +15,7 @@ from graphtide.cluster.config import ClusterConfig, Node, load_config, save_conf
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import processes
 from graphtide.cluster.local.ports import keep_ports, reserve_ports
-from graphtide.cluster.locks import exclusive
+from graphtide.cluster.locks import taking_turns
 from graphtide.metadata.stores import FEW_WORKERS
 from graphtide.metadata.topology import Design, Topology
 from graphtide.protocol.errors import ClusterError
@@ -23,8 +24,9 @@ from graphtide.protocol.errors import ClusterError
 class LocalNodes:
     """The `Nodes` of `graphtide.cluster.replacement`."""
 
-    def __init__(self, folder: ClusterFolder) -> None:
+    def __init__(self, folder: ClusterFolder, timeout_s: float = math.inf) -> None:
         self._folder = folder
+        self._timeout_s = timeout_s  # of each wait for another command
 
     def require_up(self) -> None:
         if self._folder.stop_mark.exists():
@@ -39,7 +41,7 @@ class LocalNodes:
 
     def fit(self, topology: Topology) -> None:
         folder = self._folder
-        with exclusive(folder.lock):
+        with taking_turns(folder.lock, self._timeout_s):
             self.require_up()
             old = load_config(folder.config_file)
             if topology.progress < old.fitted:  # another command has overtaken this one
