@@ -105,3 +105,12 @@ def test_up_may_be_repeated_without_its_s3_options() -> None:
     for other in Bucket("s3://a/c"), Bucket("s3://a/b", {"region": "there"}):
         with pytest.raises(ClusterError, match="a different 'bucket'"):
             Options(bucket=other).check_agrees_with(existing)
+
+
+def test_an_unfinished_up_keeps_its_s3_options_until_it_is_given_others() -> None:
+    unfinished = Options(bucket=Bucket("s3://a/b", {"region": "here"}))
+    assert Options(bucket=Bucket("s3://a/b")).over(unfinished) == unfinished
+    moved = Options(bucket=Bucket("s3://a/c")).over(unfinished)
+    assert moved.bucket == Bucket("s3://a/c", {"region": "here"})
+    other = Options(bucket=Bucket("s3://a/b", {"endpoint": "there"}))
+    assert other.over(unfinished) == other

@@ -72,7 +72,11 @@ class Options:
         """These options, with the earlier ones wherever these say nothing."""
         if self.graph or self.loaders:  # either says where the graph comes from
             earlier = replace(earlier, graph=None, loaders=None)
-        return replace(earlier, **self._chosen(_ALL))
+        chosen = self._chosen(_ALL)
+        if self.bucket and earlier.bucket:  # --s3-option is an option of its own
+            settings = self.bucket.options or earlier.bucket.options
+            chosen["bucket"] = Bucket(self.bucket.url, settings)
+        return replace(earlier, **chosen)
 
     def check_agrees_with(self, existing: "Options") -> None:
         """All but the model, which only the log knows, and what `up` may change."""
