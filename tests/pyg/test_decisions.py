@@ -9,6 +9,7 @@ import pickle
 import random
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import accumulate, chain, cycle
 from queue import SimpleQueue
 
@@ -750,14 +751,92 @@ def test_a_model_that_counts_its_pieces_by_itself_is_refused():
         served(model_with(forward), graph())
 
 
-@pytest.mark.xfail(reason="journal/bug-export_misses_a_caught_error.md", strict=True)
+def looks_up(rows):
+    return lambda x: torch.ones(rows).index_select(0, torch.arange(len(x)))
+
+
 @pytest.mark.parametrize(
     "attempt",
-    [lambda x: x.view(HUB, WIDTH), lambda x: torch.ones(HUB).index_select(0, torch.arange(len(x)))],
+    [
+        lambda x: x.view(HUB, WIDTH),
+        lambda x: x.view(HUB, 5, 2 * WIDTH),
+        lambda x: x.split([HUB, 7]),
+        lambda x: torch.nn.Linear(HUB, 1).to(x)(x.t()),
+        lambda x: torch.ones(9).topk(len(x)),
+        looks_up(9),
+        looks_up(HUB),
+        lambda x: torch.ones(HUB).topk(len(x)),
+        lambda x: x[9],
+        lambda x: x[:HUB] + x,
+        lambda x: torch.ones(HUB - len(x)),
+        lambda x: 1 / (len(x) - HUB),
+        lambda x: math.sqrt(HUB - len(x)),
+        lambda x: torch.linalg.cholesky(x.t() @ x),
+    ],
 )
 def test_a_model_that_catches_what_only_another_size_raises_or_does_not_is_refused(attempt):
-    with pytest.raises(graphtide.InvalidInput):
+    with pytest.raises(graphtide.InvalidInput, match=r"catches an error|whether a call fails"):
         served(model_with(if_it_fails(attempt)), graph())
+
+
+def test_a_handler_is_tried_on_both_sides_of_its_own_branches():
+    def forward(m, x, e):
+        with suppress(IndexError):
+            looks_up(HUB)(x)
+            return m.conv(x, e)
+        return m.conv(x, e) / (2 if len(x) > HUB else 1)
+
+    with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
+        served(model_with(forward), graph())
+
+
+def test_a_model_that_catches_what_only_a_graph_without_edges_raises_is_refused():
+    def forward(m, x, e):
+        return if_it_fails(lambda _: e.max())(m, x, e)
+
+    with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
+        served(model_with(forward), graph())
+
+
+def goes_on_after_an_error(m, x, e):
+    with suppress(IndexError, RuntimeError):
+        m.report = looks_up(HUB)(x), x.topk(9, dim=0)
+    return m.conv(x, e)
+
+
+def explains_an_error(m, x, e):
+    try:
+        looks_up(HUB)(x)
+    except IndexError as error:
+        raise ValueError(f"the features reach {x.max().item()}") from error
+    return m.conv(x, e)
+
+
+def gives_zeros_after_any_error(m, x, e):
+    try:
+        m.report = x.norm() / len(x), e.size(1) / len(x), int(e.max()) if e.numel() else 0
+        return m.conv(x, e) + nn.LGConv()(x, e)
+    except (ArithmeticError, LookupError, RuntimeError, ValueError):
+        return torch.zeros_like(x)
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        if_it_fails(lambda x: x[:, :, 0]),
+        if_it_fails(lambda x: x[:, WIDTH]),
+        if_it_fails(lambda x: x.sum(dim=2)),
+        if_it_fails(lambda x: x + x[:, :3]),
+        if_it_fails(lambda x: x @ x.new_ones(3, 3)),
+        goes_on_after_an_error,
+        explains_an_error,
+        gives_zeros_after_any_error,
+    ],
+)
+def test_a_model_may_catch_what_every_graph_raises_or_none_does_or_what_changes_nothing(forward):
+    model, data = model_with(forward), graph()
+    rows = served(model, data)
+    np.testing.assert_allclose(rows, in_float64(model, data.x, data.edge_index), atol=1e-5)
 
 
 def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():

@@ -1,6 +1,7 @@
 """Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
 
 from collections.abc import Iterator
+from functools import partial
 from itertools import chain, islice
 from typing import Any
 
@@ -12,11 +13,11 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
-from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, is_guard
+from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, is_guard
 from graphtide.pyg.tracing.results import picked_from
 from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
 from graphtide.pyg.tracing.symbols import Refused, leaves
-from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick, Tracer
+from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick, Tracer, is_of_rows
 from graphtide.pyg.trials import Trial
 
 _MOST_WAYS = 64  # through the branches on sizes
@@ -34,6 +35,10 @@ _BY_PIECE = (
     "what it computes depends on how many pieces a split or a loop over slices makes. Do the same "
     "to each piece, and join them in their order"
 )
+_CAUGHT = (
+    "what it computes depends on whether a call fails, as it may for another graph, in {}. Let the "
+    "error through, or compute the same after it"
+)
 _CANCELS = (
     "its message multiplies differences between the two ends' rows. That is served term by term, "
     "and the terms are too large to cancel exactly. Use just the square of a difference, bound the "
@@ -46,6 +51,8 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
     for way in chain([run], _other_ways(subject, program, trial, run)):
         _check_other_threads(subject, trial, way)
         _check_several_pieces(subject, program, trial, way, limit)
+        _check_caught_errors(subject, program, trial, way)
+    _check_errors_without_edges(subject, program, trial, run)
     if run.tracer.has_asked_for_device:
         _check_on_a_gpu(subject, program, trial, run, limit)
     _check_weights_of_zero(subject, program, run, limit)
@@ -114,18 +121,23 @@ def _check_other_threads(subject: Subject, trial: Trial, run: Run) -> None:
 def _is_the_same_without_edges(subject: Subject, program: Program, trial: Trial, run: Run) -> bool:
     """Whether the model's short cuts for a list that is empty, if it has any, are right."""
     has_short_cuts = any(each.is_for_no_edges for each in run.tracer.sizes.uses.branches)
-    if not has_short_cuts or any(place.leaf is None for place in run.places.values()):
+    if not has_short_cuts or run.has_decoder:
         return False
+    return all(_agreements_without_edges(subject, program, trial, run))
+
+
+def _agreements_without_edges(
+    subject: Subject, program: Program, trial: Trial, run: Run
+) -> Iterator[bool | None]:
+    """With none of each type, and none at all. It is None where the model has no answer."""
     every = subject.directions.written
     for edge_types in {(*every,), *((each,) for each in every)}:
         empty = trials.without_edges(trial, subject.layout, edge_types)
         try:
             result = subject.invocation.chosen(subject.run_plainly(empty))
         except InvalidInput:
-            return False
-        if not _is_served(subject, program, empty, run, result):
-            return False
-    return True
+            result = None
+        yield None if result is None else _is_served(subject, program, empty, run, result)
 
 
 def _is_served(subject: Subject, program: Program, trial: Trial, run: Run, result: object) -> bool:
@@ -146,7 +158,7 @@ def _gives_the_same(
     subject: Subject, program: Program, trial: Trial, run: Run, tracer: Tracer, result: object
 ) -> bool:
     """As `_is_served`, but the embeddings may be only what a decoder picks its rows from."""
-    if all(place.leaf is not None for place in run.places.values()):
+    if not run.has_decoder:
         return _is_served(subject, program, trial, run, result)
     expected = [each for each in reference.forward(program, subject.graph_of(trial)) if each]
     tensors = {id(each.tensor): each.tensor.numpy() for each in picked_from(tracer, result)}
@@ -170,7 +182,7 @@ def _check_several_pieces(
         return
     # Only the same questions get the other answer, since those about pieces have other numbers.
     asked = (each for branch in uses.flipped for each in uses.questions.get(branch, [branch]))
-    pretences = {"flipped": {*asked}, "is_on_a_gpu": run.tracer.is_on_a_gpu}
+    pretences = _pretences_of(run) | {"flipped": {*asked}}
     pretences |= {"splits_finely": True, "is_lenient": True}
     _check_a_lone_row(subject, program, trial, run, pretences)
     for each in _trials_with_pieces(subject, trial, run, limit):
@@ -205,6 +217,45 @@ def _trials_with_pieces(subject: Subject, trial: Trial, run: Run, limit: float) 
         yield subject.random_trial(size, limit)
 
 
+def _pretences_of(run: Run) -> dict[str, Any]:
+    return {"flipped": run.tracer.sizes.uses.flipped, "is_on_a_gpu": run.tracer.is_on_a_gpu}
+
+
+def _gives_no_other(
+    subject: Subject, program: Program, trial: Trial, run: Run, **pretences: Any
+) -> bool:
+    """Whether the model gives the same embeddings, or none, on the run's way and with these."""
+    try:
+        tracer, result = subject.call(trial, only_compares=True, **_pretences_of(run) | pretences)
+    except InvalidInput:
+        return True
+    notes = filter(None, map(tracer.note_of, leaves(result)))
+    if result is None or (run.has_decoder and not any(is_of_rows(each.symbol) for each in notes)):
+        return True
+    return _gives_the_same(subject, program, trial, run, tracer, result)
+
+
+def _check_caught_errors(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+    """Each call that may fail for another graph is made to, and a handler's branches are tried."""
+    uses = run.tracer.sizes.uses
+    gives_no_other = partial(_gives_no_other, subject, program, trial, run)
+    for sites, kinds in uses.attempts.items():
+        for kind in kinds:
+            failure = Failure(sites, kind("a length or an index is out of range, or out of bounds"))
+            is_same = gives_no_other(failure=failure)
+            met = subject.last_tracer.sizes.uses.branches - uses.branches
+            others = (gives_no_other(failure=failure, flipped={*uses.flipped, x}) for x in met)
+            if not (is_same and all(others)):
+                raise run.tracer.refusal(Refused(_CAUGHT.format(sites[0].code.co_name)))
+
+
+def _check_errors_without_edges(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+    """Such as that of `edge_index.max()`, if the model may catch it."""
+    attempts = [] if run.has_decoder else [*run.tracer.sizes.uses.attempts]
+    if attempts and False in _agreements_without_edges(subject, program, trial, run):
+        raise run.tracer.refusal(Refused(_CAUGHT.format(attempts[0][-1].code.co_name)))
+
+
 def _check_on_a_gpu(
     subject: Subject, program: Program, trial: Trial, run: Run, limit: float
 ) -> None:
@@ -214,6 +265,7 @@ def _check_on_a_gpu(
         if other := _traced_on_a_gpu(subject, program, trial, run, flipped):
             subject.check(program, trial, other)
             _check_several_pieces(subject, program, trial, other, limit)
+            _check_caught_errors(subject, program, trial, other)
             met = (each for each in other.tracer.sizes.uses.branches if not each.is_for_no_edges)
             ways += {flipped | {each} for each in met} - {*ways}
 

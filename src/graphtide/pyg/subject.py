@@ -38,6 +38,11 @@ class Run(NamedTuple):
     outputs: dict[int, Pick]  # by type
     places: dict[int, Place]  # of those, in the result
 
+    @property
+    def has_decoder(self) -> bool:
+        """Whether some embeddings are not in the result, but only what is picked from them."""
+        return any(place.leaf is None for place in self.places.values())
+
 
 class Expectation(NamedTuple):
     """A trial's graph, and the model's results on it."""
@@ -369,7 +374,7 @@ class Subject:
                 yield own.numpy(), rows
 
     def decisions(self, run: Run) -> Iterator[str]:
-        if any(place.leaf is None for place in run.places.values()):
+        if run.has_decoder:
             yield "served: the embeddings from which the model picks the vertices to score"
         elif self.invocation.method != "__call__":
             yield f"served: the result of {self.invocation.method}"

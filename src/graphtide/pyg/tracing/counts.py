@@ -12,8 +12,8 @@ import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import partialmethod
-from types import CodeType
+from functools import lru_cache, partialmethod
+from types import CodeType, FrameType
 from typing import Any, NamedTuple, cast
 
 import numpy as np
@@ -26,7 +26,9 @@ _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
 MANY_PIECES = 100  # that are empty, which a trial's `split` is also given
 SEVERAL_PIECES = 7  # that are not
 _MOST_FLIPS = 1000
+_MAY_FAIL = (operator.truediv, operator.floordiv, operator.mod, operator.pow)  # by their second
 _FAR_MORE = 10**12  # than any graph has of anything
+_CALLER = "graphtide.pyg.subject"  # of the model
 _PASSED_THROUGH: tuple[str, ...] = (
     "graphtide.pyg.tracing",
     "torch.overrides",
@@ -50,6 +52,13 @@ class Site(NamedTuple):
         return [*earlier][-1]
 
 
+class Failure(NamedTuple):
+    """The error that a call is made to raise, where these are the model's own calls under way."""
+
+    sites: tuple[Site, ...]
+    error: Exception
+
+
 class Branch(NamedTuple):
     site: Site
     comparison: Callable[..., Any]  # one site may make several, as it does of tuples
@@ -70,6 +79,8 @@ class Uses:
     flipped: Collection[Branch]  # which are made to take the side that they otherwise do not
     splits_finely: bool = False  # so that a trial has several pieces, as a larger graph does
     leaves_a_lone_row: bool = False  # for the last of just two
+    failure: Failure | None = None
+    attempts: dict[tuple[Site, ...], set[type[Exception]]] = field(default_factory=dict)
     branches: set[Branch] = field(default_factory=set)
     questions: dict[Branch, dict[Branch, None]] = field(
         default_factory=dict
@@ -100,6 +111,13 @@ class Uses:
         if site := asking_site():
             self.reads.add(site)
 
+    def note_an_attempt(self, errors: Collection[type[Exception]]) -> None:
+        """The model may catch these, which another graph may raise here. No edges may raise any."""
+        if sites := catching_sites():
+            self.attempts.setdefault(sites, set()).update(errors)
+            if errors and self.failure and self.failure.sites == sites:
+                raise self.failure.error
+
 
 def asking_site() -> Site | None:
     """Where the current call was made, unless torch, PyG's modules or logging made it."""
@@ -107,6 +125,38 @@ def asking_site() -> Site | None:
     while (module := frame.f_globals.get("__name__", "")).startswith(_PASSED_THROUGH):
         frame = frame.f_back
     return None if is_library(module) or module == "logging" else Site(frame.f_code, frame.f_lasti)
+
+
+def own_sites() -> tuple[Site, ...]:
+    """The model's own calls that are under way, from the last."""
+    return tuple(_settled(each.f_code, each.f_lasti) for each in _own_frames())
+
+
+def catching_sites() -> tuple[Site, ...]:
+    """The same, but none unless one of them is in a `try` or a `with`."""
+    is_caught = any(x.f_lasti in each for x in _own_frames() for each in _handled(x.f_code))
+    return own_sites() if is_caught else ()
+
+
+def _own_frames() -> Iterator[FrameType]:
+    frame: FrameType | None = sys._getframe(1)
+    while frame and (module := frame.f_globals.get("__name__", "")) != _CALLER:
+        if not (is_library(module) or module in _PASSED_THROUGH):
+            yield frame
+        frame = frame.f_back
+
+
+@lru_cache(maxsize=1024)
+def _settled(code: CodeType, offset: int) -> Site:
+    """An expression's first instruction, since Python calls from another once it is warm."""
+    positions = [*code.co_positions()]  # one for each two bytes
+    return Site(code, 2 * positions.index(positions[offset // 2]))
+
+
+@lru_cache(maxsize=1024)
+def _handled(code: CodeType) -> list[range]:
+    """The offsets at which it has a handler for errors."""
+    return [range(each.start, each.end) for each in cast(Any, dis.Bytecode(code)).exception_entries]
 
 
 def is_guard(error: BaseException | None, flipped: Iterable[Branch]) -> bool:
@@ -178,7 +228,11 @@ class Count:
         if not all(isinstance(each, int | float | np.number) for each in others):
             return NotImplemented
         operands = (self.value, *plain(others))
-        with failure_as_a_read(self):
+        seconds = counts_in(self if is_swapped else others)
+        is_safe = function not in _MAY_FAIL or all(
+            each.is_whole and function is not operator.pow for each in seconds
+        )
+        with failure_as_a_read(self, is_safe):
             result = function(*operands[:: -1 if is_swapped else 1])
         is_divided = function in (operator.floordiv, operator.truediv) and not is_swapped
         if is_divided and self._has_rows(*others):
@@ -395,8 +449,15 @@ def plain(nested: Any) -> Any:
 
 
 @contextmanager
-def failure_as_a_read(given: object) -> Iterator[None]:
-    """The model may catch it, and a graph of another size might not raise it."""
+def failure_as_a_read(given: object, is_safe: bool = False) -> Iterator[None]:
+    """The model may catch it, and a graph of another size might not raise it.
+
+    Unless it `is_safe`, such a graph might also raise what this one does not.
+    """
+    for count in counts_in(given)[:1]:
+        count.uses.note_an_attempt(
+            () if is_safe else (ZeroDivisionError, OverflowError, ValueError)
+        )
     try:
         yield
     except (ArithmeticError, ValueError):

@@ -20,11 +20,30 @@ _SHAPES_ONLY, _DEVICES = torch.device("meta"), ("cpu", "cuda")
 
 def scaled(function: Callable[..., Any], given: Any, shapes: Sequence[Shape], times: int) -> Any:
     """Its result, or None if it fails. The `shapes` are those of the tensors that are given."""
+    with suppress(Exception):  # whichever it raises when it needs the numbers
+        return _call(function, given, shapes, lambda length: length * times or times - 1)
+    return None
+
+
+def error_at(
+    function: Callable[..., Any], given: Any, shapes: Sequence[Shape], resized: Callable[[int], int]
+) -> Exception | None:
+    """What it raises if each length that grows is `resized`."""
+    try:
+        _call(function, given, shapes, resized)
+    except Exception as error:  # noqa: BLE001 (the caller judges it)
+        return error
+    return None
+
+
+def _call(
+    function: Callable[..., Any], given: Any, shapes: Sequence[Shape], resized: Callable[[int], int]
+) -> Any:
     remaining = iter(shapes)
 
     def larger(argument: Any) -> Any:
         if type(argument) is Count:
-            return argument.value * times or times - 1
+            return resized(argument.value)
         if type(argument) is Shape:
             return tuple(map(larger, argument))
         if type(argument) is slice:
@@ -34,10 +53,8 @@ def scaled(function: Callable[..., Any], given: Any, shapes: Sequence[Shape], ti
         is_device = isinstance(argument, str | torch.device) and str(argument).startswith(_DEVICES)
         return _SHAPES_ONLY if is_device else argument
 
-    with suppress(Exception):  # whichever it raises when it needs the numbers
-        args, kwargs = mapped(given, larger)
-        try:  # or it might really make something so large
-            return function(*args, **kwargs | {"device": _SHAPES_ONLY})
-        except TypeError:
-            return function(*args, **kwargs) if shapes else None
-    return None
+    args, kwargs = mapped(given, larger)
+    try:  # or it might really make something so large
+        return function(*args, **kwargs | {"device": _SHAPES_ONLY})
+    except TypeError:
+        return function(*args, **kwargs) if shapes else None

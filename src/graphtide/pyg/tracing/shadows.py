@@ -168,7 +168,7 @@ def _filled(function: Function, shape: Any, *args: Any, **kwargs: Any) -> Any:
         return function(shape, *args, **kwargs)
     unit = function([1 if type(each) is Count else each for each in lengths], *args, **kwargs)
     times = tuple(each if type(each) is Count else 1 for each in lengths)
-    with failure_as_a_read(lengths):
+    with failure_as_a_read(lengths, all(each.is_whole for each in counts_in(lengths))):
         return Listing(function(plain(lengths), *args, **kwargs), unit, times, site)
 
 
@@ -187,7 +187,8 @@ def _joined(function: Function, tensors: Any, *args: Any, **kwargs: Any) -> Any:
 
 def _computed(function: Function, *numbers: Any) -> Any:
     counts = counts_in(numbers)
-    with failure_as_a_read(counts):
+    is_safe = function is not math.exp and all(each.is_whole for each in counts)
+    with failure_as_a_read(counts, is_safe):
         result = function(*plain(numbers))
     if counts and not isinstance(result, int | float | np.number):
         counts[0].uses.note_a_read()

@@ -14,7 +14,6 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch.utils.weak import WeakIdKeyDictionary
 
-from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing.counts import (
     MANY_PIECES,
     SEVERAL_PIECES,
@@ -53,24 +52,14 @@ _SHAPING = {*FACTORIES, *METHODS, "full", "new_full", "unflatten", "broadcast_to
 _REPEATING = {"repeat", "tile", "repeat_interleave"}
 _SHAPING |= _REPEATING
 _LOOKING_UP = {"embedding", "getitem", "index_select"}
-_MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach", "view", "reshape", "flatten"}
+MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach", "view", "reshape", "flatten"}
 _PLACE_OF_AXIS = dict.fromkeys(("softmax", "log_softmax", "unbind"), 1)  # among the arguments
 _PLACE_OF_AXIS |= dict.fromkeys(("normalize", "split", "chunk", "tensor_split"), 2)
-_ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "one_hot"}
-_ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
-_ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
+ON_EACH_ROW = {*HANDLERS, *_SHAPING, *MOVING, "fill", "zero", "embedding", "one_hot"}
+ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
+ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
 _EXTREMES = {"max", "min", "amax", "amin", "mean"}  # of a constant, whose rows are all alike
 _OTHER_SPLITS = ("unsafe_split", "unsafe_chunk", "split_copy", "unbind_copy")
-_LOOPING = (
-    "split",
-    "chunk",
-    "unbind",
-    "lstm",
-    "gru",
-    "rnn_tanh",
-    "rnn_relu",
-    *_OTHER_SPLITS,
-)  # over rows
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
 _ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
 OF_SIZE = (
@@ -152,7 +141,7 @@ class Sizes:
         shapes = [self.shape_of(each) for each in tensors]
         self._whole.update(each.value for each in (*counts, *counts_in(shapes)) if each.is_whole)
         is_of_constants = bool(counts_in(shapes)) and not any(map(self._symbol_of, tensors))
-        if name in ("view", "reshape") and not args[0].numel() and -1 in leaves(plain(args[1:])):
+        if name in ("view", "reshape") and not args[0].numel() and _is_ambiguous(args[1:]):
             args = _with_the_rest(args, shapes[0])
         step = Step(name, function, args, kwargs, counts, shapes, is_of_constants)
         if (
@@ -188,13 +177,6 @@ class Sizes:
                     yield tensor, OF_SIZE
             elif tensor is result and self._is_of_graph(tensor):  # as `arange(edge_index.max())` is
                 self._lengths[tensor] = _hidden_lengths(step, tensor, is_pygs)
-
-    def note_a_failure(self, step: Step, error: Exception, is_pygs: bool) -> None:
-        """The model may catch it, though a larger graph would not raise it."""
-        if isinstance(error, InvalidInput) or not (step.counts or counts_in(step.shapes)):
-            return
-        if isinstance(error, IndexError) or (not is_pygs and _needs_a_larger_graph(step)):
-            self.uses.note_a_read()
 
     def split(self, step: Step, result: Any) -> Any:
         """Its result. Where a larger graph has more pieces, empty ones must change nothing."""
@@ -277,7 +259,7 @@ class Sizes:
         return any(each.value not in whole for each in (*step.counts, *lengths))
 
     def _is_same_at_any_size(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
-        if step.counts and not _only_shapes(step, is_pygs):
+        if step.counts and not only_shapes(step, is_pygs):
             return False
         if step.name == "arange" or self._is_numbered(step):
             return self._may_number(step, result)
@@ -294,7 +276,7 @@ class Sizes:
         if step.name in _PLACE_OF_AXIS:
             return _is_within_rows(step)
         return _keeps_what_grows(step, result) and (
-            step.name in _ON_EACH_ROW or _is_pointwise(step.name)
+            step.name in ON_EACH_ROW or is_pointwise(step.name)
         )
 
     def _is_numbered(self, step: Step) -> bool:
@@ -310,7 +292,7 @@ class Sizes:
     def _may_number(self, step: Step, result: Tensor) -> bool:
         """A numbering may be made, and used only to look up each vertex's row."""
         name, args = step.name, step.args
-        if name == "arange" or name in _MOVING:
+        if name == "arange" or name in MOVING:
             self._numberings[result] = True
             named = (step.kwargs[each] for each in ("start", "end", "step") if each in step.kwargs)
             bounds, end = plain((*args, *named)), result.numel()
@@ -359,6 +341,10 @@ def _is_given(step: Step, tensors: Container[Tensor]) -> bool:
     return any(isinstance(x, Tensor) and x in tensors for x in leaves([step.args, step.kwargs]))
 
 
+def _is_ambiguous(lengths: Any) -> bool:
+    return all(each in leaves(plain(lengths)) for each in (0, -1))
+
+
 def _with_the_rest(args: Any, shape: Shape) -> Any:
     """The arguments of a `view` of no rows, as an empty piece has. Torch cannot tell what -1 is."""
     lengths = leaves(args[1:])
@@ -405,13 +391,13 @@ def _is_within_rows(step: Step) -> bool:
     return type(step.shapes[0][_axis_in(step)]) is not Count
 
 
-def _is_pointwise(name: str) -> bool:
+def is_pointwise(name: str) -> bool:
     operator: Any = getattr(torch.ops.aten, name, None)
     forms = operator.overloads() if hasattr(operator, "overloads") else ()
     return any(torch.Tag.pointwise in getattr(operator, form).tags for form in forms)
 
 
-def _only_shapes(step: Step, is_pygs: bool) -> bool:
+def only_shapes(step: Step, is_pygs: bool) -> bool:
     """Whether the counts that a function is given say no more than how long its result is."""
     place = 1 if step.name == "full" else 2
     fill = step.args[place : place + 1], step.kwargs.get("fill_value")
@@ -438,12 +424,6 @@ def _growing_lengths(step: Step, result: Tensor) -> set[int]:
     if _cuts_rows(step):
         return others
     return growing & {*result.shape} or (others - {1} if growing else set())
-
-
-def _needs_a_larger_graph(step: Step) -> bool:
-    if step.name in _LOOPING or step.scaled(1) is not None:
-        return False
-    return step.scaled(FAR_LARGER) is not None
 
 
 def _hidden_lengths(step: Step, result: Tensor, is_pygs: bool) -> set[int]:

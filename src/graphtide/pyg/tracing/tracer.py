@@ -24,15 +24,17 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg.tracing import devices, sizes, slices, threads
+from graphtide.pyg.tracing import devices, failures, sizes, slices, threads
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.counts import (
     MANY_PIECES,
     Branch,
     Count,
+    Failure,
     Pieces,
     Uses,
     asking_site,
+    catching_sites,
     counts_in,
     plain,
 )
@@ -72,8 +74,9 @@ ROUNDED = (
     "served. Do that only if self.training, or outside the model"
 )
 _READ = (
-    "its Python code takes the size of the graph as a number, as range, math and NumPy do, in {}. "
-    "Use a size only to shape tensors, or only if self.training"
+    "its Python code takes the size of the graph as a number, as range, math and NumPy do, or "
+    "catches an error that not every graph raises, in {}. Use a size only to shape tensors, or "
+    "only if self.training"
 )
 ELSEWHERE = "it computes in another thread, which cannot be followed; keep to the caller's"
 _NARROW = "it counts in integers that a vertex with many edges would overflow; count in floats"
@@ -117,6 +120,8 @@ class Tracer(TorchFunctionMode):
     If it `splits_finely`, the model's results are right, but are not rows that can be served.
     It then makes several pieces, unless it `leaves_a_lone_row`, as some sizes of graph do.
     If it `is_lenient`, a decoder's picks are followed even from such rows, to compare them.
+    A `failure` is raised by a call that has worked, as it might be for another graph.
+    If it `only_compares`, the results will not be served, so Python may read any number.
     """
 
     def __init__(
@@ -131,12 +136,14 @@ class Tracer(TorchFunctionMode):
         splits_finely: bool = False,
         leaves_a_lone_row: bool = False,
         is_lenient: bool = False,
+        failure: Failure | None = None,
+        only_compares: bool = False,
     ) -> None:
         super().__init__()
-        uses = Uses(counts.values(), flipped, splits_finely, leaves_a_lone_row)
+        uses = Uses(counts.values(), flipped, splits_finely, leaves_a_lone_row, failure)
         self.sizes = Sizes(uses, self._symbol_of, self._type_of)
         self.has_asked_for_device, self.is_on_a_gpu = False, is_on_a_gpu
-        self._is_lenient = is_lenient
+        self._is_lenient, self._only_compares = is_lenient, only_compares
         self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
         self._in_view: list[Tensor] = []  # which have that class
         self._dtype = torch.promote_types(dtype, torch.float32)
@@ -166,7 +173,7 @@ class Tracer(TorchFunctionMode):
             self._watch(tensor)
         if isinstance(symbol, Ids) and symbol.name == "x":  # the example's is marked first
             self._integer_widths.setdefault(symbol.type, tensor.shape[1:].numel())
-        if _is_of_rows(symbol) and tensor.layout == torch.strided:
+        if is_of_rows(symbol) and tensor.layout == torch.strided:
             self._storages[tensor.untyped_storage()] = True
 
     def note_of(self, argument: object) -> Note | None:
@@ -207,7 +214,8 @@ class Tracer(TorchFunctionMode):
         if self._revealed:
             raise self._revealed
         readers = sorted({site.code.co_name for site in self.sizes.uses.reads})
-        if readers and not self.sizes.uses.splits_finely:  # in which rows are no longer followed
+        # Where it splits finely, rows are no longer followed.
+        if readers and not (self.sizes.uses.splits_finely or self._only_compares):
             raise self.refusal(Refused(_READ.format(" and ".join(readers))))
         return result
 
@@ -324,7 +332,7 @@ class Tracer(TorchFunctionMode):
             with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
                 result = self._follow_rows(function, handler, *given)
         except Exception as error:
-            self.sizes.note_a_failure(step, error, is_pygs)
+            self._note_a_failure(step, error, is_pygs)
             raise
         are_numbers = not any(isinstance(each, Tensor | None) for each in leaves(result))
         if step.is_of_constants and are_numbers and not _is_harmless(name):
@@ -333,7 +341,41 @@ class Tracer(TorchFunctionMode):
             self._refuse(tensor, reason)
         if isinstance(result, Tensor) and self._watched and counts_in(self.sizes.shape_of(result)):
             self._watch(result)
+        self._note_an_attempt(step, result)
         return self.sizes.split(step, result)
+
+    def _note_a_failure(self, step: sizes.Step, error: BaseException, is_pygs: bool) -> None:
+        """The model may catch it, though another graph would not raise it."""
+        cause = error.__cause__ if isinstance(error, InvalidInput) else error
+        sites = catching_sites() if self._is_by_graph(step) else ()
+        if cause and sites and not failures.fails_for_every_graph(step, cause, is_pygs):
+            self.sizes.uses.reads.add(sites[0])
+
+    def _note_an_attempt(self, step: sizes.Step, result: object) -> None:
+        """Though it has worked, the model may catch what it raises for another graph."""
+        if _is_harmless(step.name) or not (catching_sites() and self._is_by_graph(step)):
+            return
+        uses, results = self.sizes.uses, step.args[0] if step.name == "setitem" else result
+        notes = ((x, note) for x in leaves(results) if (note := self.note_of(x)))
+        served = [x for x, note in notes if not isinstance(note.symbol, Refused)]
+        if not served:
+            is_by_ids = any(x.dtype in (torch.int32, torch.int64) for x in self._of_graph(step))
+            may_fail = failures.may_fail_for_another_graph(step, is_by_ids)
+            uses.note_an_attempt(failures.ERRORS if may_fail else ())
+        elif failures.fits_only_so_far(step, served[0], uses):
+            uses.note_an_attempt(failures.ERRORS)
+
+    def _is_by_graph(self, step: sizes.Step) -> bool:
+        return bool(step.counts or counts_in(step.shapes) or self._of_graph(step))
+
+    def _of_graph(self, step: sizes.Step) -> list[Tensor]:
+        """Those of its tensors that a write can change, or lengthen."""
+        tensors = (each for each in leaves([step.args, step.kwargs]) if isinstance(each, Tensor))
+        return [
+            tensor
+            for tensor, shape in zip(tensors, step.shapes, strict=True)
+            if (_is_of_graph(symbol) if (symbol := self._symbol_of(tensor)) else counts_in(shape))
+        ]
 
     def _follow_rows(self, function: Function, handler: Any, args: Any, kwargs: Any) -> Any:
         self._has_rounded, name = False, _name(function)
@@ -359,7 +401,7 @@ class Tracer(TorchFunctionMode):
     def _takes_only_a_shape(self, function: Function, args: Any, kwargs: dict[str, Any]) -> bool:
         others = [args[1:], {key: each for key, each in kwargs.items() if key != "input"}]
         notes = filter(None, map(self.note_of, leaves(others)))
-        return _name(function) in sizes.SHAPE_ONLY and not any(_is_of_rows(x.symbol) for x in notes)
+        return _name(function) in sizes.SHAPE_ONLY and not any(is_of_rows(x.symbol) for x in notes)
 
     def _in_float64(self, function: Function, args: Any, kwargs: dict[str, Any]) -> Any:
         """Call it, but keep a model that asks for float32 from rounding."""
@@ -506,9 +548,11 @@ class Tracer(TorchFunctionMode):
         are_integers = bool(args) and isinstance(args[0], Tensor) and args[0].dtype == torch.int64
         if are_integers and not any(map(_is_of_graph, symbols)):
             return result
-        if are_integers and not any(map(_is_of_rows, symbols)) and (name == "item" or not is_own):
+        if are_integers and not any(map(is_of_rows, symbols)) and (name == "item" or not is_own):
             self.sizes.has_counted_by_edges = True
             return Count(result, self.sizes.uses) if is_own else result
+        if self._only_compares:
+            return result
         reason = f"it takes its numbers out of torch, by {name}; keep to functions of tensors"
         refused = next((each for each in symbols if isinstance(each, Refused)), Refused(reason))
         self._revealed = self.refusal(refused)
@@ -524,9 +568,9 @@ class Tracer(TorchFunctionMode):
             if isinstance(symbol, Rows) and tensor.dtype in (torch.int8, torch.uint8, torch.int16):
                 symbol = Refused(_NARROW)
             if isinstance(symbol, Refused):
-                is_of_rows = any(_is_of_rows(note.symbol) for note in notes.values())
-                is_of_graph = any(_is_of_graph(note.symbol) for note in notes.values())
-                symbol = Refused(symbol.reason, symbol.place or self.place, is_of_rows, is_of_graph)
+                of_rows = any(is_of_rows(note.symbol) for note in notes.values())
+                of_graph = any(_is_of_graph(note.symbol) for note in notes.values())
+                symbol = Refused(symbol.reason, symbol.place or self.place, of_rows, of_graph)
             if isinstance(tensor, Tensor) and symbol is not None:
                 is_free = not (self.is_of_vertices(symbol) or self._is_in_convolution())
                 picks = self._picks(name, tensor, args, notes) if is_free else {}
@@ -635,7 +679,7 @@ def _is_in_place(function: Function) -> bool:
     return name in _IN_PLACE or (name.endswith("_") and not name.endswith("__"))
 
 
-def _is_of_rows(symbol: Symbol) -> bool:
+def is_of_rows(symbol: Symbol) -> bool:
     return isinstance(symbol, Rows) or (isinstance(symbol, Refused) and symbol.is_of_rows)
 
 
