@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, islice, product
 from typing import Any
 
 import numpy as np
@@ -13,6 +13,7 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
+from graphtide.pyg.tracing.chance import Draw, Luck
 from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, is_guard
 from graphtide.pyg.tracing.results import picked_from
 from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
@@ -35,6 +36,10 @@ _BY_PIECE = (
     "what it computes depends on how many pieces a split or a loop over slices makes. Do the same "
     "to each piece, and join them in their order"
 )
+_BY_CHANCE = (
+    "what it computes depends on random numbers even in eval mode, if only seldom. Draw them only "
+    "if self.training"
+)
 _CAUGHT = (
     "what it computes depends on whether a call fails, as it may for another graph, in {}. Let the "
     "error through, or compute the same after it"
@@ -52,6 +57,7 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
         _check_other_threads(subject, trial, way)
         _check_several_pieces(subject, program, trial, way, limit)
         _check_caught_errors(subject, program, trial, way)
+        _check_rare_draws(subject, program, trial, way)
     _check_errors_without_edges(subject, program, trial, run)
     if run.tracer.has_asked_for_device:
         _check_on_a_gpu(subject, program, trial, run, limit)
@@ -256,6 +262,22 @@ def _check_errors_without_edges(subject: Subject, program: Program, trial: Trial
         raise run.tracer.refusal(Refused(_CAUGHT.format(attempts[0][-1].code.co_name)))
 
 
+def _check_rare_draws(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+    """All are made low, then all high, and then each is the opposite of the others."""
+
+    def draws_with(luck: Luck) -> set[Draw]:
+        with luck.imposed():
+            is_same = _gives_no_other(subject, program, trial, run)
+        if luck.draws and not is_same:
+            raise run.tracer.refusal(Refused(_BY_CHANCE))
+        return {*luck.draws}
+
+    if draws := draws_with(Luck(is_high=False)):
+        draws |= draws_with(Luck(is_high=True))
+    for draw, is_high in product(draws if len(draws) > 1 else (), (False, True)):
+        draws_with(Luck(is_high, [draw]))
+
+
 def _check_on_a_gpu(
     subject: Subject, program: Program, trial: Trial, run: Run, limit: float
 ) -> None:
@@ -266,6 +288,7 @@ def _check_on_a_gpu(
             subject.check(program, trial, other)
             _check_several_pieces(subject, program, trial, other, limit)
             _check_caught_errors(subject, program, trial, other)
+            _check_rare_draws(subject, program, trial, other)
             met = (each for each in other.tracer.sizes.uses.branches if not each.is_for_no_edges)
             ways += {flipped | {each} for each in met} - {*ways}
 

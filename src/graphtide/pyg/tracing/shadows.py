@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import torch
 
+from graphtide.pyg.tracing import chance
 from graphtide.pyg.tracing.callees import is_calling
 from graphtide.pyg.tracing.counts import (
     Count,
@@ -146,7 +147,10 @@ def _drawn(function: Function, *args: Any, **kwargs: Any) -> Any:
     ranges = [each for each in args if is_a_range(each)]
     counts = counts_in([args, kwargs, [each.lengths for each in ranges]])
     if not (counts and (site := asking_site())) or "out" in kwargs:
-        return function(*args, **kwargs)
+        is_pythons = isinstance(getattr(function, "__self__", None), random.Random)
+        return (
+            function(*args, **kwargs) if is_pythons else chance.by_numpy(function, *args, **kwargs)
+        )
     given = (each.value if is_a_range(each) else plain(each) for each in args)
     with failure_as_a_read(counts):
         result = function(*given, **plain(kwargs))
@@ -231,7 +235,7 @@ def _number_class(original: type) -> LookAlike:
 
 LISTENERS: dict[Function, Function] = {}  # of those modules' functions, under any other name
 _BUILTINS: tuple[Any, ...] = (_Int, _Float, _Range, _List, _Type, _Map, _Min())
-_DRAWS = ("permutation", "choice", "random", "uniform", "normal", "standard_normal")
+_DRAWS = ("permutation", "choice", "random", "uniform", "normal", "standard_normal", "binomial")
 for _name in (*_DRAWS, "integers"):
     setattr(_Generator, _name, partialmethod(_Generator.draw, _name))
 _NUMPY = _Module(
@@ -254,7 +258,9 @@ _TORCH = _Module(
 _MATH = _Module(
     math, dict.fromkeys(("sqrt", "exp", "pow", "log", "log1p", "log2", "log10"), _computed)
 )
-_RANDOM = _Module(random, dict.fromkeys(("randint", "randrange", "sample"), _drawn))
+_RANDOM = _Module(
+    random, dict.fromkeys(("randint", "randrange", "sample"), _drawn) | {"random": chance.fraction}
+)
 _JSON = _Module(json, dict.fromkeys(("dump", "dumps"), _printed))
 SHADOWS: tuple[Any, ...] = (
     *_BUILTINS,

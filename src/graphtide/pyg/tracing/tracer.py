@@ -24,7 +24,7 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg.tracing import devices, failures, sizes, slices, threads
+from graphtide.pyg.tracing import chance, devices, failures, sizes, slices, threads
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.counts import (
     MANY_PIECES,
@@ -263,7 +263,8 @@ class Tracer(TorchFunctionMode):
         functions |= {torch.cuda.is_available: by_name, maybe_num_nodes: self._number_of_vertices}
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
-        methods |= devices.AUTOCAST | {
+        methods |= devices.AUTOCAST | chance.OF_PYTHON
+        methods |= {
             (Tensor, "new"): _new,
             (EdgeStorage, "has_self_loops"): _has_loops,
         }

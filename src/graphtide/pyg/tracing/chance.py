@@ -1,0 +1,145 @@
+"""Making a model's random draws as low or as high as they can be, to show what is seldom drawn.
+
+Only the draws of the thread that calls the model are changed.
+"""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from graphtide.pyg.tracing.counts import Site, own_sites
+from graphtide.pyg.tracing.interception import Function
+
+Draw = tuple[Site, ...]  # the model's own calls that are under way
+
+_MOST_REPEATS = 20  # of one draw, since a loop may go on until it gets another number
+# Not 0 and 1 themselves, which would tell `rand > p` from no mask where p is 0 in eval mode.
+_LEAST, _MOST, _MOST_IN_FLOAT32 = 1e-30, 1 - 2.0**-50, 1 - 2.0**-24
+_DEVIATIONS = 8
+
+
+def _uniform(share: float, low: Any = 0.0, high: Any = 1.0, *_: Any, **__: Any) -> Any:
+    return low + share * (high - low)
+
+
+def _normal(share: float, loc: Any = 0.0, scale: Any = 1.0, *_: Any, **__: Any) -> Any:
+    return loc + scale * math.copysign(_DEVIATIONS, share - 0.5)
+
+
+def _integer(share: float, low: Any, high: Any = None, *_: Any, **__: Any) -> Any:
+    low, high = (0, low) if high is None else (low, high)
+    return high - 1 if share > 0.5 else low
+
+
+def _binomial(share: float, n: Any, p: Any, *_: Any, **__: Any) -> Any:
+    return n * (p > 0 if share > 0.5 else p >= 1)
+
+
+def _unlikeliest(weights: Tensor) -> Tensor:
+    return weights.masked_fill(weights <= 0, math.inf).argmin(-1, keepdim=True)
+
+
+# Each is given how far along its range the draw is, and then the function's own arguments.
+OF_NUMPY: dict[str, Function] = {
+    **dict.fromkeys(("random", "rand"), lambda share, *_, **__: share),
+    **dict.fromkeys(("standard_normal", "randn"), lambda share, *_, **__: _normal(share)),
+    **dict.fromkeys(("randint", "integers"), _integer),
+    "uniform": _uniform,
+    "normal": _normal,
+    "binomial": _binomial,
+}
+# Each is given the arguments by name.
+_OF_TORCH: dict[str, Callable[[float, dict[str, Any]], Any]] = {
+    "rand": lambda share, _: share,
+    "randn": lambda share, _: _normal(share),
+    "uniform": lambda share, given: _uniform(share, given["from"], given["to"]),
+    "normal": lambda share, given: _normal(share, given["mean"], given["std"]),
+    "randint": lambda share, given: _integer(share, given.get("low", 0), given["high"]),
+    "random": lambda share, given: _integer(share, given.get("from", 0), given.get("to") or 2),
+    "bernoulli": lambda share, given: _binomial(share, 1, given.get("p", given["self"])),
+    "poisson": lambda share, given: _binomial(share, 1, given["self"].clamp(max=0.5)),
+    "exponential": lambda share, given: -math.log1p(-share) / given["lambd"],
+    "multinomial": lambda _, given: _unlikeliest(given["self"]),
+}
+
+
+class Luck(TorchDispatchMode):
+    """Every draw `is_high`, or else low, but for the `exceptions`. It counts them."""
+
+    def __init__(self, is_high: bool, exceptions: Collection[Draw] = ()) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.draws, self._is_high, self._exceptions = Counter[Draw](), is_high, exceptions
+
+    def share(self, most: float = _MOST) -> float | None:
+        """How far along its range the current draw is to be, unless it is left to chance."""
+        self.draws[draw := own_sites()] += 1
+        if self.draws[draw] > _MOST_REPEATS:
+            return None
+        return most if self._is_high != (draw in self._exceptions) else _LEAST
+
+    @contextmanager
+    def imposed(self) -> Iterator[None]:
+        before = _luck.set(self)
+        try:
+            with self:
+                yield
+        finally:
+            _luck.reset(before)
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **(kwargs or {}))
+        extreme = _OF_TORCH.get(func.overloadpacket.__name__.rstrip("_").removesuffix("_like"))
+        if extreme is None or result.is_meta:
+            return result
+        share = self.share(_MOST if result.dtype == torch.float64 else _MOST_IN_FLOAT32)
+        if share is None:
+            return result
+        return result.copy_(
+            torch.as_tensor(extreme(share, _by_name(func, args, kwargs or {})), dtype=result.dtype)
+        )
+
+
+_luck: ContextVar[Luck | None] = ContextVar("luck", default=None)
+
+
+def _by_name(operator: Any, args: Any, kwargs: dict[str, Any]) -> dict[str, Any]:
+    parameters = operator._schema.arguments
+    defaults = {each.name: each.default_value for each in parameters}
+    return defaults | dict(zip(defaults, args, strict=False)) | kwargs
+
+
+def _share() -> float | None:
+    luck = _luck.get()
+    return luck.share() if luck else None
+
+
+def by_numpy(function: Function, *args: Any, **kwargs: Any) -> Any:
+    """What one of its functions draws."""
+    result, extreme = function(*args, **kwargs), OF_NUMPY.get(function.__name__)
+    if extreme is None or (share := _share()) is None:
+        return result
+    is_array = isinstance(result, np.ndarray)
+    number = extreme(share, *args, **kwargs)
+    return np.full_like(result, number) if is_array else type(result)(number)
+
+
+def fraction(function: Function, *args: Any) -> Any:
+    """Python's `random`, from which it computes all its other floats."""
+    return _share() or function(*args)
+
+
+def _below(function: Function, generator: random.Random, end: int) -> Any:
+    share = _share()
+    return function(generator, end) if share is None else _integer(share, end)
+
+
+OF_PYTHON = {(random.Random, "random"): fraction, (random.Random, "_randbelow"): _below}
