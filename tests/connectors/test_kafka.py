@@ -716,6 +716,30 @@ def debezium_mapping(broker: Broker, topic: str, settings: str = "") -> str:
     return text.replace("[[updates]]", "[[edges]]")
 
 
+def vertices_mapping(broker: Broker, topic: str, settings: str = "", entry: str = "") -> str:
+    entry = f'format="debezium"\nid="v"\nfeatures=["x"]\n{entry}'
+    text = mapping(broker.address, topic, ONLY + settings, entry)
+    return text.replace("[[updates]]", "[[vertices]]")
+
+
+def test_another_group_may_set_features_again_but_removes_no_vertex_again(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, row = broker.new_topic(), {"v": 8700, "x": [1] * WIDTH}
+    text = vertices_mapping(broker, topic, entry='on_delete = "remove_vertex"')
+    produce(broker, topic, {"op": "d", "before": row}, {"op": "c", "after": row})
+    await_end(1, connector := connectors.start(text))
+    connector.kill()
+    rig.client.add_edges([8700], [8701])
+    connector = connectors.start(in_another_group(text))
+    eventually(lambda: connector.process.poll() or not graph_of(rig, range(8700, 8701)).edges)
+    assert graph_of(rig, range(8700, 8701)).edges == {(8700, 8701, 0): 1}
+    assert "would remove their vertices again" in connector.last_words()
+    await_end(
+        1, connectors.start(in_another_group(in_another_group(vertices_mapping(broker, topic))))
+    )
+
+
 def configure(broker: Broker, topic: str, name: str, value: str) -> None:
     setting = ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET)
     resource = ConfigResource("topic", topic, incremental_configs=[setting])

@@ -4,6 +4,7 @@ A bookmark is found by the name of its slot or group, so a new name would begin 
 second copy of every edge. So before a stream's first update it takes a *claim* on its edges: a
 named writer that never writes, whose name is made from the source and the mapping, and whose
 bookmark names the stream. A backup records those names. Features may be set twice, and need none.
+But a topic's deletes that remove vertices do, or they would take the edges that have come since.
 
 A stream of an earlier release took no claims. So each now also leaves a *receipt*, another such
 name. One that has none may have applied any edges. The sequencer lists those.
@@ -36,13 +37,26 @@ APPLY_AGAIN = "apply_again"
 
 def claim_names(connector: str, source: object, entries: Iterable[Entry]) -> list[str]:
     """Other columns of the same rows, or another kind, make other edges."""
-    edges = [
-        (each.src, each.dst, each.kind or 0, each.kind_column) if isinstance(each, Edges) else ()
-        for each in entries
-        if not isinstance(each, Vertices)
-    ]
+    edges = [each for each in map(_edges_of, entries) if each is not None]
     digests = (xxhash.xxh3_128_hexdigest(msgspec.json.encode([source, each])) for each in edges)
     return [f"{CLAIM_PREFIX}{connector}/{digest}" for digest in digests]
+
+
+def removes_vertices(entry: Entry) -> bool:
+    """Whether it would if its source were read again. A new slot brings no old deletes."""
+    return (
+        isinstance(entry, Vertices)
+        and entry.on_delete == "remove_vertex"
+        and entry.format == "debezium"
+    )
+
+
+def _edges_of(entry: Entry) -> tuple[object, ...] | None:
+    if isinstance(entry, Edges):
+        return entry.src, entry.dst, entry.kind or 0, entry.kind_column
+    if isinstance(entry, Vertices):
+        return (entry.id, entry.type) if removes_vertices(entry) else None
+    return ()
 
 
 class Claims:

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import msgspec
 from confluent_kafka import Message, TopicPartition
 
-from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names
+from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names, removes_vertices
 from graphtide.connectors.kafka.backfill import BACKFILL, Backfill
 from graphtide.connectors.kafka.compacted_history import RowUnknown, as_insert
 from graphtide.connectors.kafka.compaction import GapReader
@@ -260,6 +260,8 @@ class Partition:
 
     def _advice(self) -> str:
         advice = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
+        if any(map(removes_vertices, self._entries)):
+            advice = f"Old deletes would remove their vertices again, with newer edges. {advice}"
         if self.stream.is_restored:  # the setting may be left over from before the backup
             return advice
         return f'{advice}. Or to apply them all the same, give {APPLY_AGAIN} = "{self._group.name}"'
