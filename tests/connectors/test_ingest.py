@@ -22,7 +22,7 @@ from graphtide.connectors import exactly_once
 from graphtide.connectors.exactly_once import Sender
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, _Reading, writer_name
-from graphtide.log.named_writers import list_writers, move_bookmark
+from graphtide.log.named_writers import forget_aliases, forget_writers, list_writers, move_bookmark
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
@@ -426,6 +426,28 @@ def test_forgetting_a_file_hides_no_other_that_begins_alike(rig: Rig, tmp_path: 
     assert asyncio.run(count_names()) == names + 4
     forget(0, 2)
     assert asyncio.run(count_names()) == names
+
+
+@pytest.mark.parametrize("earlier", [0, 1])
+def test_a_file_that_is_ingested_while_one_like_it_is_forgotten_hides_none(
+    rig: Rig, tmp_path: Path, earlier: int
+) -> None:
+    async def forget_while_ingesting() -> None:
+        async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
+            writers, names = await list_writers(log), [writer_name(str(forgotten))]
+            await asyncio.to_thread(ingest, rig, newest)
+            await forget_writers(log, names)
+            await forget_aliases(log, writers, set(names))
+
+    same, tails = rig.batch(300), [rig.batch(1) for _ in range(earlier + 2)]
+    *older, forgotten, newest = days = [tmp_path / f"{day}.jsonl" for day in range(len(tails))]
+    for path, tail in zip(days, tails, strict=True):
+        path.write_bytes(b"".join(as_lines(same) + as_lines(tail)))
+    with applying_once(rig, *(part for tail in tails for part in (same, tail))):
+        ingest(rig, *older, forgotten)
+        asyncio.run(forget_while_ingesting())
+        for path in *older, newest:
+            assert "begins with the 301 rows" in ingest(rig, path.rename(f"{path}.moved"))
 
 
 @pytest.mark.parametrize("start", ["a line", "no newline", "a blank"])

@@ -168,15 +168,24 @@ async def forget_aliases(log: Log, writers: list[NamedWriter], forgotten: set[st
     owners = {alias: each.name for each in writers for alias in each.aliases}
     theirs = {alias: owner for alias, owner in owners.items() if owner in forgotten}
     links = {link_from(owner, alias) for alias, owner in theirs.items()} & owners.keys()
-    unwanted = links | theirs.keys()
+    moves = []
     for alias in theirs.keys() - links:
         heir = theirs[alias]
         while heir in forgotten:
             heir = owners.pop(link_from(heir, alias), "")
-        if heir:
-            await move_bookmark(log, alias, theirs[alias].encode(), heir.encode())
-            unwanted.remove(alias)
-    await forget_writers(log, list(unwanted), erase=True)
+        moves.append((alias, theirs[alias], heir))
+    for first in range(0, len(moves), _FORGOTTEN_AT_ONCE):
+        some = moves[first : first + _FORGOTTEN_AT_ONCE]
+        await asyncio.gather(*(_lead_past(log, *move) for move in some))
+    await forget_writers(log, list(links), erase=True)
+
+
+async def _lead_past(log: Log, alias: str, owner: str, heir: str) -> None:
+    """Without an heir, the name goes. Newer files may have come between the alias and its owner."""
+    ends = {heir.encode(), b""}
+    while (newer := await move_bookmark(log, alias, owner.encode(), heir.encode())) not in ends:
+        ends.add(newer)
+        alias = link_from(newer.decode(errors="replace"), alias)
 
 
 async def forgotten_among(log: Log, names: Iterable[str]) -> set[str]:

@@ -12,7 +12,7 @@ needs to be kept of it once it has expired.
 import secrets
 from array import array
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain, islice, takewhile
 from typing import TYPE_CHECKING
 
@@ -223,6 +223,7 @@ class SequencerState(msgspec.Struct):
         for name, sequence in cut.abandoned.items():
             writer = self.active_writers[name]
             writer.forgotten = max(writer.forgotten, sequence)
+        self._drop_empty_names(cut.bookmarks)
         self._note_withdrawals(cut)
         sweep_is_due = cut.clock_ms // _SWEEP_MS > self.clock_ms // _SWEEP_MS
         self.position, self.clock_ms = cut.end, cut.clock_ms
@@ -274,6 +275,13 @@ class SequencerState(msgspec.Struct):
         self.runs -= len(writer.counts)
         writer.keep_highest(writes)
         self.runs += len(writer.counts)
+
+    def _drop_empty_names(self, moved: Iterable[str]) -> None:
+        """So a name that holds only a bookmark can be removed by compare-and-set."""
+        for name in moved:
+            writer = self.active_writers[name]
+            if not writer.bookmark and not writer.sequences and writer.forgotten < 0:
+                del self.active_writers[name]
 
     def _forget(self, requests: list[Forget]) -> None:
         highest = {}
