@@ -25,4 +25,4 @@ Each partition asks the cluster one more question when it is assigned, and one t
 
 **Still open.** A partition knows only its own records. Before its first row of the snapshot, a change can still take the same edge from a row of another partition, and if the snapshot
 never brings it a row, its updated rows stay out. `test_a_partition_that_an_incremental_snapshot_has_yet_to_reach_takes_no_edge_from_another` is expected to fail.
-With `apply_again` or `backfill = "some"`, a row of the snapshot that changes before it is brought can be lost as before. So can the features of a table without edges.
+With `apply_again` or `backfill = "some"`, a row of the snapshot that changes before it is brought can be lost as before. [Features](bug-debezium_backfill_loses_features.md) are safe only with `"all"`.

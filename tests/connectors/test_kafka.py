@@ -740,6 +740,32 @@ def test_another_group_may_set_features_again_but_removes_no_vertex_again(
     )
 
 
+@pytest.mark.parametrize(
+    "settings",
+    [
+        ALL_ROWS,
+        pytest.param(
+            "",
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bug-debezium_backfill_loses_features.md"
+            ),
+        ),
+    ],
+    ids=["all", "no setting"],
+)
+def test_a_vertex_that_is_updated_before_an_incremental_snapshot_brings_it_has_its_features(
+    rig: Rig, broker: Broker, connectors: Connectors, settings: str
+) -> None:
+    topic, ids = broker.new_topic(), range(8710, 8712) if settings else range(8712, 8714)
+    updated, read = ({"v": each, "x": [1] * WIDTH} for each in ids)
+    update = {"op": "u", "before": updated, "after": updated | {"note": 1}}
+    produce(
+        broker, topic, update, {"op": "r", "after": read, "source": {"snapshot": "incremental"}}
+    )
+    await_end(1, connectors.start(vertices_mapping(broker, topic, settings)))
+    assert graph_of(rig, ids).features == dict.fromkeys(ids, read["x"])
+
+
 def configure(broker: Broker, topic: str, name: str, value: str) -> None:
     setting = ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET)
     resource = ConfigResource("topic", topic, incremental_configs=[setting])

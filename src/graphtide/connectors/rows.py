@@ -184,13 +184,17 @@ class RowMapper:
             raise problem
 
 
+def is_unchanged(entry: Entry, old: Row, new: Row) -> bool:
+    return all(name in old and name in new and old[name] == new[name] for name in entry.columns)
+
+
 def _steps(entry: Entry, old: Row | None, new: Row | None) -> Sequence[tuple[Row, bool]]:
     """The rows to take out of the graph, and those to put in, which are marked true."""
     if old is None:
         return () if new is None else ((new, True),)
     if new is None:
         return ((old, False),)
-    if all(name in old and name in new and old[name] == new[name] for name in entry.columns):
+    if is_unchanged(entry, old, new):
         return ()
     if isinstance(entry, Vertices) and old.get(entry.id) == new.get(entry.id):
         return ((new, True),)

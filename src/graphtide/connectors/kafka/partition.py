@@ -18,7 +18,7 @@ from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.envelopes import Change
 from graphtide.connectors.kafka.first_read import Gaps
-from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.formats import decoder_for, unchanged_features
 from graphtide.connectors.kafka.handover import hand_over, is_handed_over
 from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
@@ -105,6 +105,7 @@ class Partition:
         self._key = topic, number = committed.topic, committed.partition
         self._name = f"{topic}[{number}]"
         self._decode = decoder_for(entries)
+        self._fill_features = unchanged_features(entries) if group.backfill == "all" else None
         self._needs_every_record = not group.accepts_loss and not _has_only_features(entries)
         self._is_debezium = entries[0].format == "debezium"
         self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
@@ -175,6 +176,8 @@ class Partition:
         if not self._skips_repeats or self._is_new(record, offset):
             try:
                 self._apply(record, offset)
+                if self._fill_features:  # a snapshot leaves out a row that changes as it is read
+                    self._fill_features(record.value(), self.stream.out)
             except InvalidInput as error:
                 self.stream.reject(f"offset {offset}", str(error), record.value() or b"")
         if not self._has_claims and self.stream.out.length()[0]:
