@@ -25,7 +25,14 @@ from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.description import Description, bind, read_description
 from graphtide.protocol.access import Access
-from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Unauthorized, Unavailable
+from graphtide.protocol.errors import (
+    AnotherCluster,
+    Error,
+    InvalidInput,
+    OutcomeUnknown,
+    Unauthorized,
+    Unavailable,
+)
 from graphtide.protocol.forks import abandon, this_process
 from graphtide.protocol.tokens import Role, role_claimed
 from graphtide.protocol.updates import Batch, encode, require_little_padding
@@ -74,6 +81,7 @@ class _Session:
         self.follower = follower
         self.backlog = Backlog()
         self.predecessors = log.predecessors
+        self.is_replaced = log.is_replaced
         self._log = log
         self._writer = LogWriter(log)
         self._not_writing = asyncio.Event()
@@ -172,6 +180,11 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def end_with_cluster(self) -> NoReturn:
+        """For gateways: raise `AnotherCluster` once another has taken the place of its own."""
+        await self._session.is_replaced.wait()
+        raise AnotherCluster
 
     def forward(
         self,

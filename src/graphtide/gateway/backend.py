@@ -48,7 +48,10 @@ class Backend:
         return self._client.backlog if self._connected.is_set() else Backlog()
 
     async def run(self) -> None:
-        """Connect, whenever the cluster is there, and stay connected until cancelled."""
+        """Connect, whenever the cluster is there, and stay connected until cancelled.
+
+        Raises `AnotherCluster`, which the gateway's other connection may never hear of.
+        """
         while not self._connected.is_set():
             try:
                 self._client = await connect_async(self._access.urls, token=self._access.token)
@@ -56,7 +59,7 @@ class Backend:
             except (Unavailable, NotUpgraded) as error:
                 logger.info("still connecting: %s", error)
         async with self._client:
-            await asyncio.get_running_loop().create_future()
+            await self._client.end_with_cluster()
 
     async def client(self, timeout_s: float) -> AsyncClient:
         """Raises `Unavailable` if the cluster has never been reached."""

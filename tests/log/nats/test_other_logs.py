@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from graphtide.gateway.backend import Backend
 from graphtide.log.nats import connection
 from graphtide.log.nats.binding import Origin
 from graphtide.log.nats.connection import Log, address_of, connect, connected, happens_within
@@ -338,15 +339,32 @@ with graphtide.connect(sys.argv[2:], token=sys.argv[1], timeout=60) as client:
 """
 
 
-def test_the_children_of_a_client_that_chose_the_new_log_stay_with_it(old_and_new):
-    async def give_replicas():
-        async with new.connected() as log:
-            await change_topology(
-                Registry(log), lambda empty: empty.with_load_begun().with_first_replicas(design, 0)
-            )
+async def give_replicas(cluster):
+    design = Design(1, 1, "no-model", 4)
+    async with cluster.connected() as log:
+        await change_topology(
+            Registry(log), lambda empty: empty.with_load_begun().with_first_replicas(design, 0)
+        )
 
-    (old, new), design = old_and_new, Design(1, 1, "no-model", 4)
-    asyncio.run(asyncio.wait_for(give_replicas(), 60))
+
+def test_a_gateway_whose_client_joined_the_old_log_ends_on_reaching_the_new(old_and_new):
+    async def main():
+        await give_replicas(old)
+        backend = Backend(Access([new.urls[0], *old.urls[1:]], old.token))
+        running = asyncio.create_task(backend.run())
+        assert (await backend.client(60)).cluster_identity == "old"
+        new.start(NODES[0])
+        with pytest.raises(AnotherCluster):
+            await running
+
+    old, new = old_and_new
+    new.kill(NODES[0])
+    asyncio.run(asyncio.wait_for(main(), 60))
+
+
+def test_the_children_of_a_client_that_chose_the_new_log_stay_with_it(old_and_new):
+    old, new = old_and_new
+    asyncio.run(asyncio.wait_for(give_replicas(new), 60))
     urls = [new.urls[0], *old.urls[1:]]
     subprocess.run([sys.executable, "-c", FORKING, new.token, *urls], check=True, timeout=120)
 
