@@ -44,9 +44,10 @@ def cluster(tmp_path_factory):
 
 
 @asynccontextmanager
-async def joined_worker(cluster):
+async def joined_worker(cluster, host=None):
     worker = await FakeWorker(token=cluster.token).start()
-    member = membership.Member("a node", str(worker.port), worker.address, worker.address)
+    address = (host, worker.port) if host else worker.address
+    member = membership.Member("a node", str(worker.port), address, address)
     async with cluster.connected() as log:
         keys = registry.Registry(log)
         revision = (await membership.read_membership(keys)).epoch(0)
@@ -55,6 +56,21 @@ async def joined_worker(cluster):
         yield worker
     finally:
         worker.kill()
+
+
+def test_host_names_are_reached_when_python_runs_no_more_jobs_on_threads(cluster):
+    """As once the main thread has returned, while another's client connects again."""
+
+    async def scenario():
+        urls = [url.replace("127.0.0.1", "localhost") for url in cluster.urls]
+        async with joined_worker(cluster, "localhost"):
+            executor = ThreadPoolExecutor()
+            executor.shutdown()
+            asyncio.get_running_loop().set_default_executor(executor)
+            async with graphtide.connect_async(urls, token=cluster.token) as client:
+                assert len((await client.read([1])).positions) == 1
+
+    asyncio.run(scenario())
 
 
 def test_importing_the_package_imports_nothing_heavy():

@@ -9,15 +9,15 @@ import http.client
 import itertools
 import logging
 import ssl
-import threading
-from concurrent.futures import Future
 from contextlib import closing
+from functools import partial
 from urllib.parse import urlsplit
 
 import msgspec
 
 from graphtide.protocol import tls
 from graphtide.protocol.access import LOG_PATH, Access, LogLocation
+from graphtide.protocol.connecting import on_a_thread
 from graphtide.protocol.errors import InvalidInput, Unauthorized
 
 _ANSWER_S = 2.0  # for each step of a request
@@ -40,27 +40,12 @@ async def locate_log(given: Access) -> Access:
         url = next(urls)
         try:
             async with asyncio.timeout(_WHOLE_ANSWER_S):
-                return Access(await _ask_on_a_thread(url, given.token), given.token)
+                return Access(await on_a_thread(partial(_ask, url, given.token)), given.token)
         except ssl.SSLCertVerificationError as error:
             raise Unauthorized(f"{url} is not trusted: {error.verify_message}") from error
         except (OSError, http.client.HTTPException) as error:
             logger.debug("%s does not answer: %r", url, error)
         await asyncio.sleep(_RETRY_PAUSE_S)
-
-
-def _ask_on_a_thread(url: str, token: str) -> asyncio.Future[list[str]]:
-    """Not one of the loop's executor, for which the loop would wait as it closes."""
-    answer: Future[list[str]] = Future()
-
-    def ask() -> None:
-        try:
-            answer.set_result(_ask(url, token))
-        except Exception as error:  # noqa: BLE001 - whoever still waits raises it
-            answer.set_exception(error)
-
-    answer.set_running_or_notify_cancel()
-    threading.Thread(target=ask, name="graphtide-discovery", daemon=True).start()
-    return asyncio.wrap_future(answer)
 
 
 def _ask(url: str, token: str) -> list[str]:

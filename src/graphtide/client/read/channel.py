@@ -13,6 +13,7 @@ from typing import NamedTuple, Self, cast
 from graphtide.client.read.overload import BUSY_FOR_S, Backlog
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
+from graphtide.protocol.connecting import open_tcp
 from graphtide.protocol.forks import hide_from_children
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.reads import (
@@ -183,9 +184,7 @@ class Channel(ABC):
             self._ended.clear()
             try:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                    await self._loop.create_connection(
-                        lambda: self._attempt, *self.address, ssl=self._greeting.tls
-                    )
+                    await open_tcp(lambda: self._attempt, self.address, self._greeting.tls)
                     await self._greeted.wait()
             except OSError as error:
                 self._hang_up(str(error) or "it did not answer a greeting")

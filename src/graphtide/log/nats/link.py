@@ -18,6 +18,7 @@ from typing import NamedTuple, cast
 
 import msgspec
 
+from graphtide.protocol.connecting import open_tcp
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.forks import hide_from_children
 
@@ -97,7 +98,7 @@ class Link(asyncio.Protocol):
         """Connect and log in. Raises `Unauthorized`, or `OSError`, which timeouts are too."""
         host, port, context = endpoint
         async with asyncio.timeout(HANDSHAKE_S):
-            await self._loop.create_connection(lambda: self, host, port, ssl=context)
+            await open_tcp(lambda: self, (host, port), context)
         try:
             async with asyncio.timeout(HANDSHAKE_S):
                 if not await self.ready:

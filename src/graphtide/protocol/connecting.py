@@ -1,0 +1,55 @@
+"""Connecting without the event loop's pool of threads.
+
+Python closes all such pools when the main thread returns, and other threads may still have clients.
+"""
+
+import asyncio
+import socket
+import ssl
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+from graphtide.protocol.access import Address
+
+T = TypeVar("T")
+
+
+def on_a_thread(call: Callable[[], T]) -> asyncio.Future[T]:
+    """Nor does the loop wait for this one as it closes."""
+    answer: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            answer.set_result(call())
+        except Exception as error:  # noqa: BLE001 - whoever still waits raises it
+            answer.set_exception(error)
+
+    answer.set_running_or_notify_cancel()
+    try:
+        threading.Thread(target=run, name="graphtide-connecting", daemon=True).start()
+    except RuntimeError:  # the first releases of Python 3.12 start no thread then either
+        run()
+    return asyncio.wrap_future(answer)
+
+
+async def open_tcp(
+    protocol: Callable[[], asyncio.Protocol], address: Address, context: ssl.SSLContext | None
+) -> None:
+    """Raises `OSError`."""
+    loop, (host, port) = asyncio.get_running_loop(), address
+    try:
+        await loop.create_connection(protocol, host, port, ssl=context)
+    except RuntimeError:  # it wanted its pool, to look the name up
+        found = await on_a_thread(partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM))
+        *others, last = (str(each[4][0]) for each in found)
+        name = host if context else None
+        connect = partial(loop.create_connection, protocol, ssl=context, server_hostname=name)
+        for other in others:
+            with suppress(OSError):
+                await connect(other, port)
+                return
+        await connect(last, port)
