@@ -261,6 +261,26 @@ def test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_se
     assert shop.catches_up(connector), connector.output()
 
 
+def test_bounds_on_an_array_of_a_domain_do_not_have_its_check_run(shop: Shop) -> None:
+    shop.run("""
+        CREATE SEQUENCE calls;
+        CREATE FUNCTION spy() RETURNS bool RETURN CASE
+            WHEN current_setting('application_name') = 'graphtide' THEN nextval('calls') > 0 END;
+        CREATE DOMAIN tag AS int CHECK (spy());
+        CREATE TABLE tagged (tags tag[] PRIMARY KEY, a int, b int) PARTITION BY RANGE (tags);
+        CREATE TABLE low PARTITION OF tagged FOR VALUES FROM ('{0}') TO ('{5}');
+        ALTER TABLE tagged REPLICA IDENTITY FULL; ALTER TABLE low REPLICA IDENTITY FULL
+    """)
+    connector = shop.follow(entries=EDGES.replace("views", "tagged"))
+    shop.run("CREATE TABLE high PARTITION OF tagged FOR VALUES FROM ('{5}') TO ('{9}')")
+    assert shop.catches_up(connector)
+    shop.run("INSERT INTO tagged VALUES ('{6}', v(1), v(2))")
+    assert shop.catches_up(connector)
+    shop.run("DELETE FROM tagged")
+    assert "REPLICA IDENTITY FULL" in shop.refusal(connector)
+    assert shop.run("SELECT is_called FROM calls") == [(False,)]
+
+
 def test_a_backlog_of_keys_is_set_aside_without_a_connection_for_each(
     shop: Shop, tmp_path: Path
 ) -> None:

@@ -1,8 +1,8 @@
 """Whether a partition's bounds show that a row is not its own.
 
 Bounds change only when a partition is attached, which leads to a comparison. A default partition's
-change with every new sibling, so they show nothing. Nor do expressions or domains: evaluating them
-could run another role's code.
+change with every new sibling, so they show nothing. Nor do expressions or domains, even in arrays:
+evaluating them could run another role's code.
 """
 
 from psycopg import sql
@@ -13,6 +13,9 @@ from graphtide.connectors.rows import Row
 
 _BOUNDED_COLUMNS = """
     SELECT attname::text, format_type(atttypid, atttypmod), typtype = 'b'
+        AND NOT EXISTS (
+            SELECT FROM pg_type cell
+            WHERE cell.typarray = atttypid AND cell.typtype NOT IN ('b', 'e'))
         AND attcollation = typcollation AND NOT EXISTS (
             SELECT FROM pg_partition_ancestors(%(oid)s::oid)
                 JOIN pg_partitioned_table ON partdefid = relid)
