@@ -1,8 +1,15 @@
 """What is made of audit reports: in the background, and by `graphtide verify`."""
 
+from collections import deque
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
 from graphtide.dataflow.ports import AuditReport
 from graphtide.node.verify import Verification
-from graphtide.node.worker.audits import Digests, Disputes
+from graphtide.node.worker.audits import AuditWatch, Digests, Disputes
 from graphtide.node.worker.config import Assignment
 
 
@@ -16,6 +23,18 @@ def test_digests_are_compared_only_at_the_same_position() -> None:
     assert digests.dissenters(replica=0, position=9, digest=222) == []
     assert digests.dissenters(replica=1, position=5, digest=111) == []
     assert digests.dissenters(replica=1, position=9, digest=333) == [0]
+
+
+@pytest.mark.parametrize("echoes", [0, 1])
+def test_a_worker_compares_its_digest_once_whether_or_not_the_log_brings_it_back(echoes) -> None:
+    log, outlet, own = Mock(), Mock(), report(111)
+    watch = AuditWatch(log, Mock(), Assignment(0, 0), deque([own]), [outlet])
+    watch._announce(own)
+    theirs = msgspec.msgpack.encode({"replica": 1, "position": own.position, "digest": 222})
+    for body in [theirs, *[log.publish.call_args.args[1]] * echoes]:
+        watch._compare(SimpleNamespace(body=body))
+    outlet.withhold.assert_called_with(True)
+    assert watch.disagreements == 1
 
 
 def test_a_dispute_ends_only_when_later_audits_have_covered_its_stripe() -> None:

@@ -158,7 +158,8 @@ class AuditWatch:
         announcement = _Announcement(self._assignment.replica, report.position, report.digest)
         if not self._digests.has_any(report.position):
             self._unanswered_s = min(self._unanswered_s, time.monotonic())
-        self._log.publish(self._subject, msgspec.msgpack.encode(announcement))  # also to ourselves
+        self._log.publish(self._subject, msgspec.msgpack.encode(announcement))
+        self._note(announcement)  # the message may be lost, even on its way back here
 
     def _compare(self, message: Message) -> None:
         try:
@@ -168,6 +169,9 @@ class AuditWatch:
             return
         if heard.replica != self._assignment.replica:
             self._unanswered_s = math.inf
+            self._note(heard)
+
+    def _note(self, heard: _Announcement) -> None:
         if dissenters := self._digests.dissenters(heard.replica, heard.position, heard.digest):
             self.disagreements += 1
             logger.critical(
