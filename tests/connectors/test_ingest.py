@@ -444,7 +444,7 @@ def test_a_file_that_is_ingested_while_one_like_it_is_forgotten_hides_none(
     for path, tail in zip(days, tails, strict=True):
         path.write_bytes(b"".join(as_lines(same) + as_lines(tail)))
     with applying_once(rig, *(part for tail in tails for part in (same, tail))):
-        ingest(rig, *older, forgotten)
+        ingest(rig, *older, forgotten, "--batch-rows", 100)
         asyncio.run(forget_while_ingesting())
         for path in *older, newest:
             assert "begins with the 301 rows" in ingest(rig, path.rename(f"{path}.moved"))
