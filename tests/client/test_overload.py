@@ -78,11 +78,11 @@ def test_the_server_never_idles_and_the_queue_stays_short(times, timeout_s, monk
     assert model.run(1, 1, timeout_s) == 0
 
 
-async def flood(cluster, ids):
-    """Begin reads until one is refused. Returns its error, and the others' tasks."""
+async def flood(cluster, ids, is_enough=lambda: True):
+    """Begin reads at least until one is refused. Returns its error, and those that were not."""
     tasks = []
     async with asyncio.timeout(20):
-        while not cluster.counters.refused_reads:
+        while not (cluster.counters.refused_reads and is_enough()):
             tasks.append(asyncio.create_task(cluster.read(ids, timeout=600)))
             await asyncio.sleep(0.005)
     refused = [task for task in tasks if task.done() and task.exception()]
@@ -91,7 +91,10 @@ async def flood(cluster, ids):
 
 @on_both_routes
 @on_loop
-async def test_the_excess_is_refused_and_every_other_read_is_answered(relays):
+async def test_the_excess_is_refused_and_every_other_read_is_answered(relays, monkeypatch):
+    """The relays share this loop. If it stalled, they would rightly be busy, or be gone round."""
+    monkeypatch.setattr(server.RelayServer, "is_busy", False)  # so only a worker can make them so
+    monkeypatch.setattr("graphtide.client.read.relayed.RelayedRoute._patience_s", 600)
     async with fake_cluster(2, relays=relays) as cluster:
         slow, ids = cluster[0, 1], ids_of(1, 2, MAX_IDS)
         slow.seconds_per_id = 0.05 / MAX_IDS
@@ -107,22 +110,28 @@ async def test_the_excess_is_refused_and_every_other_read_is_answered(relays):
 
 @on_loop
 async def test_a_read_that_queues_at_an_overloaded_worker_is_not_sent_to_the_other(monkeypatch):
+    def are_both_overloaded():
+        return all(link.late and link.backlog.busy_until_s for link in links)
+
+    def copies():
+        return sum(len(part.ids) == 1 for link in links for part in link.unanswered())
+
     monkeypatch.setattr("graphtide.client.read.channel.BUSY_FOR_S", 600)
     async with fake_cluster(1, replicas=2) as cluster:
         for worker in cluster.values():
             worker.seconds_per_id = 0.05 / MAX_IDS
-        _, admitted = await flood(cluster, np.arange(MAX_IDS))
         links = cluster.readers[0]._route.direct._partitions[0].links.values()
-        await until(lambda: all(link.late and link.backlog.busy_until_s for link in links))
+        _, admitted = await flood(cluster, np.arange(MAX_IDS), are_both_overloaded)
         for worker in cluster.values():
             worker.flowing.clear()
         monkeypatch.setattr(overload, "MAX_WAIT_S", 600)
         admitted.append(asyncio.create_task(cluster.read(np.array([7]), timeout=600)))
+        await until(copies)
         await asyncio.sleep(0.1)
         for link in links:  # whichever was chosen, the other now looks better
             link.backlog.ids += 10**9 * any(len(part.ids) == 1 for part in link.unanswered())
             link._listener.changed(link)
-        assert sum(len(part.ids) == 1 for link in links for part in link.unanswered()) == 1
+        assert copies() == 1
         for worker in cluster.values():
             worker.seconds_per_id = 0
             worker.flowing.set()

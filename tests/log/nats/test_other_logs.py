@@ -329,6 +329,8 @@ def test_whoever_chose_the_new_log_waits_for_it_while_only_the_old_answers(old_a
 # There is no sequencer, so each child's write must time out.
 FORKING = """
 import contextlib, os, sys, graphtide
+from graphtide.log.nats import connection
+connection._SLOWEST_ADDRESS_S = 30.0  # as `old_and_new` has it in the test's own process
 with graphtide.connect(sys.argv[2:], token=sys.argv[1], timeout=60) as client:
     for _ in range(10):
         if os.fork() == 0:
