@@ -10,7 +10,7 @@ import random
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import accumulate, chain, cycle
+from itertools import accumulate, chain, cycle, repeat
 from queue import SimpleQueue
 
 import numpy as np
@@ -741,14 +741,33 @@ def test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_to
         served(model_with(lambda m, x, e: scores(encode(m.conv(x, e)), e)), graph())
 
 
-@pytest.mark.xfail(reason="journal/bug-export_sees_only_one_piece.md", strict=True)
-def test_a_model_that_counts_its_pieces_by_itself_is_refused():
+def weighs_pieces(first, pieces_of=lambda h: h.split(HUB)):
     def forward(m, x, e):
-        weights = chain([1] * HUB, cycle([0]))
-        return torch.cat([next(weights) * each for each in m.conv(x, e).split(HUB)])
+        weights = chain(repeat(1, first), cycle([0]))
+        return torch.cat([next(weights) * each for each in pieces_of(m.conv(x, e))])
 
-    with pytest.raises(graphtide.InvalidInput):
+    return forward
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        weighs_pieces(HUB),
+        weighs_pieces(HUB, lambda h: (h[at : at + HUB] for at in range(0, len(h), HUB))),
+        lambda m, x, e: scores(weighs_pieces(HUB)(m, x, e), e),
+        lambda m, x, e: weighs_pieces(HUB)(m, x, e) if len(x) > HUB else m.conv(x, e),
+        lambda m, x, e: m.conv(x, e) / (2 if x.split(HUB)[200:] else 1),
+    ],
+)
+def test_a_model_that_counts_its_pieces_by_itself_is_refused(forward):
+    with pytest.raises(graphtide.InvalidInput, match=PIECES):
         served(model_with(forward), graph())
+
+
+@pytest.mark.xfail(reason="journal/bug-export_sees_only_one_piece.md", strict=True)
+def test_so_is_one_that_minds_only_its_millionth_piece():
+    with pytest.raises(graphtide.InvalidInput):
+        served(model_with(weighs_pieces(10**6)), graph())
 
 
 def looks_up(rows):

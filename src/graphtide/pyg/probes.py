@@ -17,11 +17,13 @@ from graphtide.pyg.tracing.chance import Draw, Luck
 from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, is_guard
 from graphtide.pyg.tracing.results import picked_from
 from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
+from graphtide.pyg.tracing.small_pieces import SmallPieces
 from graphtide.pyg.tracing.symbols import Refused, leaves
 from graphtide.pyg.tracing.tracer import ELSEWHERE, ROUNDED, Pick, Tracer, is_of_rows
 from graphtide.pyg.trials import Trial
 
 _MOST_WAYS = 64  # through the branches on sizes
+_MOST_PIECES = 2048  # that a model is given
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
 _MARGIN, _MARGIN_OF_A_SUM = 1e-3, 2.0**-23
 _BY_ZERO = (
@@ -198,6 +200,7 @@ def _check_several_pieces(
             continue
         has_split = SPLITTING in tracer.sizes.uses.branches
         if has_split and _gives_the_same(subject, program, each, run, tracer, result):
+            _check_late_pieces(subject, program, run, limit, pretences)
             return
         break
     raise run.tracer.refusal(Refused(_BY_PIECE))
@@ -212,6 +215,24 @@ def _check_a_lone_row(
     except InvalidInput:  # so it gives no other answer
         return
     if not _gives_the_same(subject, program, trial, run, *call):
+        raise run.tracer.refusal(Refused(_BY_PIECE))
+
+
+def _check_late_pieces(
+    subject: Subject, program: Program, run: Run, limit: float, pretences: dict[str, Any]
+) -> None:
+    """The model may count them in ways that cannot be followed, as with `zip` or `n += 1`."""
+    size = 2 * _MOST_PIECES
+    while size > SIZES[0] and not subject.can_afford(run, size):
+        size //= 2
+    trial = subject.random_trial(size, limit)
+
+    def gives_no_other(number: int) -> bool:
+        pieces = SmallPieces(number)
+        return _gives_no_other(subject, program, trial, run, small_pieces=pieces, **pretences)
+
+    # If a few differ too, that comes from the watching, since those have been tried.
+    if not gives_no_other(_MOST_PIECES) and gives_no_other(SEVERAL_PIECES):
         raise run.tracer.refusal(Refused(_BY_PIECE))
 
 

@@ -20,6 +20,7 @@ import numpy as np
 import torch
 
 from graphtide.pyg.tracing.interception import is_heard
+from graphtide.pyg.tracing.small_pieces import SmallPieces
 from graphtide.pyg.tracing.symbols import is_library, leaves, mapped
 
 _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
@@ -80,6 +81,7 @@ class Uses:
     splits_finely: bool = False  # so that a trial has several pieces, as a larger graph does
     leaves_a_lone_row: bool = False  # for the last of just two
     failure: Failure | None = None
+    small_pieces: SmallPieces | None = None
     attempts: dict[tuple[Site, ...], set[type[Exception]]] = field(default_factory=dict)
     branches: set[Branch] = field(default_factory=set)
     questions: dict[Branch, dict[Branch, None]] = field(

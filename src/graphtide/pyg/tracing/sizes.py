@@ -193,6 +193,9 @@ class Sizes:
         if step.name == "unbind" or any(isinstance(x, list | tuple) for x in step.args[1:]):
             return result
         self.has_made_pieces = True
+        if step.name == "split" and self.uses.small_pieces and self._is_fixed(step.args[1]):
+            first = self.uses.small_pieces.before_the_last(step.args[0], _axis_in(step))
+            return Pieces([*first, result[-1]])
         if step.name == "split" and empty_pieces(self.uses):
             shape, like = list(plain(step.shapes[0])), step.args[0]
             shape[_axis_in(step)] = 0
@@ -322,6 +325,8 @@ def empty_pieces(uses: Uses) -> int:
 def rows_of_a_piece(count: Count, asked: int) -> int:
     """How many a `split` of so many vertices or arcs puts in each, in this call."""
     count.uses.longest_piece = max(count.uses.longest_piece, asked)
+    if count.uses.small_pieces:  # all but the last of which are then made of the first
+        return count.uses.small_pieces.starts(count.value)[-1] or max(1, int(count.value))
     if count.uses.leaves_a_lone_row:
         return int(max(1, count.value - 1))
     few = max(1, math.ceil(count.value / SEVERAL_PIECES))

@@ -55,6 +55,7 @@ class Starts(Listing):
     def __iter__(self) -> Iterator[Bound]:
         (_, count, step), taken = self.lengths, set[int]()
         starts = range(0, count.value, rows_of_a_piece(count, step))
+        starts = small.starts(count.value) if (small := count.uses.small_pieces) else starts
         for place in range(len(starts) + empty_pieces(count.uses)):
             yield Bound(count, step, place, self.site, taken)
             if place not in taken:  # so the loop only counts
@@ -106,10 +107,17 @@ def in_torch(tensor: Tensor, key: Any) -> tuple[Tensor, Any]:
         if _is_a_piece(part) and part.start.count.equals_at_any_size(tensor.size(axis)):
             part.start.taken.add(part.start.place)
             parts[axis] = slice(None)
-            return torch.split(tensor, part.start.step, axis)[part.start.place], (*parts,)
+            return _piece(tensor, axis, part.start), (*parts,)
         if type(part) is not slice:  # so it may take more axes than one, or none
             break
     return tensor, key
+
+
+def _piece(tensor: Tensor, axis: int, start: Bound) -> Any:
+    small = start.count.uses.small_pieces
+    if small and start.place < len(small.starts(start.count.value)) - 1:
+        return small.before_the_last(tensor, axis, start.place)[0]
+    return torch.split(tensor, start.step, axis)[start.place]
 
 
 def with_numbers_for_bounds(key: Any) -> Any:

@@ -43,6 +43,7 @@ from graphtide.pyg.tracing.interception import Function, intercepted
 from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
 from graphtide.pyg.tracing.shadows import LISTENERS, SHADOWS
 from graphtide.pyg.tracing.sizes import Sizes
+from graphtide.pyg.tracing.small_pieces import SmallPieces, is_unfollowed
 from graphtide.pyg.tracing.symbols import (
     Call,
     Ids,
@@ -118,7 +119,8 @@ class Tracer(TorchFunctionMode):
     the `flipped` branches, and may be told that it `is_on_a_gpu`. To see other threads, it
     `watches_threads` by giving tensors another class, which a model could notice.
     If it `splits_finely`, the model's results are right, but are not rows that can be served.
-    It then makes several pieces, unless it `leaves_a_lone_row`, as some sizes of graph do.
+    It then makes several pieces, unless it `leaves_a_lone_row`, as some sizes of graph do, or has
+    `small_pieces`.
     If it `is_lenient`, a decoder's picks are followed even from such rows, to compare them.
     A `failure` is raised by a call that has worked, as it might be for another graph.
     If it `only_compares`, the results will not be served, so Python may read any number.
@@ -138,9 +140,12 @@ class Tracer(TorchFunctionMode):
         is_lenient: bool = False,
         failure: Failure | None = None,
         only_compares: bool = False,
+        small_pieces: SmallPieces | None = None,
     ) -> None:
         super().__init__()
-        uses = Uses(counts.values(), flipped, splits_finely, leaves_a_lone_row, failure)
+        uses = Uses(
+            counts.values(), flipped, splits_finely, leaves_a_lone_row, failure, small_pieces
+        )
         self.sizes = Sizes(uses, self._symbol_of, self._type_of)
         self.has_asked_for_device, self.is_on_a_gpu = False, is_on_a_gpu
         self._is_lenient, self._only_compares = is_lenient, only_compares
@@ -313,6 +318,8 @@ class Tracer(TorchFunctionMode):
             return self._in_float64(function, plain(args), plain(kwargs))
         self._is_inside, name = True, _name(function)
         try:
+            if (small := self.sizes.uses.small_pieces) and _is_of_a_piece(name, [args, kwargs]):
+                return small.unfollowed(self._in_float64(function, plain(args), plain(kwargs)))
             if name in devices.ON_A_GPU and asking_site():
                 self.has_asked_for_device = True
                 if self.is_on_a_gpu:
@@ -641,6 +648,12 @@ class Tracer(TorchFunctionMode):
 
     def _leave(self, module: torch.nn.Module, args: Any, result: object) -> None:
         self._modules.pop()
+
+
+def _is_of_a_piece(name: str, given: object) -> bool:
+    """Whether it works on a piece that is not followed, and does not join that to one that is."""
+    marks = [is_unfollowed(each) for each in leaves(given) if isinstance(each, Tensor)]
+    return all(marks) if marks and name in _JOINING else any(marks)
 
 
 def _is_asked_by_tqdm() -> bool:
