@@ -32,8 +32,7 @@ from graphtide.pyg.tracing.scaling import FAR_LARGER, scaled
 from graphtide.pyg.tracing.symbols import (
     KEPT_INSIDE,
     Index,
-    Kinds,
-    Mask,
+    OfArcs,
     Refused,
     Rows,
     Symbol,
@@ -247,7 +246,7 @@ class Sizes:
         types = [type for type, count in enumerate(self.uses.vertices) if count == length]
         symbol = self._symbol_of(tensor)
         type = self._type_of(symbol)
-        if isinstance(symbol, Index | Kinds | Mask) or (isinstance(symbol, Rows) and type is None):
+        if isinstance(symbol, OfArcs) or (isinstance(symbol, Rows) and type is None):
             return None  # they are arcs, and only as many by chance
         if len(types) < 2:
             return types[0] if types else None

@@ -68,6 +68,9 @@ class Mask(Symbol):
     part: Arcs
 
 
+OfArcs = Index | Kinds | Mask  # which have a number for each arc, and none for a vertex
+
+
 @dataclass(frozen=True)
 class Infinite(Symbol):
     """Is true where `value`, a negative power, is of 0. Torch has infinity there, and we have 0."""
