@@ -13,3 +13,6 @@ large graph. But there it had raised only because the graph was small, or was on
 **Test.** `thins_many_edges`, `drops_excess_edges` and `rounds_a_large_graph_on_a_gpu` in `tests/pyg/test_decisions.py`. `raises_after_two_comparisons` is still served.
 
 **Cost.** One more call of the model for each such comparison.
+
+**Later.** A tester of this fix got past it where the `assert` was not about the last comparison, was in a loop, or counted pieces. Now each comparison that is made only behind the branch
+is turned too, while there are fewer than 32 ways, and the branch is tried with several pieces. The cases that use `checks_each` show it.

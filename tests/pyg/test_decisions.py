@@ -167,6 +167,17 @@ def rounds_a_large_graph_on_a_gpu(m, x, e):
     return m.conv(x, e)
 
 
+def checks_each(conditions):
+    def forward(m, x, e):
+        if len(x) > HUB:
+            for holds in conditions(x):
+                assert holds
+            return 2 * m.conv(x, e)
+        return m.conv(x, e)
+
+    return forward
+
+
 def raises_after_two_comparisons(m, x, e):
     is_large, is_dense = len(x) > HUB, e.size(1) > 9 * HUB
     if is_large or is_dense:
@@ -246,6 +257,9 @@ FROZEN = [
     (needs_two_sizes, BRANCH),
     (halves, BRANCH),
     (thins_many_edges, BRANCH),
+    (checks_each(lambda x: [len(x) > HUB // 2, len(x) < HUB**3]), BRANCH),
+    (checks_each(lambda x: (len(x) > least for least in (9, HUB // 3, HUB // 2))), BRANCH),
+    (checks_each(lambda x: [x.split(HUB)[1:]]), BRANCH),
     (lambda m, x, e: m.conv(x, e) / len(tqdm(range(0, len(x), HUB))), "as a number|no length"),
     (lambda m, x, e: sum(m.conv(x, e[:, n : n + HUB]) for n in range(0, e.size(1), HUB)), "edge"),
     (drops_excess_edges, BRANCH),

@@ -14,7 +14,7 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.chance import Draw, Luck
-from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, is_guard
+from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, Uses, is_guard
 from graphtide.pyg.tracing.results import picked_from
 from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
 from graphtide.pyg.tracing.small_pieces import SmallPieces
@@ -76,12 +76,24 @@ def _other_ways(subject: Subject, program: Program, trial: Trial, run: Run) -> I
     """
     content, guards, uses = save_program(program), set[frozenset[Branch]](), run.tracer.sizes.uses
 
-    def note_a_guard(flipped: frozenset[Branch], last: Branch | None) -> None:
-        """A later comparison may have raised, and only because the trial is small."""
-        if last is None or last in flipped | settled:
+    first = _questions_in(uses)
+
+    def note_a_guard(flipped: frozenset[Branch], failed: Uses) -> None:
+        """Another comparison may have raised, and only because the trial is small."""
+        suspects = {*filter(None, [failed.last_comparison])} - flipped - settled
+        if len(ways) < _MOST_WAYS // 2:
+            met = _questions_in(failed) - first - flipped
+            suspects |= {x for x in met if x._replace(operands=()) not in flipped | settled}
+        ways.extend({flipped | {each} for each in suspects} - {*ways})
+        if not suspects:
             guards.add(flipped)
-        elif flipped | {last} not in ways:
-            ways.append(flipped | {last})
+
+    def is_guarded(flipped: frozenset[Branch], failed: Uses) -> bool:
+        """Or else it has raised only because the trial has one piece."""
+        note_a_guard(flipped, failed)
+        pretences = {"flipped": flipped, "splits_finely": True, "is_lenient": True}
+        has_split = SPLITTING in failed.branches - flipped
+        return not has_split or _gives_no_other(subject, program, trial, run, **pretences)
 
     def traced(flipped: frozenset[Branch], is_affordable: bool = True) -> Run | None:
         try:
@@ -91,8 +103,8 @@ def _other_ways(subject: Subject, program: Program, trial: Trial, run: Run) -> I
                     uses.questions.setdefault(branch, {}).update(questions)
                 return other
         except InvalidInput as failure:
-            if is_guard(failure.__cause__, flipped):
-                note_a_guard(flipped, subject.last_tracer.sizes.uses.last_comparison)
+            failed = subject.last_tracer.sizes.uses
+            if is_guard(failure.__cause__, flipped) and is_guarded(flipped, failed):
                 return None
         finally:
             run.tracer.has_asked_for_device |= subject.last_tracer.has_asked_for_device
@@ -104,8 +116,8 @@ def _other_ways(subject: Subject, program: Program, trial: Trial, run: Run) -> I
         branches = {each for each in branches if not each.is_for_no_edges}
     settled, ways = uses.branches - branches, [frozenset([x]) for x in branches]
     for flipped in ways:  # which grows
-        is_guarded = any(each <= flipped for each in guards)
-        if not is_guarded and (other := traced(flipped, len(ways) <= _MOST_WAYS)):
+        is_known = any(each <= flipped for each in guards)
+        if not is_known and (other := traced(flipped, len(ways) <= _MOST_WAYS)):
             met = other.tracer.sizes.uses.branches - settled
             ways += {flipped | {each} for each in met} - {*ways}
             yield other
@@ -115,6 +127,11 @@ def _other_ways(subject: Subject, program: Program, trial: Trial, run: Run) -> I
     for question in {*last, *islice(chain.from_iterable(several), _MOST_WAYS)}:
         if other := traced(frozenset([question])):
             yield other
+
+
+def _questions_in(uses: Uses) -> set[Branch]:
+    """Its comparisons, each with the numbers that it has compared."""
+    return {each for each in chain.from_iterable(uses.questions.values()) if each.operands}
 
 
 def _check_other_threads(subject: Subject, trial: Trial, run: Run) -> None:
