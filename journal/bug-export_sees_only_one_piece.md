@@ -12,6 +12,7 @@ If it fails with smaller pieces, it is run on a graph with seven of the size tha
 It is run once more with one row in its last piece, which `if len(piece) > 1` before a batch norm would spare. A second tester found that.
 A piece's place from `enumerate`, and the length of a list of pieces, are followed as sizes are.
 A count by hand, as with `n += 1`, `zip` or `pieces[200:]`, cannot be followed. So the model is also run on 4,096 vertices in 2,048 pieces, of which only the last is traced.
+In these runs `tqdm` is told their number, since a model that branched on a bar's `total` was served.
 
 **Test.** The cases of `test_a_decision_that_no_trial_crosses_is_refused` that expect "how many pieces",
 `test_a_model_that_counts_its_pieces_by_itself_is_refused` and `test_pieces_that_are_joined_in_another_order_are_refused_before_a_decoder_too`, in `tests/pyg/test_decisions.py`.

@@ -114,6 +114,11 @@ def keeps_its_pieces_in_lists(m, x, e):
     return pieces[0] if len(pieces) == 1 else torch.cat([pieces[n] for n in range(len(pieces))])
 
 
+def reads_its_progress_bar(m, x, e):
+    bar = tqdm(m.conv(x, e).split(HUB))
+    return torch.cat([*iter(bar)]) / (2 if bar.total and bar.total > 9 else 1)
+
+
 def in_reverse(h, rows=HUB):
     return torch.cat(h.split(rows)[::-1])
 
@@ -301,6 +306,7 @@ FROZEN = [
     (lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)[::-1]), PIECES),
     (lambda m, x, e: m.conv(x, e) / len([each for each in x.split(HUB) if len(each)]), PIECES),
     (takes_turns, PIECES),
+    (reads_its_progress_bar, PIECES),
     (lambda m, x, e: takes_turns(m, works_in_slices(m, x, e), e), PIECES),
     (by_place(lambda place: 1 + (place == 8)), BRANCH),
     (by_place(lambda place: 1 + place // HUB), BRANCH),

@@ -279,6 +279,8 @@ class Tracer(TorchFunctionMode):
     def _length(self, function: Function, sized: Any) -> Any:
         are_many_pieces = self._are_many_pieces(function, sized)
         if (are_many_pieces or type(sized) in (Pieces, slices.Starts)) and _is_asked_by_tqdm():
+            if self.sizes.uses.splits_finely:  # to show what the model makes of the bar's total
+                return sum(1 for _ in sized)
             raise TypeError("pieces have no length for a progress bar")  # which then does without
         if isinstance(sized, Pieces) and not self._is_inside:
             return Count(function(sized), self.sizes.uses)
