@@ -447,6 +447,16 @@ def test_edges_are_not_taken_for_vertices_where_a_trial_has_as_many(tmp_path):
         export(int(met[0]))
 
 
+def test_a_model_that_squeezes_a_lone_edge_away_is_refused_if_that_matters(tmp_path):
+    def export(weight):
+        model = model_with(lambda m, x, e: m.conv(x, e) * weight(e[0].squeeze()))
+        graphtide.export(model, tmp_path / "model", graph())
+
+    export(lambda _: 1)
+    with pytest.raises(graphtide.InvalidInput, match="one edge"):
+        export(lambda src: src.dim())
+
+
 def test_the_number_of_vertices_is_followed_where_it_is_an_argument(tmp_path):
     model, data = model_with(lambda m, x, e, num_nodes: m.conv(x, e) / num_nodes), graph()
     with pytest.raises(graphtide.InvalidInput, match=SIZE):

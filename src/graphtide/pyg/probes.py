@@ -38,6 +38,7 @@ _BY_PIECE = (
     "what it computes depends on how many pieces a split or a loop over slices makes. Do the same "
     "to each piece, and join them in their order"
 )
+_SQUEEZED = "it computes something else on a graph with one edge. Tell squeeze which axis to drop"
 _BY_CHANCE = (
     "what it computes depends on random numbers even in eval mode, if only seldom. Draw them only "
     "if self.training"
@@ -61,6 +62,7 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
         _check_caught_errors(subject, program, trial, way)
         _check_rare_draws(subject, program, trial, way)
     _check_errors_without_edges(subject, program, trial, run)
+    _check_a_lone_edge(subject, program, trial, run)
     if run.tracer.has_asked_for_device:
         _check_on_a_gpu(subject, program, trial, run, limit)
     _check_weights_of_zero(subject, program, run, limit)
@@ -152,12 +154,12 @@ def _is_the_same_without_edges(subject: Subject, program: Program, trial: Trial,
 
 
 def _agreements_without_edges(
-    subject: Subject, program: Program, trial: Trial, run: Run
+    subject: Subject, program: Program, trial: Trial, run: Run, kept: int = 0
 ) -> Iterator[bool | None]:
     """With none of each type, and none at all. It is None where the model has no answer."""
     every = subject.directions.written
     for edge_types in {(*every,), *((each,) for each in every)}:
-        empty = trials.without_edges(trial, subject.layout, edge_types)
+        empty = trials.without_edges(trial, subject.layout, edge_types, kept)
         try:
             result = subject.invocation.chosen(subject.run_plainly(empty))
         except InvalidInput:
@@ -298,6 +300,13 @@ def _check_errors_without_edges(subject: Subject, program: Program, trial: Trial
     attempts = [] if run.has_decoder else [*run.tracer.sizes.uses.attempts]
     if attempts and False in _agreements_without_edges(subject, program, trial, run):
         raise run.tracer.refusal(Refused(_CAUGHT.format(attempts[0][-1].code.co_name)))
+
+
+def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+    """A `squeeze` then drops the axis of the edges."""
+    is_needed = run.tracer.sizes.has_squeezed and not run.has_decoder
+    if is_needed and False in _agreements_without_edges(subject, program, trial, run, kept=1):
+        raise run.tracer.refusal(Refused(_SQUEEZED))
 
 
 def _check_rare_draws(subject: Subject, program: Program, trial: Trial, run: Run) -> None:

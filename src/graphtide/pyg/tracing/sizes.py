@@ -97,6 +97,7 @@ class Sizes:
         self.uses, self._symbol_of, self._type_of = uses, symbol_of, type_of
         self.has_counted_by_edges = False  # the highest id may have been taken for the last one
         self.has_made_pieces = False
+        self.has_squeezed = False  # what is as long as the edges
         self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
         self._vague: Any = WeakIdKeyDictionary()  # of which any length may grow
@@ -157,6 +158,8 @@ class Sizes:
         """Notes the lengths of a function's results. Gives those to be refused, with the reason."""
         changed = step.args[0] if step.name == "setitem" else result
         self.uses.has_cut_rows |= _cuts_rows(step)
+        if step.name == "squeeze" and asking_site():
+            self.has_squeezed |= any(each.owner is None for each in counts_in(step.shapes))
         is_vague = self._is_vague(step)
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
             if is_vague and self._axis_of(tensor) is None:
