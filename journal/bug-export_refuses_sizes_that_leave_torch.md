@@ -14,6 +14,7 @@ Since then: arithmetic on `np.ones(len(x))`; `np.int64`, `np.float32`, `np.sqrt`
 `torch.Tensor(len(x), 4)`; the mean of a whole constant, as PyG's `LayerNorm` takes it; and these uses in a helper's module, or under other names.
 
 A third tester found two more, which are served again: a decoder that takes `edge_index[:, start : start + 4096]`, and `tqdm` around pieces or their starts, which is told that they have no length.
+So is a decoder that takes its batches from `DataLoader(range(edge_index.size(1)), 4096)`, shuffled or not, which is traced as a `split`.
 
 **Fix.** In the modules of the model's classes and of the functions that those name, those names have stand-ins. A list, range or array that a size has made is a
 `Listing`. Its tensor is made again in torch, where sizes are followed, and any other use of it is refused. A loop over slices is traced as a `split`.
@@ -22,7 +23,7 @@ A third tester found two more, which are served again: a decoder that takes `edg
 
 | what | instead |
 |---|---|
-| any other loop over a size, such as `DataLoader(range(edge_index.size(1)))` | `split(4096)` |
+| any other loop over a size, and a `DataLoader` over one with other options than `batch_size` and `shuffle` | `split(4096)` |
 | `tqdm(total=len(pieces))` | `tqdm(pieces)` |
 | any other work of NumPy's, and a draw from a generator that was made beforehand | torch's functions |
 | a repeated list that is reshaped: `torch.tensor([1, 2] * len(x)).view(-1, 2)` | `[[1, 2]] * len(x)` |

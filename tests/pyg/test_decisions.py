@@ -19,6 +19,7 @@ import torch
 import torch.utils._device
 from numpy import ones
 from torch.nn import functional
+from torch.utils.data import DataLoader
 from torch_geometric import nn, utils
 from torch_geometric.data import HeteroData
 from torch_geometric.nn.conv.gcn_conv import gcn_norm
@@ -306,6 +307,9 @@ FROZEN = [
     (lambda m, x, e: torch.cat(m.conv(x, e).split(HUB)[::-1]), PIECES),
     (lambda m, x, e: m.conv(x, e) / len([each for each in x.split(HUB) if len(each)]), PIECES),
     (takes_turns, PIECES),
+    (over(lambda x, e: len(DataLoader(range(len(x)), HUB))), "as a number"),
+    (over(lambda x, e: max(HUB, len(DataLoader(range(len(x)), HUB).sampler))), "as a number"),
+    (over(lambda x, e: sum(1 for _ in DataLoader(range(len(x)), HUB))), "cannot export"),
     (reads_its_progress_bar, PIECES),
     (lambda m, x, e: takes_turns(m, works_in_slices(m, x, e), e), PIECES),
     (by_place(lambda place: 1 + (place == 8)), BRANCH),
@@ -905,6 +909,8 @@ def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():
         lambda e: (e[:, start : start + HUB] for start in tqdm(range(0, e.size(1), HUB))),
         lambda e: tqdm(e.split(HUB, dim=1)),
         lambda e: tqdm([*e.split(HUB, dim=1)]),
+        lambda e: (e[:, batch] for batch in DataLoader(range(e.size(1)), HUB)),
+        lambda e: (e[:, batch] for batch in tqdm(DataLoader(range(e.size(1)), HUB, shuffle=True))),
     ],
 )
 def test_a_decoder_may_take_the_edges_in_slices_and_show_its_progress(pieces):

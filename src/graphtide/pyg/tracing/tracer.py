@@ -24,7 +24,7 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg.tracing import chance, devices, failures, sizes, slices, threads
+from graphtide.pyg.tracing import chance, devices, failures, loaders, sizes, slices, threads
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.counts import (
     MANY_PIECES,
@@ -268,7 +268,7 @@ class Tracer(TorchFunctionMode):
         functions |= {torch.cuda.is_available: by_name, maybe_num_nodes: self._number_of_vertices}
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
-        methods |= devices.AUTOCAST | chance.OF_PYTHON
+        methods |= devices.AUTOCAST | chance.OF_PYTHON | loaders.METHODS
         methods |= {
             (Tensor, "new"): _new,
             (EdgeStorage, "has_self_loops"): _has_loops,
@@ -278,7 +278,8 @@ class Tracer(TorchFunctionMode):
 
     def _length(self, function: Function, sized: Any) -> Any:
         are_many_pieces = self._are_many_pieces(function, sized)
-        if (are_many_pieces or type(sized) in (Pieces, slices.Starts)) and _is_asked_by_tqdm():
+        are_pieces = type(sized) in (Pieces, slices.Starts) or loaders.is_over_a_count(sized)
+        if (are_many_pieces or are_pieces) and _is_asked_by_tqdm():
             if self.sizes.uses.splits_finely:  # to show what the model makes of the bar's total
                 return sum(1 for _ in sized)
             raise TypeError("pieces have no length for a progress bar")  # which then does without
