@@ -309,7 +309,7 @@ FROZEN = [
     (takes_turns, PIECES),
     (over(lambda x, e: len(DataLoader(range(len(x)), HUB))), "as a number"),
     (over(lambda x, e: max(HUB, len(DataLoader(range(len(x)), HUB).sampler))), "as a number"),
-    (over(lambda x, e: sum(1 for _ in DataLoader(range(len(x)), HUB))), "cannot export"),
+    (over(lambda x, e: sum(1 for _ in DataLoader(range(len(x)), HUB))), PIECES),
     (reads_its_progress_bar, PIECES),
     (lambda m, x, e: takes_turns(m, works_in_slices(m, x, e), e), PIECES),
     (by_place(lambda place: 1 + (place == 8)), BRANCH),

@@ -56,11 +56,15 @@ _CANCELS = (
 
 def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
+    ways = []
     for way in chain([run], _other_ways(subject, program, trial, run)):
+        ways.append(way)
         _check_other_threads(subject, trial, way)
         _check_several_pieces(subject, program, trial, way, limit)
         _check_caught_errors(subject, program, trial, way)
         _check_rare_draws(subject, program, trial, way)
+    for way in ways:  # last, since it is slow, and names no branch
+        _check_late_pieces(subject, program, way, limit)
     _check_errors_without_edges(subject, program, trial, run)
     _check_a_lone_edge(subject, program, trial, run)
     if run.tracer.has_asked_for_device:
@@ -200,17 +204,23 @@ def _gives_the_same(
     return bool(tensors and equal.any(axis=0).all() and equal.any(axis=1).all())
 
 
+def _pretences_for_pieces(run: Run) -> dict[str, Any]:
+    """Those that give it several on this way, or none if it does not split."""
+    uses = run.tracer.sizes.uses
+    if SPLITTING not in uses.branches or any(x.site == SPLITTING.site for x in uses.flipped):
+        return {}
+    # Only the same questions get the other answer, since those about pieces have other numbers.
+    asked = (each for branch in uses.flipped for each in uses.questions.get(branch, [branch]))
+    pretences = _pretences_of(run) | {"flipped": {*asked}}
+    return pretences | {"splits_finely": True, "is_lenient": True}
+
+
 def _check_several_pieces(
     subject: Subject, program: Program, trial: Trial, run: Run, limit: float
 ) -> None:
     """Empty ones do not show their order, nor a loop that skips them."""
-    uses = run.tracer.sizes.uses
-    if SPLITTING not in uses.branches or any(x.site == SPLITTING.site for x in uses.flipped):
+    if not (pretences := _pretences_for_pieces(run)):
         return
-    # Only the same questions get the other answer, since those about pieces have other numbers.
-    asked = (each for branch in uses.flipped for each in uses.questions.get(branch, [branch]))
-    pretences = _pretences_of(run) | {"flipped": {*asked}}
-    pretences |= {"splits_finely": True, "is_lenient": True}
     _check_a_lone_row(subject, program, trial, run, pretences)
     for each in _trials_with_pieces(subject, trial, run, limit):
         try:
@@ -219,7 +229,6 @@ def _check_several_pieces(
             continue
         has_split = SPLITTING in tracer.sizes.uses.branches
         if has_split and _gives_the_same(subject, program, each, run, tracer, result):
-            _check_late_pieces(subject, program, run, limit, pretences)
             return
         break
     raise run.tracer.refusal(Refused(_BY_PIECE))
@@ -237,10 +246,10 @@ def _check_a_lone_row(
         raise run.tracer.refusal(Refused(_BY_PIECE))
 
 
-def _check_late_pieces(
-    subject: Subject, program: Program, run: Run, limit: float, pretences: dict[str, Any]
-) -> None:
+def _check_late_pieces(subject: Subject, program: Program, run: Run, limit: float) -> None:
     """The model may count them in ways that cannot be followed, as with `zip` or `n += 1`."""
+    if not (pretences := _pretences_for_pieces(run)):
+        return
     size = 2 * _MOST_PIECES
     while size > SIZES[0] and not subject.can_afford(run, size):
         size //= 2
@@ -334,6 +343,7 @@ def _check_on_a_gpu(
         if other := _traced_on_a_gpu(subject, program, trial, run, flipped):
             subject.check(program, trial, other)
             _check_several_pieces(subject, program, trial, other, limit)
+            _check_late_pieces(subject, program, other, limit)
             _check_caught_errors(subject, program, trial, other)
             _check_rare_draws(subject, program, trial, other)
             met = (each for each in other.tracer.sizes.uses.branches if not each.is_for_no_edges)
