@@ -10,19 +10,34 @@ But an update of no mapped column adds nothing.
 
 **Fix.** Once an incremental snapshot has brought a row that the graph lacked, each change to that table is looked up too. If the topic has not shown its old row, the right
 thing depends on whether the graph had that row, and nothing proves that: a cluster that was founded empty may have been filled by any writer, and a loaded one may lack the table.
-So where it matters, the connector stops and asks for `backfill`. With `"all"`, the change is an insert, and the snapshot's first row brings with it the rows that updates passed over
-before. With `"some"`, changes are applied as they were. If an earlier change may already have taken another row's edge, it stops even with `"all"`.
+So where it matters, the connector stops and asks for `backfill`. With `"all"`, the change is an insert, and the rows that updates passed over
+before are added. With `"some"`, changes are applied as they were. If an earlier change may already have taken another row's edge, it stops even with `"all"`.
 
-The offset of that first row is saved under a name of its own. So after an upgrade in the middle of a snapshot, no row counts as added that never was.
-Without an incremental snapshot, nothing is looked up.
+The first fix knew only one partition, and a second developer who attacked it found more:
 
-**Test.** In `tests/connectors/test_kafka.py`, `test_a_change_to_a_row_that_an_incremental_snapshot_has_yet_to_reach_loses_no_edge`,
-`test_it_stops_until_it_is_told_whether_the_graph_had_a_row_that_no_snapshot_has_brought` and `test_an_edge_that_was_taken_before_an_incremental_snapshot_began_stops_it`.
+| what went wrong | now |
+|---|---|
+| Before its own first row of the snapshot, a partition's delete took another partition's edge. If it got no such row, its updated rows stayed out. | The table is announced under a name of its own. Each partition asks before each batch, and while it is idle. On news it reads its unsent records again, and adds the rows that it owes. If it has removed edges of rows that it never saw, it looks for those edges in what the other partitions have applied. |
+| The snapshot's first row was doubled if it had been updated before, which is ordinary. | That row is looked up after the owed rows are added. |
+| After `"all"` and then `"some"`, a snapshot doubled rows. After `"all"` again, it skipped some. | Each offset at which a partition began or ceased to look up changes is saved. |
+| `apply_again` turned the lookups off. | Only if the topic has lost records or gained partitions. |
+| Envelopes without a `source` were never looked up. | They are, if they have keys. They count as the partition's first table's, and their snapshots as incremental. |
 
-**Cost.** An incremental snapshot of a busy table will usually stop until the setting is given. After one, each new process reads the partition again at its first update or delete,
+Without a snapshot that may be incremental, nothing is looked up.
+
+**Test.** In `tests/connectors/test_kafka.py`, `test_a_change_to_a_row_that_an_incremental_snapshot_has_yet_to_reach_loses_no_edge` and the tests that follow it.
+`test_a_change_without_a_source_that_overtakes_a_snapshot_loses_no_edge` has the very records that first showed it. The recorded output of Debezium 3.6.3 now gives the table's edges, in one partition or several.
+
+**Cost.** An incremental snapshot of a busy table will usually stop until the setting is given. After one, or after any snapshot with keys and no `source`, each new process reads the partition again at its first update or delete,
 for as long as the topic has all its records. That must take less than `max.poll.interval.ms`, and keeps about 30 bytes for each row and entry that there ever was. `backfill = "some"` ends that.
-Each partition asks the cluster one more question when it is assigned, and one that has had such a snapshot takes one more name.
+Each process joins its group again once for each table that is filled. With several partitions, each batch asks the cluster one more question, and so does each process twice a second.
+Each filled table takes one name, and one more for each partition.
 
-**Still open.** A partition knows only its own records. Before its first row of the snapshot, a change can still take the same edge from a row of another partition, and if the snapshot
-never brings it a row, its updated rows stay out. `test_a_partition_that_an_incremental_snapshot_has_yet_to_reach_takes_no_edge_from_another` is expected to fail.
-With `apply_again` or `backfill = "some"`, a row of the snapshot that changes before it is brought can be lost as before. [Features](bug-debezium_backfill_loses_features.md) are safe only with `"all"`.
+**Still open.**
+
+- With `"some"`, a row that Debezium leaves out is lost. No fix is possible: the topic is the same, byte for byte, as if that row were outside the snapshot and already in the graph,
+  and adding it then would double it. Stopping at each such change would stop at every update of a loaded row, for ever. The same holds for `apply_again` once the topic no longer shows
+  which rows were applied. `test_a_row_that_is_left_out_of_a_snapshot_of_some_rows_is_added` is expected to fail.
+- [Features](bug-debezium_backfill_loses_features.md) are safe only with `"all"`.
+- Before any snapshot, a row is deleted, another with its edge is inserted in another partition, and a lagging connector applies the two in the wrong order. Nothing records that order.
+  Stopping at every such pair would stop every graph in which an edge was removed and made again, so it stops only if the delete was waiting when the connector first began.

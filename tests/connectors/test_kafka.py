@@ -1104,7 +1104,17 @@ def test_an_edge_that_was_taken_before_an_incremental_snapshot_began_stops_it(
     assert "The graph may lack edges" in connector.last_words()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+def await_stop(connector: Connector, broker: Broker, topic: str, *ends: int) -> str:
+    """Its last words. This fails as soon as it has got to those ends of its partitions instead."""
+
+    def has_passed() -> bool:
+        return all(committed(broker, topic, number) == end for number, end in enumerate(ends))
+
+    eventually(lambda: connector.process.poll() or has_passed())
+    assert connector.process.poll()
+    return connector.last_words()
+
+
 def test_a_partition_that_an_incremental_snapshot_has_yet_to_reach_takes_no_edge_from_another(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -1112,8 +1122,112 @@ def test_a_partition_that_an_incremental_snapshot_has_yet_to_reach_takes_no_edge
     produce(broker, topic, incremental(1, 5, 129), key="first")
     eventually(lambda: committed(broker, topic) == 1)
     produce(broker, topic, overtaking(129, 1, None, 6), key="second", partition=1)
-    eventually(lambda: connector.process.poll() or committed(broker, topic, 1) == 1)
+    assert 'give backfill = "all"' in await_stop(connector, broker, topic, 1, 1)
+    await_end(2, connectors.start(debezium_mapping(broker, topic, ALL_ROWS)))
     assert graph_of(rig, range(129, 130)).edges == {(129, 1, 0): 1}
+
+
+def test_a_row_that_was_left_out_is_added_by_a_process_that_gets_no_row_of_the_snapshot(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    text = debezium_mapping(broker, topic := broker.new_topic(2), ALL_ROWS)
+    pair = [connectors.start(text.replace('"only"', f'"{name}"')) for name in "ab"]
+    eventually(lambda: all(len(lag(each)) == 1 for each in pair))
+    produce(broker, topic, overtaking(138, 2, 2, 4), key="left out", partition=1)
+    eventually(lambda: committed(broker, topic, 1) == 1)
+    produce(broker, topic, incremental(1, 5, 138), key="first")
+    eventually(lambda: graph_of(rig, range(138, 139)).edges == {(138, 1, 0): 1, (138, 2, 0): 1})
+
+
+@pytest.mark.parametrize(("src", "made_ms"), [(139, 40), (140, 60)], ids=["before", "after"])
+def test_an_edge_that_was_taken_from_another_partition_before_a_snapshot_began_stops_it(
+    rig: Rig, broker: Broker, connectors: Connectors, src: int, made_ms: int
+) -> None:
+    """The delete is made at 50 ms. A row with its edge that is made after it has lost nothing."""
+    connector = connectors.start(debezium_mapping(broker, topic := broker.new_topic(2)))
+    eventually(lambda: committed(broker, topic) == committed(broker, topic, 1) == 0)
+    records = [change("c", 1, 1, 1, src, ts_ms=made_ms), overtaking(src, 1, None, 2)]
+    for number in (0, 1) if made_ms < 50 else (1, 0):
+        produce(broker, topic, records[number], key=f"row {number}", partition=number)
+        eventually(lambda number=number: committed(broker, topic, number) == 1)
+    produce(broker, topic, incremental(2, 3, src), key="third", partition=1)
+    if made_ms < 50:
+        assert "The graph may lack edges" in await_stop(connector, broker, topic, 1, 2)
+    else:
+        eventually(lambda: connector.check_running() or committed(broker, topic, 1) == 2)
+        assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 2, 0): 1}
+
+
+@pytest.mark.parametrize(("src", "first_has_source"), [(141, True), (142, False)])
+def test_a_change_without_a_source_that_overtakes_a_snapshot_loses_no_edge(
+    rig: Rig, broker: Broker, connectors: Connectors, src: int, first_has_source: bool
+) -> None:
+    """The second row has the first one's edge. Debezium leaves the third out of its chunk."""
+    topic, row = broker.new_topic(), {"a": src, "b": 2}
+    first = incremental(1, 5, src) if first_has_source else {"op": "r", "after": row | {"b": 1}}
+    produce(broker, topic, first, key="first")
+    produce(broker, topic, {"op": "d", "before": row | {"b": 1}}, key="second")
+    produce(broker, topic, {"op": "u", "before": row, "after": row | {"note": 1}}, key="third")
+    connector = connectors.start(debezium_mapping(broker, topic))
+    assert 'give backfill = "all"' in await_stop(connector, broker, topic, 3)
+    await_end(1, connectors.start(debezium_mapping(broker, topic, ALL_ROWS)))
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 2, 0): 1}
+
+
+def test_an_ordinary_snapshot_without_a_source_needs_no_setting(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, row = broker.new_topic(2), {"a": 143, "b": 1}
+    produce(broker, topic, *[{"op": "r", "after": row}] * 3, key="of three equal rows")
+    produce(broker, topic, *[{"op": "d", "before": row}] * 2, None, key="of three equal rows")
+    produce(broker, topic, {"op": "c", "after": row}, key="new", partition=1)
+    produce(broker, topic, {"op": "u", "before": row, "after": row}, key="new", partition=1)
+    await_end(2, connectors.start(debezium_mapping(broker, topic)))
+    assert graph_of(rig, range(143, 144)).edges == {(143, 1, 0): 2}
+
+
+@pytest.mark.parametrize(("src", "applies_again"), [(144, False), (145, True)])
+def test_rows_that_were_updated_before_a_snapshot_are_added_once_if_its_first_is_among_them(
+    rig: Rig, broker: Broker, connectors: Connectors, src: int, applies_again: bool
+) -> None:
+    topic = broker.new_topic()
+    produce(broker, topic, overtaking(src, 2, 2, 1), key="left out")
+    produce(broker, topic, overtaking(src, 1, 1, 2), incremental(1, 5, src), key="first")
+    settings = ALL_ROWS + f'apply_again = "{topic}"' * applies_again
+    await_end(1, connectors.start(debezium_mapping(broker, topic, settings)))
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 2, 0): 1}
+
+
+def test_rows_are_neither_skipped_nor_doubled_when_the_setting_changes(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, src = broker.new_topic(), 146
+
+    def follow(setting: str) -> None:
+        connector = connectors.start(debezium_mapping(broker, topic, f'backfill = "{setting}"'))
+        await_end(1, connector)
+        connector.kill()
+
+    produce(broker, topic, incremental(1, 1, src), key="first")
+    produce(broker, topic, overtaking(src, 2, 2, 2), key="counts as an insert")
+    follow("all")
+    produce(broker, topic, incremental(2, 3, src), key="counts as an insert")
+    produce(broker, topic, overtaking(src, 3, 3, 4), key="does not")
+    follow("some")
+    produce(broker, topic, incremental(3, 5, src), key="does not")
+    follow("all")
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in (1, 2, 3)}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+def test_a_row_that_is_left_out_of_a_snapshot_of_some_rows_is_added(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic()
+    produce(broker, topic, incremental(1, 5, 150), key="first")
+    produce(broker, topic, overtaking(150, 2, 2, 6), key="left out")
+    await_end(1, connectors.start(debezium_mapping(broker, topic, 'backfill = "some"')))
+    assert graph_of(rig, range(150, 151)).edges == {(150, 1, 0): 1, (150, 2, 0): 1}
 
 
 @pytest.mark.parametrize(

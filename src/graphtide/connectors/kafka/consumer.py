@@ -12,6 +12,7 @@ from typing import Any
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
 
 from graphtide.connectors.claims import APPLY_AGAIN
+from graphtide.connectors.kafka.announcements import News
 from graphtide.connectors.kafka.backfill import BACKFILL
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.moved_keys import MovedKeys
@@ -87,6 +88,10 @@ class KafkaSource:
                     commit_due_s = time.monotonic() + COMMIT_S
                     self._commit(consumer)
                     self._topics.watch()
+                    self._watch_announcements()
+        except News:
+            self._note_order()
+            raise
         except (KafkaException, SourceError) as error:
             # A broker may fence a member with a name that was away for long, as in an outage.
             if "fenced by other consumer" not in str(error):
@@ -172,6 +177,28 @@ class KafkaSource:
             if key in self._partitions:
                 self._partitions[key].stream.wait()
                 del self._partitions[key]
+
+    def _watch_announcements(self) -> None:
+        for topic, announcements in self._group.announcements.items():
+            if applied := self._applied_in(topic):
+                announcements.watch(applied)
+
+    def _note_order(self) -> None:
+        """Before other members go on with a snapshot, so that it is known to have come later."""
+        for partition in self._partitions.values():
+            partition.stream.wait()
+        for topic, announcements in self._group.announcements.items():
+            if applied := self._applied_in(topic):
+                announcements.ends = self._group.bookmarked_ends(topic)
+                announcements.ours = applied
+
+    def _applied_in(self, topic: str) -> dict[int, int]:
+        """By partition. It is empty if the topic has only one."""
+        return {
+            number: each.stream.applied[0]
+            for (name, number), each in self._partitions.items()
+            if name == topic and each.has_others
+        }
 
     def _commit(self, consumer: Consumer) -> None:
         """They are needed only if a writer is forgotten. A failure is logged by the library."""

@@ -17,7 +17,14 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from graphtide.connectors.kafka import recent_changes
-from graphtide.connectors.kafka.envelopes import Change, Order, Place, digest_of, read_change
+from graphtide.connectors.kafka.envelopes import (
+    Change,
+    Order,
+    Place,
+    digest_of,
+    read_change,
+    read_unplaced,
+)
 from graphtide.connectors.kafka.held_rows import Held, HeldRows
 from graphtide.connectors.kafka.older_changes import Finding, OlderChanges
 from graphtide.connectors.kafka.recent_changes import (
@@ -125,7 +132,7 @@ class RepeatFilter:
 
     def judge(self, offset: int, key: bytes | None, value: bytes | None) -> Verdict:
         if not (change := read_change(key, value)):
-            return _NEW
+            return self._judge_unplaced(offset, key, value)
         if offset and change.op != "r" and not self._progress.table:
             self._learn_earlier(offset, change)
         verdict = self._judge(offset, change)
@@ -137,6 +144,24 @@ class RepeatFilter:
             self._prepare(offset, change, value)
             self._held.note(offset, change, value)
         return verdict
+
+    def _judge_unplaced(self, offset: int, key: bytes | None, value: bytes | None) -> Verdict:
+        """Its repeats cannot be told, but it may be part of a backfill.
+
+        An ordinary snapshot comes before all changes, and its equal rows may share a key.
+        """
+        held = self._held
+        if not held or not (held.is_in_use or b'"r"' in (value or b"")):
+            return _NEW
+        if not (change := read_unplaced(key, value)):
+            return _NEW
+        found = held.find(offset, change, value) if change.is_incremental else Held.NO_EDGE
+        if found is Held.ALL and held.has_changes:
+            return _REPEAT
+        if found is Held.NO_EDGE:
+            self._prepare(offset, change, value)
+        held.note(offset, change, value)
+        return _NEW
 
     def _learn_earlier(self, offset: int, first_change: Change) -> None:
         """A graph that begins in the middle of a topic has the changes before that."""

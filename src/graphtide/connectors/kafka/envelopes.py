@@ -19,6 +19,8 @@ import xxhash
 
 Place = tuple[int, int]
 
+NO_TABLE = 0
+
 _SEQUENCE = re.compile(r'\[(?:null|"(\d{1,19})"), ?"(\d{1,19})"\]')
 _FILE = re.compile(r".*\.(\d{1,18})")
 _NUMBER = re.compile(r"[0-9a-fA-F]{1,32}")
@@ -90,6 +92,7 @@ class _Envelope(msgspec.Struct, gc=False):
 
 _ENVELOPE = msgspec.json.Decoder(_Envelope)
 _SOURCE = msgspec.json.Decoder(_Source)
+_NULL = msgspec.Raw(b"null")
 _long_hash = xxhash.xxh3_64_intdigest
 
 
@@ -100,6 +103,26 @@ def read_change(key: bytes | None, value: bytes | None) -> Change | None:
         return _change(envelope.payload or envelope, 0 if key is None else _long_hash(key))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
+
+
+def read_unplaced(key: bytes | None, value: bytes | None) -> Change | None:
+    """What can be said of one that `read_change` cannot place, if it has a key. Its digest is 0.
+
+    A snapshot that does not say what kind it is may be incremental.
+    """
+    if key is None or value is None:
+        return None
+    try:
+        envelope = _ENVELOPE.decode(value)
+        envelope = envelope.payload or envelope
+        source = _Source() if envelope.source == _NULL else _SOURCE.decode(envelope.source)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+    op, table = envelope.op, _table_of(source) if source.table else NO_TABLE
+    is_incremental = op == "r" and source.snapshot in (None, "incremental")
+    return Change(
+        op, is_incremental, False, table, 0, Order.NONE, (0, 0), 0, 0, _long_hash(key), 0, 0, 0
+    )
 
 
 def digest_of(*parts: object) -> int:
@@ -116,7 +139,7 @@ def _change(envelope: _Envelope, key: int) -> Change | None:
     if not (found := _place(source, op) or _unordered(source, envelope.source, op)):
         return None
     order, log, place = found
-    table = _short_hash(source.name, source.db, source.schema, source.table)
+    table = _table_of(source)
     rows = b"%b %b" % (envelope.before, envelope.after)
     # A snapshot's rows, and all of Db2's changes, have the time at which they were read.
     time_ms = 0 if op == "r" or source.connector == "db2" else source.ts_ms % 2**63
@@ -137,6 +160,10 @@ def _change(envelope: _Envelope, key: int) -> Change | None:
         digest_of(same, place, within, source.transaction),
         digest_of(same, source.gtid) if source.gtid and order is Order.BINLOG else 0,
     )
+
+
+def _table_of(source: _Source) -> int:
+    return _short_hash(source.name, source.db, source.schema, source.table)
 
 
 def _published_ns(envelope: _Envelope) -> int:

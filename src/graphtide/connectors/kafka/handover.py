@@ -1,13 +1,15 @@
 """Keeping a group from going on in a partition that another group has taken over.
 
 Its processes may still run, and they look at their claims only as they begin. So its bookmark is
-marked, and they can no longer move that. The mark is in an offset's count, which Kafka leaves at 0.
+marked, and they can no longer move that. The mark is the lowest bit of an offset's count.
 """
 
 import msgspec
 
 from graphtide.connectors.streams import Destination, OffsetBookmark, Stream
 from graphtide.log.named_writers import move_bookmark
+
+MARK = 1
 
 
 def hand_over(destination: Destination, writer: str, offset: int) -> bool:
@@ -19,9 +21,9 @@ def hand_over(destination: Destination, writer: str, offset: int) -> bool:
     found = move(b"", b"")
     while found:
         theirs = msgspec.msgpack.decode(found, type=OffsetBookmark)
-        if theirs.first[1] or theirs.end[0] > offset:
+        if theirs.first[1] & MARK or theirs.end[0] > offset:
             return theirs.end[0] <= offset
-        first = theirs.first[0], 1
+        first = theirs.first[0], theirs.first[1] | MARK
         end = first if theirs.first == theirs.end else theirs.end
         marked = msgspec.structs.replace(theirs, first=first, end=end)
         found = move(found, msgspec.msgpack.encode(marked))
@@ -30,4 +32,4 @@ def hand_over(destination: Destination, writer: str, offset: int) -> bool:
 
 def is_handed_over(stream: Stream) -> bool:
     """For one that has just been opened."""
-    return bool((stream.saved.first if stream.saved else stream.applied)[1])
+    return bool((stream.saved.first if stream.saved else stream.applied)[1] & MARK)

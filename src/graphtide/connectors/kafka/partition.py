@@ -3,15 +3,16 @@
 import logging
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
-from functools import partial
+from dataclasses import dataclass, field
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import msgspec
 from confluent_kafka import Message, TopicPartition
 
 from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names, removes_vertices
-from graphtide.connectors.kafka.backfill import BACKFILL, Backfill
+from graphtide.connectors.kafka.announcements import Announcements, SavedList
+from graphtide.connectors.kafka.backfill import Backfill, Host
 from graphtide.connectors.kafka.compacted_history import RowUnknown, as_insert
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
@@ -27,7 +28,6 @@ from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.samples import SHORT_OFFSETS, Sample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Edges, Entry, Vertices
-from graphtide.connectors.rows import RowMapper
 from graphtide.connectors.streams import (
     Destination,
     SourceError,
@@ -36,17 +36,8 @@ from graphtide.connectors.streams import (
     bookmark_of,
 )
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.updates import most_updates
 
 _ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
-_ADVICE_ON_BACKFILL = (
-    f'If the graph began without the table, give {BACKFILL} = "all". If it had the rows that the '
-    f'snapshot does not bring, give {BACKFILL} = "some"'
-)
-_ADVICE_ON_DAMAGE = (
-    "The graph may lack edges for that. Fill a new one by an ordinary snapshot, or to go on all "
-    f'the same, give {BACKFILL} = "some"'
-)
 
 logger = logging.getLogger(__name__)
 
@@ -65,9 +56,24 @@ class Group:
     accepts_loss: bool
     applies_again: bool
     backfill: str | None
+    announcements: dict[str, Announcements] = field(default_factory=dict)  # by topic
 
     def writer(self, key: Key) -> str:
         return f"kafka/{self.name}/{key[0]}/{key[1]}"
+
+    def bookmarked_ends(self, topic: str) -> dict[int, int]:
+        """By partition. No later record has been applied."""
+        numbers = range(self.topics.confirm(topic))
+        found = {
+            each: bookmark_of(self.destination, self.writer((topic, each))) for each in numbers
+        }
+        return {number: bookmark.end[0] for number, bookmark in found.items() if bookmark}
+
+    def announcements_of(self, topic: str) -> Announcements:
+        if topic not in self.announcements:
+            owner = f"{self.name}/{topic}/".encode() + self.topics.origin(topic)
+            self.announcements[topic] = Announcements(self.destination, owner)
+        return self.announcements[topic]
 
 
 class _Memo(NamedTuple):
@@ -110,9 +116,7 @@ class Partition:
         self._is_debezium = entries[0].format == "debezium"
         self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
         has_edges = any(isinstance(each, Edges) for each in entries)
-        held = HeldRows(
-            entries, self._reread_held, self._is_insert, self._may_have_moved, self._may_fill
-        )
+        held = HeldRows(entries, self._reread_held, self._is_insert, self._may_have_moved)
         self._held = held if has_edges else None
         self._entries, self._lacks_old_row = entries, False
         self._partitions = self._counted_until = 0  # the topic had no more before that offset
@@ -120,13 +124,9 @@ class Partition:
         self.stream = Stream(
             group.destination, group.writer(self._key), self._name, group.topics.origin(topic)
         )
-        self.stream.check_source, self.stream.finish_memo = self._confirm, self._finished
+        self.stream.check_source, self.stream.finish_memo = self._check_batch, self._finished
         self.stream.shorten_memo = _shortened
         self._backfill: Backfill | None = None
-        is_waived = group.applies_again or group.backfill == "some"
-        if self._is_debezium and has_edges and not is_waived:
-            stream = self.stream.writer.encode() + group.topics.origin(topic)
-            self._backfill = Backfill(group.destination, stream)
         names = claim_names("kafka", [group.topics.origin(topic), topic], entries)
         claims = {f"{name}/{number}": self._name for name in names}
         self._claims = Claims(group.destination, self.stream.writer, claims)
@@ -138,6 +138,7 @@ class Partition:
         if claims and is_handed_over(self.stream) and not group.applies_again:
             raise SourceError(f"another group has taken over {self._name}. {self._advice()}")
         self._memo = self._first_memo()
+        self.has_others = self._memo.partitions > 1  # not counting those that were added
         self._next = self._whole_until = 0
         self._latest_ms = 0  # of the records so far
         self._unsampled: Message | None = None  # the last record, until the topic is confirmed
@@ -161,6 +162,9 @@ class Partition:
         self._repeats = RepeatFilter(
             memo.debezium, self._next, self._reread, self._held, memo.history_end, self._prepare
         )
+        if self._is_debezium and self._held:
+            self._backfill = self._open_backfill(self._held)
+            self._backfill.reach(self._next)
         return self._next
 
     def add(self, record: Message) -> None:
@@ -328,6 +332,11 @@ class Partition:
             self._remember(sample=Sample.of(self._unsampled))
             self._unsampled = None
 
+    def _check_batch(self) -> None:
+        self._confirm()
+        if self._backfill:
+            self._backfill.check()
+
     def _is_replaced(self, memo: _Memo, near: int) -> bool:
         return bool(memo.sample and memo.sample.is_replaced(self._group.gaps, self._key, near))
 
@@ -369,6 +378,8 @@ class Partition:
         return SourceError(f"{removal}, so {_ADVICE_ON_LOSS}")
 
     def _reach(self, offset: int) -> None:
+        if self._backfill:
+            self._backfill.reach(offset)
         gaps = self._memo.history_gaps
         if gaps and offset >= self._memo.history_end and Gaps.unpack(gaps).are_doubtful:
             self._finish_history(offset, Gaps.unpack(gaps))
@@ -396,43 +407,45 @@ class Partition:
         self._remember(debezium=self._repeats.progress)
         return is_new
 
-    def _may_fill(self, offset: int) -> bool:
-        return self._backfill is not None and self._backfill.has_begun(offset)
+    def _open_backfill(self, held: HeldRows) -> Backfill:
+        group, memo, (topic, number) = self._group, self._memo, self._key
+        host = Host(
+            number,
+            self.has_others,
+            memo.history_end,
+            group.backfill,
+            cache(self._is_waived),
+            self._applied_by_others,
+            self._take_claims,
+        )
+        turns = SavedList(
+            group.destination, self.stream.writer.encode() + group.topics.origin(topic)
+        )
+        return Backfill(host, self.stream, held, group.announcements_of(topic), turns)
+
+    def _is_waived(self) -> bool:
+        """With `apply_again`, a row that the topic does not show may still be in the graph."""
+        group, memo = self._group, self._memo
+        if group.backfill == "some" or not group.applies_again:
+            return group.backfill == "some"
+        if self._was_added() or group.topics.confirm(self._key[0]) > memo.partitions:
+            return True
+        if memo.start is None:
+            return not self._reread(memo.history_end, self._next)[1]
+        return not self._reread_since_start(0, self._next)[1]
+
+    def _applied_by_others(self) -> Iterator[Record]:
+        """All that may have been applied before one of this partition's records."""
+        group, (topic, own) = self._group, self._key
+        news = group.announcements_of(topic)
+        is_noted = news.ours.get(own) == self.stream.applied[0]
+        for number, end in (news.ends if is_noted else group.bookmarked_ends(topic)).items():
+            for each in reread(group.config, (topic, number), 0, end) if number != own else ():
+                yield each.offset() or 0, each.key(), each.value()
 
     def _prepare(self, offset: int, change: Change, value: bytes | None) -> None:
-        """For a change that is new, or a snapshot's row that the graph lacks."""
-        if not (held := self._held) or not self._backfill:
-            return
-        if change.op == "r" and change.is_incremental:
-            self._backfill.begin(offset)
-            self._add_owed(held, offset, change.table)
-        elif held.lacks_old_row(offset, change, value):
-            self._lacks_old_row = self._group.backfill == "all"
-            if not self._lacks_old_row and (self._partitions > 1 or held.matters(change, value)):
-                raise self._overtaken(offset, _ADVICE_ON_BACKFILL)
-
-    def _add_owed(self, held: HeldRows, offset: int, table: int) -> None:
-        """They must fit in one batch with the row at that offset."""
-        count = held.count_owed(table)
-        if held.is_robbed(table) or count > most_updates(self._group.destination.schema) // 2:
-            raise self._overtaken(offset, _ADVICE_ON_DAMAGE)
-        if count and self._group.backfill != "all":
-            raise self._overtaken(offset, _ADVICE_ON_BACKFILL)
-        for entry, row in held.owed(table):
-            try:
-                RowMapper([entry]).change(None, row, self.stream.out)
-            except InvalidInput as error:
-                reason = f"a row that was updated before it is bad: {error}"
-                self.stream.reject(f"offset {offset}", reason, msgspec.json.encode(row))
-
-    def _overtaken(self, offset: int, advice: str) -> SourceError:
-        """It is no bad record, as the rows that follow depend on the answer."""
-        self.stream.flush()
-        self.stream.wait()
-        return SourceError(
-            f"{self._name}, offset {offset}: a row has changed before an incremental snapshot "
-            f"brought it. {advice}"
-        )
+        if self._backfill:
+            self._lacks_old_row = self._backfill.counts_as_insert(offset, change, value)
 
     def _without_old_row(self, value: bytes | None) -> bytes | None:
         """Its vertices are still removed, as they may have edges from other sources."""
@@ -448,10 +461,13 @@ class Partition:
 
     def _reread_held(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
         """As `_reread`, but it says whether the graph can have had no others from that range."""
+        if not self._group.applies_again:
+            return self._reread_since_start(first, end)
+        begun = self._memo.history_end if self._memo.start is None else 0
+        return self._reread(min(max(first, begun), end), end)[0], True
+
+    def _reread_since_start(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
         memo, start = self._memo, min(self._group.topics.start(self._key), end)
-        if self._group.applies_again:
-            begun = memo.history_end if memo.start is None else 0
-            return self._reread(min(max(first, begun), end), end)[0], True
         records, is_whole = self._reread(max(first, start), end)
         is_kept = start % SHORT_OFFSETS == memo.start or 0 < start <= first
         is_whole = is_kept and (is_whole or start == end or end < memo.history_end)
@@ -460,7 +476,7 @@ class Partition:
     def _may_have_moved(self, offset: int, row: Change) -> bool:
         """Only its key keeps a row to one partition, and only while their number stays the same."""
         group = self._group
-        if group.applies_again:
+        if group.applies_again and row.op == "r":
             return False
         if group.moved_keys.began_elsewhere(self._key, self._memo.partitions, row):
             return True
