@@ -26,8 +26,9 @@ or of a transaction that a predecessor began, the process reads up to a million 
 **Where places have no order.** Vitess and others give none, and their times may fall in ordinary use, when a shard lags. So a change that was older than all that
 are remembered was applied, even if it was a repeat. Now the topic is searched for it, back to what was published a minute before the change was made. If it is older
 than the records that retention or compaction has left, or than the last 10 million, it is a bad record. The search reads each record again, and keeps 8 bytes of it.
-The tests are `test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered`, the three after it, and
-`test_repeats_without_an_order_are_searched_for_in_the_topic`.
+The tests are `test_a_database_whose_places_have_no_order_may_go_back_further_than_is_remembered`, the four after it, and
+`test_repeats_without_an_order_are_searched_for_in_the_topic`. A developer who attacked that fix found that the search ended too soon if a shard lagged and Debezium's clock was
+more than a minute behind the database's. It now allows for as much as the records that it has searched show the clocks to be apart.
 
 **Still open.** If the first copy of such a change has been deleted, nothing can tell it from a late one: the topic has the same records either way, and a bookmark
 has 256 bytes. It is applied if it is no older than the oldest change that is left, or if it was in the topic when the connector first began, since stopping there would

@@ -430,6 +430,14 @@ def test_a_shard_without_an_order_may_lag_and_go_back(restarts: bool) -> None:
 
 
 @pytest.mark.usefixtures("short_memory")
+def test_a_repeat_without_an_order_is_found_even_if_debeziums_clock_is_behind() -> None:
+    """By five minutes. Every other change is from a shard that lags by ten."""
+    once = [vitess(n, n, ts_ms=(20 + n - 10 * (1 - n % 2)) * 60_000) for n in range(20)]
+    changes = stamped(once + once[1:], *((15 + min(n, 20)) * 60_000 for n in range(39)))
+    assert new_among(changes) == changes[:20]
+
+
+@pytest.mark.usefixtures("short_memory")
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_change_without_an_order_that_cannot_be_searched_for_is_not_applied(
     restarts: bool, monkeypatch: pytest.MonkeyPatch

@@ -32,6 +32,7 @@ class _Block(NamedTuple):
     times_ms: range
     first: Change | None  # that follows all its lost records
     is_whole: bool
+    ahead_ms: int  # the least by which the database's clock is shown to be ahead of Debezium's
 
     def has(self, change: Change) -> bool:
         if change.time_ms not in self.times_ms:
@@ -48,12 +49,14 @@ class OlderChanges:
     def find(self, change: Change, end: int, latest_ms: int) -> Finding:
         """Among the records before `end`, of which none is later than `latest_ms`."""
         size, finding, kept_ms = recent_changes.LEAST_RECORDS, Finding.ABSENT, latest_ms
-        firsts = range(0, end, size)[::-1][:_MOST_BLOCKS]
+        firsts, ahead_ms = range(0, end, size)[::-1][:_MOST_BLOCKS], 0
         for first in firsts:
             block = self._block(first, min(end, first + size), firsts[-1])
             if block.has(change):
                 return Finding.PRESENT
-            if block.first and _precedes(block.first, change):
+            ahead_ms = max(ahead_ms, block.ahead_ms)
+            is_full = first + size <= end  # or it may show too little of the clocks
+            if is_full and block.first and _precedes(block.first, change, ahead_ms):
                 break
             kept_ms = block.first.time_ms if block.first else kept_ms
             if not block.is_whole or first == firsts[-1] > 0:
@@ -82,10 +85,15 @@ class OlderChanges:
             range(min(times_ms, default=0), max(times_ms, default=-1) + 1),
             intact[0][1] if intact else None,
             is_whole,
+            max([0, *(each.time_ms - _published_ms(each) for _, each in changes)]),
         )
 
 
-def _precedes(published: Change, made: Change) -> bool:
+def _precedes(published: Change, made: Change, ahead_ms: int) -> bool:
     """Whether one was in the topic before the other was made. Its own time may be a repeat's."""
-    published_ms = max(published.published_ns // 10**6, published.time_ms)
+    published_ms = _published_ms(published) + ahead_ms
     return bool(published.published_ns) and published_ms + _CLOCKS_APART_MS < made.time_ms
+
+
+def _published_ms(change: Change) -> int:
+    return change.published_ns // 10**6 or change.time_ms
