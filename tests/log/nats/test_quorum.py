@@ -6,6 +6,7 @@ from graphtide.log.nats.quorum import (
     META_GROUP,
     Elections,
     Presence,
+    Question,
     RaftGroup,
     losing_log,
 )
@@ -67,7 +68,23 @@ def test_a_leader_is_not_deposed_because_its_group_is_newer_than_its_last_word()
     assert elections.due(own, [other, earlier], 4 * ELECTION_S)  # so it has lost those groups
 
 
-@pytest.mark.xfail(reason="journal/bug-restart_with_a_bad_disk_needs_two_elections.md", strict=True)
+def kept_from_standing(own, *peers):
+    losing = losing_log(META_GROUP, own, peers)
+    return {each.node for each in [own, *peers] if each.groups[META_GROUP].last_entry <= losing}
+
+
 def test_of_three_voters_one_with_an_old_log_is_kept_from_standing():
-    own, *peers = running("a", "", index=3), running("b", "", index=9), running("c", "", index=10)
-    assert losing_log(META_GROUP, own, peers) >= own.groups[META_GROUP].last_entry
+    old, middle, longest = (running(n, "", index=at) for n, at in [("a", 3), ("b", 9), ("c", 10)])
+    assert kept_from_standing(old, middle, longest) == {"a"}
+    assert kept_from_standing(middle, longest) == {"b"}
+    assert not kept_from_standing(middle, replace(middle, node="a"), longest)
+
+
+def test_a_restarted_node_is_kept_from_standing_only_while_a_sound_one_is_ahead():
+    *behind, longest = (
+        replace(running(node, "", index=at), question=Question(1))
+        for node, at in zip("abc", (9, 9, 10), strict=True)
+    )
+    assert kept_from_standing(longest, *behind) == {"a", "b"}
+    assert not kept_from_standing(replace(longest, is_suspect=True), *behind)
+    assert not kept_from_standing(*behind)

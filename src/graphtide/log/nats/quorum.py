@@ -202,13 +202,18 @@ def _is_orphaned(views: list[RaftGroup], servers: set[str]) -> bool:
 
 
 def losing_log(group: str, own: Presence, peers: Sequence[Presence]) -> EntryId:
-    """The last term and index of the shorter log, if only two can vote and they differ. Or zeros.
+    """The last term and index of the longest log that cannot win, or zeros.
 
-    That member cannot win. If it stood first, the other would begin its wait all over again.
+    If its member stood first, the others would begin their wait all over again. Nobody votes for
+    the shortest log. Nor may a node that has restarted vote for itself, until it has caught up.
     """
-    views = [each.groups[group] for each in _witnesses(own, peers) if group in each.groups]
-    logs = {view.last_entry for view in views}
-    return min(logs) if len(views) == len(logs) == 2 else NO_ENTRY
+    members = [each for each in _witnesses(own, peers) if group in each.groups]
+    logs = [(each.groups[group].last_entry, each) for each in members]
+    ends = sorted(end for end, _ in logs)
+    shortest = ends[:1] if len(ends) > 1 and ends[0] < ends[1] else []
+    best = max((end for end, each in logs if not each.is_suspect), default=NO_ENTRY)
+    behind = [end for end, each in logs if each.question and end < best]
+    return max(shortest + behind, default=NO_ENTRY)
 
 
 class Backtracking:
