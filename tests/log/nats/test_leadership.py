@@ -34,6 +34,7 @@ from graphtide.log.nats.quorum import (
 from graphtide.log.nats.raft import _VOTE_REQUEST
 from graphtide.log.nats.streams import STREAMS
 from graphtide.node.logserver.elections import Steering
+from graphtide.node.logserver.votes import to_others
 from graphtide_lab.faults import sandbox
 
 TICK_S = 0.1
@@ -237,6 +238,30 @@ def test_a_leader_whose_routes_are_stalled_is_paused_and_sends_no_handover_into_
         assert done == [signal.SIGSTOP]
     else:  # its request arrives only over a route that is open
         assert "$JS.API.STREAM.LEADER.STEPDOWN.order" in done
+
+
+def test_after_a_tie_only_the_other_voter_is_called_at_once_and_only_once():
+    called, steering = [], Steering()
+    log = SimpleNamespace(publish=lambda subject, *_: called.append(subject))
+
+    def calls_at(tick, state, term):
+        own, other = (
+            replace(
+                presence(node, tick),
+                groups={"order": RaftGroup(node, state, term, 10, 10, "c" * (term == 1))},
+                hears=frozenset("ab"),
+            )
+            for node in "ab"
+        )
+        called.clear()
+        steering.steer(log, own, [other], tick * TICK_S)
+        return [subject for subject in called if subject.endswith(".order")]
+
+    with steering.running(SimpleNamespace(), log):
+        assert calls_at(0, "FOLLOWER", 1) == ["$NRG.V.order"]
+        assert not calls_at(1, "FOLLOWER", 2)
+        assert calls_at(2, "CANDIDATE", 3) == [to_others("a") + "order"]
+        assert not calls_at(3, "CANDIDATE", 3)
 
 
 def votes_asked_by(node, ticks):

@@ -140,6 +140,7 @@ class Elections:
     def __init__(self) -> None:
         self._leaderless: dict[str, tuple[float, float]] = {}  # when to call, and the next wait
         self._members: dict[str, set[str]] = {}  # by group, the ids that were last agreed on
+        self._called: dict[str, int] = {}  # by group, the term of the last call
 
     def due(
         self, own: Presence, peers: Sequence[Presence], now_s: float, is_hub: bool = False
@@ -165,7 +166,7 @@ class Elections:
                 has_lost_node and not any(view.leader for view in views)
             )
             if is_caller and can_elect and self._is_due(name, views, now_s, is_urgent):
-                calls[name] = max(view.term for view in views) + 1
+                calls[name] = self._called[name] = max(view.term for view in views) + 1
         if not is_caller:
             self._leaderless.clear()
         return calls
@@ -183,7 +184,8 @@ class Elections:
             return False
         first_call_s = now_s if is_urgent else now_s + ELECTION_S
         call_s, wait_s = self._leaderless.setdefault(name, (first_call_s, ELECTION_S))
-        if now_s < call_s:
+        is_new_tie = _is_tied(views) and views[0].term > self._called.get(name, 0)
+        if now_s < call_s and not is_new_tie:
             return False
         self._leaderless[name] = now_s + wait_s, min(wait_s * 1.5, _LONGEST_ELECTION_S)
         return True
@@ -199,6 +201,17 @@ def _is_orphaned(views: list[RaftGroup], servers: set[str]) -> bool:
     return bool(followers) and all(
         view.leader not in servers or terms.get(view.leader, 0) > view.term for view in followers
     )
+
+
+def _is_tied(views: list[RaftGroup]) -> bool:
+    """Whether the only two voters have equal logs, and each has voted for itself in one term."""
+    ballots = {(view.state, view.term, view.last_entry) for view in views}
+    return len(views) == 2 and len(ballots) == 1 and views[0].state == "CANDIDATE"
+
+
+def is_tied(group: str, own: Presence, peers: Sequence[Presence]) -> bool:
+    """Then only one of the two should be called. The slower they are, the more often both stand."""
+    return _is_tied([each.groups[group] for each in _witnesses(own, peers) if group in each.groups])
 
 
 def losing_log(group: str, own: Presence, peers: Sequence[Presence]) -> EntryId:

@@ -87,13 +87,16 @@ async def _groups_if_any(system: Log, node: str) -> dict[str, RaftGroup]:
         return {}
 
 
-def call_election(system: Log, group: str, term: int, last_entry: EntryId) -> None:
+def call_election(
+    system: Log, group: str, term: int, last_entry: EntryId, prefix: str = f"{VOTE_REQUESTS}."
+) -> None:
     """Ask for votes, as a candidate whose log ends at this term and index.
 
     Members who have more refuse, and soon stand themselves. The others grant it, and do not.
+    The subject's `prefix` decides which servers are asked: by default, all.
     """
     request = _VOTE_REQUEST.pack(term, *last_entry, NOBODY)
-    system.publish(f"{VOTE_REQUESTS}.{group}", request, NO_REPLY)
+    system.publish(prefix + group, request, NO_REPLY)
 
 
 def last_entry_of_candidate(request: bytes) -> EntryId:

@@ -16,8 +16,9 @@ from graphtide.log.nats.leadership import (
     fit_nodes,
     set_aside,
 )
-from graphtide.log.nats.quorum import META_GROUP, Elections, Presence, losing_log
+from graphtide.log.nats.quorum import META_GROUP, NO_ENTRY, Elections, Presence, is_tied, losing_log
 from graphtide.log.nats.raft import call_election, end_term, hand_over_metadata, hand_over_streams
+from graphtide.node.logserver.votes import to_others
 
 _HANDOVER_INTERVAL_S = 0.5
 _HANDOVER_S = 0.15  # for a server to send its handovers, before it is paused
@@ -89,7 +90,10 @@ class Steering:
         for group, next_term in self._elections.due(own, peers, now_s, is_hub).items():
             term = next_term + bool(distant)  # stepping down took one, which may not show yet
             logger.info("calling an election in %s, for term %d", group, term)
-            call_election(system, group, term, losing_log(group, own, peers))
+            if is_tied(group, own, peers):
+                call_election(system, group, term, NO_ENTRY, to_others(own.node))
+            else:
+                call_election(system, group, term, losing_log(group, own, peers))
 
     def _pause(self, server: asyncio.subprocess.Process, is_due: bool) -> None:
         if is_due != self.is_paused:

@@ -18,12 +18,17 @@ from graphtide.log.nats.setup import VOTE_REQUESTS
 _RELAYED = "votes"  # followed by the node that sends it on, and the group
 
 
+def to_others(node: str) -> str:
+    """How the subject of a request begins, to reach every server but this node's own."""
+    return f"{_RELAYED}.{node.encode().hex()}."
+
+
 class VoteRelay:
     """For one run of one server. `system` is a connection to that server alone."""
 
     def __init__(self, system: Log, node: str, gate: RejoinGate) -> None:
         self._system = system
-        self._prefix = f"{_RELAYED}.{node.encode().hex()}."
+        self._prefix = to_others(node)
         self._gate = gate
         self._echoes = Counter[tuple[str, bytes]]()  # what was delivered is also heard here
 
