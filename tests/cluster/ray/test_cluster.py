@@ -217,9 +217,27 @@ def test_down_and_up_lose_nothing(folder: Path, expected: Expected) -> None:
     expected.check_and_write(folder)
 
 
+def test_up_loads_a_graph_from_a_folder(ray: Ray, folder: Path, tmp_path: Path) -> None:
+    """Late, since it needs the machines of the cluster that the other tests share."""
+    succeed(start("down", "--dir", folder))
+    eventually(lambda: not processes_naming(folder))
+    other, graph = folder.with_name("other"), write_graph(tmp_path / "graph")
+    try:
+        succeed(start("up", "--dir", other, "--ray", ray.address, "--graph", graph, "--workers", 2))
+        assert {node.host for node in nodes(other, "worker")} <= set(MACHINES)
+        Expected().check_and_write(other)
+    finally:
+        processes.stop([ClusterFolder.at(other).run(name) for name in (PLACER, GATEWAY)])
+
+
 @pytest.mark.xfail(reason="journal/bug-ray_replacement_takes_over_20_s.md", raises=TimeoutError)
 def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
+    """Last, so that no other test depends on the machines that it kills and starts."""
+    if (other := folder.with_name("other")).exists():
+        succeed(start("down", "--dir", other))
+        eventually(lambda: not processes_naming(other))
     ray.start(*ray.dead())
+    succeed(start("up", "--dir", folder))
     await_healthy(folder)
     lost = nodes(folder, "worker")[0].host
     ray.kill(lost)
@@ -230,16 +248,3 @@ def test_a_lost_worker_is_replaced_within_20_s(ray: Ray, folder: Path) -> None:
     await_healthy(folder)
     if took_s > 20:
         raise TimeoutError(f"it took {took_s:.1f} s")
-
-
-def test_up_loads_a_graph_from_a_folder(ray: Ray, folder: Path, tmp_path: Path) -> None:
-    """Last, since it needs the machines of the cluster that the other tests share."""
-    succeed(start("down", "--dir", folder))
-    eventually(lambda: not processes_naming(folder))
-    other, graph = tmp_path / "cluster", write_graph(tmp_path / "graph")
-    try:
-        succeed(start("up", "--dir", other, "--ray", ray.address, "--graph", graph, "--workers", 2))
-        assert {node.host for node in nodes(other, "worker")} <= set(MACHINES)
-        Expected().check_and_write(other)
-    finally:
-        processes.stop([ClusterFolder.at(other).run(name) for name in (PLACER, GATEWAY)])
