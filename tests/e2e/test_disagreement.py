@@ -132,24 +132,23 @@ def test_a_majority_replaces_the_snapshot_without_waiting_for_its_turn(tmp_path:
         eventually(lambda: has_saved(rig, own.position))
 
 
-@pytest.mark.xfail(reason="journal/bug-spoiled_snapshot_outlives_its_audit.md")
 def test_a_restart_does_not_spread_a_fault_that_no_audit_has_found_yet(tmp_path: Path) -> None:
     row = np.full((1, WIDTH), 7.125, np.float32)
     with open_rig(tmp_path, workers=1, replicas=2, snapshot_interval_s=0.5) as rig:
         faulty, sound = (rig.worker(name).pid for name in ("worker-0", "worker-1"))
-        position = rig.write(graphtide.Updates(np.array([2]), IDS[:1], features=row))
-        eventually(lambda: (rig.worker("worker-0").published or 0) >= position)
+        rig.write(graphtide.Updates(np.array([2]), IDS[:1], features=row))
+        last = rig.audit().position
+        eventually(lambda: has_saved(rig, last))  # so the fault strikes no copy on its way
         with rig.paused("worker-1"):
             with rig.paused("worker-0"):
                 spoil_memory(faulty, row.tobytes(), (-row).tobytes())
             position = rig.write(graphtide.Updates(np.array([2]), IDS[1:2], features=2 * row))
-            eventually(lambda: has_saved(rig, position))
+            eventually(lambda: has_saved(rig, position), PATIENCE_S)
             os.kill(sound, signal.SIGKILL)
         eventually(lambda: (now := rig.worker("worker-1")).pid != sound and now.serving)
-        rig.audit()  # which makes the faulty one's rows from its spoiled features
+        rig.audit()  # which would make a faulty one's rows from its spoiled features
         rig.audit()
-        if not refuses_reads(rig):
-            rig.check_all_is_there()
+        rig.check_all_is_there()
 
 
 def test_a_worker_that_withholds_its_rows_is_neither_fresh_nor_ready(

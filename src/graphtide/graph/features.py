@@ -10,6 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
+from graphtide.graph.checksums import Checksums
 from graphtide.graph.columns import Column, last_places
 from graphtide.graph.index import Index
 from graphtide.graph.rows import Rows
@@ -49,17 +50,22 @@ class PlainFeatures:
 
     def __init__(self, width: int, pool: Pool) -> None:
         self.rows = Rows(np.zeros(padded(width), np.float32), pool)
-        self._width, self._pool = width, pool
+        self._width, self._pool, self._checksums = width, pool, Checksums(pool)
 
     def extend_to(self, count: int) -> None:
         """Make room for so many numbers."""
         self.rows.extend_to(count)
+        self._checksums.extend_to(count)
 
     def write(self, numbers: Int64s, features: Float32s) -> None:
         """Set them. Where a vertex repeats, its last features stay."""
         rows = np.empty((len(numbers), padded(self._width)), np.float32)
         np.add(features, _ZERO, out=rows[:, : self._width])
         rows[:, self._width :] = 0
+        last = last_places(numbers)
+        changing = numbers[last]
+        self._checksums.note_rows(changing, self.rows.array, changing, -1)
+        self._checksums.note_rows(changing, rows, last, 1)
         self.rows.write(numbers, rows)
 
     def restore(self, numbers: Int64s, features: Float32s) -> bool:
@@ -69,6 +75,7 @@ class PlainFeatures:
             self.rows.array[numbers[some], : self._width] = features[some]
             return bool(np.isfinite(features[some]).all())
 
+        self._checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
         return all(self._pool.map(len(numbers), _ROWS_AT_ONCE, copy))
 
     def clear(self, numbers: Int64s) -> None:
@@ -91,6 +98,12 @@ class PlainFeatures:
             are_set[some] = self.rows.array[numbers[some]].any(axis=1)
         return are_set
 
+    def are_intact(self, numbers: slice, owned: Int64s) -> bool:
+        """Whether the `owned` among these are as they were set. See `Checksums.are_zero`."""
+        left = self._checksums.copy()
+        left.note_rows(owned, self.rows.array, owned, -1)
+        return left.are_zero(numbers)
+
     def encode_again(self, numbers: Int64s) -> None:
         """Compute their rows from their features, whatever those rows are."""
 
@@ -102,12 +115,13 @@ class EncodedFeatures:
         self.rows = Rows(encoder.blanks, pool)
         self._widths, self._encoder, self._index, self._pool = widths, encoder, index, pool
         self._tables = [_Table(width) for width in widths.of_types or (widths.unit,)]
-        self._slots = Column(np.int32)
+        self._slots, self._checksums = Column(np.int32), Checksums(pool)
         self._dearest = max(widths.widest, encoder.blanks.shape[1])
 
     def extend_to(self, count: int) -> None:
         self.rows.extend_to(count)
         self._slots.extend_to(count)
+        self._checksums.extend_to(count)
 
     def write(self, numbers: Int64s, features: Float32s) -> None:
         for vertex_type, some, rows, starts in self._laid_out(numbers, features):
@@ -131,12 +145,22 @@ class EncodedFeatures:
     def are_set(self, numbers: Int64s) -> Bools:
         return self._slots.array.take(numbers).astype(np.bool_)
 
+    def are_intact(self, numbers: slice, owned: Int64s) -> bool:
+        left = self._checksums.copy()
+        for vertex_type, some in self._by_type(owned):
+            self._take_away(left, vertex_type, some)
+        return left.are_zero(numbers)
+
     def encode_again(self, numbers: Int64s) -> None:
         for vertex_type, some in self._by_type(numbers):
             self._store(vertex_type, some, self._stored(vertex_type, some))
 
     def _stored(self, vertex_type: int, numbers: Int64s) -> Float32s:
         return self._tables[vertex_type].rows.array.take(self._slots.array[numbers], axis=0)
+
+    def _take_away(self, checksums: Checksums, vertex_type: int, numbers: Int64s) -> None:
+        table = self._tables[vertex_type]
+        checksums.note_rows(numbers, table.rows.array, self._slots.array[numbers], -1)
 
     def _store(self, vertex_type: int, numbers: Int64s, features: Float32s) -> None:
         """For distinct vertices."""
@@ -145,6 +169,8 @@ class EncodedFeatures:
             self._clear(vertex_type, numbers[~are_set])
             numbers, features = numbers[are_set], features[are_set]
         if len(numbers):
+            self._take_away(self._checksums, vertex_type, numbers)
+            self._checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
             new = numbers[slots[numbers] == 0]
             slots[new] = table.allocate(len(new))
             table.rows.array[slots[numbers]] = features
@@ -154,6 +180,7 @@ class EncodedFeatures:
 
     def _clear(self, vertex_type: int, numbers: Int64s) -> None:
         """For distinct vertices."""
+        self._take_away(self._checksums, vertex_type, numbers)
         slots = self._slots.array[numbers]
         self._tables[vertex_type].free(slots[slots != 0])
         self._slots.array[numbers] = 0

@@ -43,6 +43,7 @@ from graphtide.graph.blocks import (
     start_of,
     stop_of,
 )
+from graphtide.graph.checksums import Checksums, Sums, note_arc
 from graphtide.graph.columns import Column, Flags
 from graphtide.graph.records import TAG_MASK
 from graphtide.model.compiling import inline, kernel, uncompiled
@@ -162,6 +163,7 @@ class _Bookkeeping(NamedTuple):
     published: Int64s  # heads
     touched: Bools
     rehashed: Bools
+    sums: Sums
 
 
 class Lists:
@@ -172,6 +174,7 @@ class Lists:
     ) -> None:
         self.attribute_width = attribute_width
         self.copies = 0  # of all keys, in all lists
+        self.checksums = Checksums(threads)
         self.touched = Flags()  # the lists that have changed since `publish`
         self.rehashed = (
             Flags()
@@ -221,7 +224,7 @@ class Lists:
 
     def extend_to(self, count: int) -> None:
         """Make sure that there are `count` lists."""
-        for column in (self._heads, self._published, self.touched, self.rehashed):
+        for column in (self._heads, self._published, self.touched, self.rehashed, self.checksums):
             column.extend_to(count)
 
     def reserve(self, lengths: Int64s) -> None:
@@ -242,6 +245,12 @@ class Lists:
             if (done[: len(added)] == count).all():
                 return
             self._make_room()
+
+    def are_intact(self, numbers: slice) -> bool:
+        """Whether these lists hold what was put in them. See `Checksums.are_zero`."""
+        left = self.checksums.copy()
+        left.note_lists(self.blocks, numbers, -1)
+        return left.are_zero(numbers)
 
     def lengths(self, lists: Int64s) -> Int64s:
         """How many entries each of these lists has."""
@@ -302,8 +311,8 @@ class Lists:
 
     @property
     def _bookkeeping(self) -> _Bookkeeping:
-        flags = (self.touched.array, self.rehashed.array)
-        return _Bookkeeping(self._allocators, self._top, self._published.array, *flags)
+        of_changes = (self.touched.array, self.rehashed.array, self.checksums.sums)
+        return _Bookkeeping(self._allocators, self._top, self._published.array, *of_changes)
 
     def _make_room(self) -> None:
         if self.cells >= MAX_POOL_CELLS:
@@ -397,6 +406,7 @@ def _change(
                 done[shard.number] = i
                 return added
             _change_one(blocks, books, allocator, arcs, i)
+            note_arc(books.sums, shard.thread, blocks, number, arc_of(arcs, i), arcs.copies[i])
             added += arcs.copies[i]
     done[shard.number] = len(arcs.vertices)
     return added

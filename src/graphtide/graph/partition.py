@@ -171,6 +171,22 @@ class Partition:
         live[~live] = self.raw_features.are_set(numbers[~live])
         return live
 
+    def is_intact(self, numbers: slice) -> bool:
+        """Whether these vertices are as the records left them. See `Checksums.are_zero`.
+
+        Ids and flags need no checksum, since there is something else to compare them with.
+        """
+        used = numbers.start + np.flatnonzero(self.ids[numbers] != FREE)
+        ids, flags = self.ids[used], self.flags[used]
+        is_owned = self.partitioner.owners(ids, self.workers) == self.worker
+        return (
+            np.array_equal(self.index.find(ids), used)
+            and np.array_equal(flags & OWNED != 0, is_owned)
+            and np.array_equal(flags & SPLIT != 0, self.vertices.priorities[used] != 0)
+            and self.lists.are_intact(numbers)
+            and self.raw_features.are_intact(numbers, used[is_owned])
+        )
+
     def largest_hubs(self, count: int) -> dict[int, int]:
         """Their degrees, by id."""
         hubs, degrees = self.hubs, self.hubs.degrees.array

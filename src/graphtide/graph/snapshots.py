@@ -2,12 +2,13 @@
 
 An image is copied a slice at a time while the graph goes on changing. A vertex that is about to
 change is copied first, out of turn, so all of the image is of the position at which it was begun.
+Then the graph is compared with its checksums, since a fault in it would spread with the image.
 
 An image has only the lists of owned vertices. Restoring gives every list its final size before its
 first entry, so none is ever moved. The mirrors' lists are the reverse of the owned ones.
 """
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
 from dataclasses import replace
 from itertools import pairwise
 from typing import Any
@@ -26,6 +27,7 @@ from graphtide.graph.blocks import (
     put,
 )
 from graphtide.graph.changes import Changes
+from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled, Sums, note_arc
 from graphtide.graph.columns import distinct, places_in
 from graphtide.graph.hubs import OWNED, SPLIT
 from graphtide.graph.image import Image
@@ -44,6 +46,7 @@ from graphtide.protocol.formats import UnknownFormat
 _ENTRIES_AT_ONCE = 1 << 18  # for each thread
 _CELLS_IN_A_SLICE = 1 << 20  # of 8 bytes, for each thread: a few milliseconds
 _WORDS_FOR_A_VERTEX = 6  # two in an image, and the rest while it is copied
+_CELLS_FOR_A_LOOK_UP = 32  # of an id: so many take about as long to copy
 _LISTS_AT_ONCE = 256
 _AHEAD = 32
 
@@ -85,7 +88,7 @@ class ImageCopy:
         return [*of_vertices, image.neighbour_ids, image.entries, image.attributes]
 
     def advance(self) -> Image | None:
-        """Copy one more slice."""
+        """Copy one more slice, or check one. Raises `Spoiled`."""
         if image := next(self._slices):
             self._slices.close()  # it refers back to this, and would keep the image in memory
         return image
@@ -108,6 +111,8 @@ class ImageCopy:
                 graph.pool, graph.ids[at:], image.neighbour_ids[: self._numbers][at : at + cells]
             )
             yield None
+        for each in filter(None, (graph, graph.gathered)):
+            yield from _check_in_slices(each, cells)
         graph.watchers.remove(self._copy_before_change)
         used = slice(self._written)
         yield image._replace(
@@ -141,6 +146,17 @@ class ImageCopy:
         self._written, self._entries_written = rows.stop, first + lengths.sum()
         cells = slice(first, self._entries_written)
         return Entries(lengths, image.entries[cells], image.attributes[cells])
+
+
+def _check_in_slices(graph: Partition, cells: int) -> Iterator[None]:
+    """Mirrors' lists too, since they say which arcs the removal of a vertex takes."""
+    count = len(graph.ids)
+    of_each = _CELLS_FOR_A_LOOK_UP + graph.width + graph.lists.cells // count
+    size = NUMBERS_IN_A_RUN * (1 + cells // of_each // NUMBERS_IN_A_RUN)
+    for first in range(0, count, size):
+        if not graph.is_intact(slice(first, min(first + size, len(graph.ids)))):
+            raise Spoiled("the graph has changed by itself: this machine's memory may have failed")
+        yield None
 
 
 def image_bytes(graph: Partition) -> int:
@@ -249,7 +265,8 @@ def _fill_lists(graph: Partition, image: Image, vertices: Int64s, number_of: Int
     lengths[vertices] = image.lengths
     lists.reserve(lengths)
     filling = (vertices, starts, image.entries, image.attributes, number_of, lists.blocks)
-    lists.copies = sum(pool.share(len(vertices), _LISTS_AT_ONCE, _fill, *filling))
+    sums = lists.checksums.sums
+    lists.copies = sum(pool.share(len(vertices), _LISTS_AT_ONCE, _fill, *filling, sums))
     if graph.workers == 1:
         return
     lengths[:], source = 0, (image.entries, number_of, graph.flags)
@@ -283,6 +300,7 @@ def _fill(
     attributes: Float32s,
     number_of: Int64s,
     blocks: Blocks,
+    sums: Sums,
 ) -> int:
     copies = 0
     for some in claims(work):
@@ -292,7 +310,9 @@ def _fill(
                 prefetch(number_of, entries[min(at + _AHEAD, len(entries) - 1)] >> NUMBER_SHIFT)
                 entry = entries[np.uint64(at)]
                 key = number_of[entry >> NUMBER_SHIFT] << TAG_BITS | entry >> COPY_BITS & TAG_MASK
-                head = put(blocks, head, Arc(key, attributes, at), entry & MAX_COPIES)
+                arc = Arc(key, attributes, at)
+                head = put(blocks, head, arc, entry & MAX_COPIES)
+                note_arc(sums, work.thread, blocks, vertices[i], arc, entry & MAX_COPIES)
                 copies += entry & MAX_COPIES
             blocks.heads[vertices[i]] = head
     return copies

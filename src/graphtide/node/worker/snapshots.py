@@ -184,10 +184,11 @@ class Snapshotter:
             await self._save()
 
     async def _save(self, endangered: Blob | None = None) -> None:
+        # Even in a dispute: taking an image checks the graph, and ends a worker that has a fault.
+        partition, image = self._driver.worker.index, await self._driver.image()
         if objection := self._audits.objection():
             logger.warning("no snapshot this time, since %s", objection)
             return
-        partition, image = self._driver.worker.index, await self._driver.image()
         # Read only now: `take_off_leaving` counts on that.
         listed = await read_split_list(self._registry)
         if not await asyncio.to_thread(image.may_be_saved, listed):

@@ -1,0 +1,110 @@
+"""A graph whose memory has failed gives no image."""
+
+import numpy as np
+import pytest
+
+from graphtide.dataflow.exchange.routing import route
+from graphtide.graph import snapshots
+from graphtide.graph.blocks import COPY_BITS, NUMBER_SHIFT, START_SHIFT
+from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
+from graphtide.graph.hubs import OWNED
+from graphtide.graph.index import NUMBER
+from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import take_image
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Op, Updates, check
+from tests.graph.test_attributes import (
+    TIMED,
+    batches_for,
+    each_schema,
+    partition,
+    through_a_snapshot,
+    write,
+)
+
+
+def churned(schema):
+    graph = partition(schema, 2)
+    for batch in batches_for(schema, 0):
+        graph.apply(*route(batch, 2, widths=graph.widths)[0])
+    return graph
+
+
+def first_entry(graph, flag):
+    """The cell of one in the list of an owned vertex, or with 0 in that of a mirror."""
+    heads = graph.lists.heads[graph.flags & OWNED == flag]
+    start = heads.max() >> START_SHIFT
+    return start + np.flatnonzero(graph.lists.blocks.pool[start:])[0]
+
+
+def feature(graph):
+    """The stored features of one vertex, in place."""
+    if graph.has_encoder:
+        slots = graph.raw_features._slots.array
+        number = np.flatnonzero(slots)[0]
+        table = graph.raw_features._tables[graph.widths.types_of(graph.ids)[number]]
+        return table.rows.array[slots[number]]
+    return graph.features.array[graph.owned()[-1]]
+
+
+FAULTS = {  # an array, and the bit of its first element
+    "feature": lambda graph: (feature(graph).view(np.int32), 0),
+    "copies": lambda graph: (graph.lists.blocks.pool[first_entry(graph, OWNED) :], 7),
+    "side": lambda graph: (graph.lists.blocks.pool[first_entry(graph, OWNED) :], COPY_BITS),
+    "neighbour": lambda graph: (graph.lists.blocks.pool[first_entry(graph, OWNED) :], NUMBER_SHIFT),
+    "mirror": lambda graph: (graph.lists.blocks.pool[first_entry(graph, 0) :], NUMBER_SHIFT),
+    "attribute": lambda graph: (
+        graph.lists.blocks.attributes[first_entry(graph, OWNED)].view(np.int32),
+        0,
+    ),
+    "id": lambda graph: (graph.ids[1:], 20),
+    "index": lambda graph: (graph.index.table[graph.index.table[:-1, NUMBER].argmax(), NUMBER:], 0),
+    "owner": lambda graph: (graph.flags[graph.owned()[0] :], 0),
+}
+
+
+@each_schema
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("fault", FAULTS)
+def test_one_flipped_bit_is_found(schema, is_restored, fault):
+    graph = through_a_snapshot(churned(schema), schema) if is_restored else churned(schema)
+    take_image(graph, 0)
+    array, bit = FAULTS[fault](graph)
+    array[0] ^= 1 << bit
+    with pytest.raises(Spoiled):
+        take_image(graph, 0)
+
+
+def test_a_fault_is_found_in_any_run_though_it_is_overwritten_once_it_has_been_copied(monkeypatch):
+    monkeypatch.setattr(snapshots, "_CELLS_IN_A_SLICE", 1 << 12)
+    ids = np.arange(2 * NUMBERS_IN_A_RUN + 5)
+    updates = Updates(0 * ids + Op.SET_FEATURES, ids, features=np.ones((len(ids), 4), np.float32))
+    [routed] = route(check(updates, Schema(4)), 1)
+    for number in (1, NUMBERS_IN_A_RUN - 1, NUMBERS_IN_A_RUN, len(ids)):
+        graph = Partition(4)
+        graph.apply(*routed)
+        graph.features.array[number, 3] = 2
+        copy = snapshots.ImageCopy(graph, 0)
+        graph.apply(*routed)
+        with pytest.raises(Spoiled):
+            next(filter(None, iter(copy.advance, 0)))
+
+
+def test_a_negative_zero_in_a_loaded_graph_is_no_fault():
+    graph = partition(TIMED)
+    write(graph, TIMED, [Op.SET_FEATURES], [1], features=np.float32([[1, 0, 0]]))
+    image = take_image(graph, 0)
+    image.features[0, 1] = -0.0
+    snapshots.restore(graph := partition(TIMED), image)
+    write(graph, TIMED, [Op.SET_FEATURES], [1], features=np.float32([[1, 0, 0]]))
+    assert take_image(graph, 0).features.tolist() == [[1, 0, 0]]
+
+
+@pytest.mark.xfail(reason="journal/bug-spoiled_snapshot_outlives_its_audit.md", strict=True)
+def test_a_fault_in_the_copy_alone_is_found():
+    copy = snapshots.ImageCopy(churned(TIMED), 0)
+    copy.advance()
+    _, copied_features, *_ = copy.arrays
+    copied_features[0, 0] += 1
+    with pytest.raises(Spoiled):
+        next(filter(None, iter(copy.advance, 0)))
