@@ -14,11 +14,14 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, Message, Producer, TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions
 
 from graphtide.cli.writers import forget
+from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.samples import Sample
+from graphtide.connectors.kafka.topics import Key
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.certificates import host_identity, new_admin_token
 from graphtide.protocol.tls import certificate
@@ -460,6 +463,24 @@ def test_a_topic_that_keeps_its_id_but_has_lost_applied_records_is_not_followed_
         eventually(lambda: connector.process.poll() or committed(broker, topic) == 3)
         assert connector.process.poll()
         assert REMADE in connector.last_words()
+
+
+def test_a_fetch_that_fails_once_is_no_sign_that_a_record_was_replaced(broker: Broker) -> None:
+    class Unlucky(GapReader):
+        """A fetch that is to fail goes beyond the end, which gives an error of the library's."""
+
+        fails_next = False
+
+        def fetch(self, key: Key, first: int) -> Message:
+            first, self.fails_next = 1000 if self.fails_next else first, False
+            return super().fetch(key, first)
+
+    produce(broker, topic := broker.new_topic(), 1, 2)
+    with closing(Unlucky(broker.settings | {"group.id": topic})) as reader:
+        sample = Sample.of(reader.fetch((topic, 0), 1))
+        assert sample._replace(digest=sample.digest ^ 1).is_replaced(reader, (topic, 0), 2)
+        reader.fails_next = True
+        assert not sample.is_replaced(reader, (topic, 0), 2)
 
 
 @pytest.mark.parametrize("new_records", [0, 3, 9])
