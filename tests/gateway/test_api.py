@@ -282,8 +282,7 @@ def test_reads_that_wait_hold_up_no_other_request(curl: Curl, is_chunked: bool) 
     eventually(lambda: waiting() == 0)  # since their callers have hung up
 
 
-def test_only_so_many_ids_wait_for_their_rows_and_other_reads_pass_them(curl: Curl) -> None:
-    """The Arrow reads are the largest that once took no room. Each holds megabytes."""
+def test_reads_that_would_fill_the_room_as_they_wait_hold_up_no_other(curl: Curl) -> None:
     path, room = f"/v1/read?at_least={2**62}&timeout=300", 256
     headers = {"Authorization": f"Bearer {curl.tokens[Role.READ]}", "Content-Type": ARROW}
     ids = arrow_streams.encode(pa.table({"id": np.zeros(16_384, np.int64)}))
@@ -292,7 +291,7 @@ def test_only_so_many_ids_wait_for_their_rows_and_other_reads_pass_them(curl: Cu
             caller = HTTPConnection(urlsplit(curl.url).netloc, timeout=PATIENCE_S)
             callers.enter_context(closing(caller)).request("POST", path, ids, headers)
         eventually(lambda: series(curl.get("/metrics").body)["gateway_reads",] == room)
-        assert b"is busy" in curl.post("/v1/read?timeout=0.1", {"ids": [1] * 2000}).body
+        assert curl.post(f"/v1/read?{PATIENTLY}", {"ids": [1] * 2000}).status == 200
         assert curl.post(f"/v1/read?{PATIENTLY}", {"ids": [1] * 1000}).status == 200
     assert curl.post(f"/v1/read?{PATIENTLY}", {"ids": [1] * 2000}).status == 200
 

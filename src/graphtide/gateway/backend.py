@@ -7,9 +7,10 @@ one made-up token would hold up everybody for ever.
 import asyncio
 import logging
 import time
+from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from graphtide.client.asynchronous import AsyncClient, Backlog, connect_async
 from graphtide.client.read.bundle import ReadResult
@@ -91,6 +92,18 @@ class Backend:
                 min_positions.lift_each(ranges, result.positions)
                 return result, min_positions.encode(cluster)
             at_least = int(wanted[is_behind].max())
+
+    async def sample(self, ids: NDArray[Any], timeout_s: float, type: str | None) -> NDArray[Any]:
+        """A few of the ids, whose rows wait for whatever those of all would.
+
+        They are the two ends of each range, so with up to `RANGES` workers none is passed over.
+        """
+        client = await self.client(timeout_s)
+        checked = check_ids(ids, client.schema, vertex_type_number(type, client.schema))
+        order = client.partitioner.scramble(checked).argsort()
+        ranges = client.partitioner.owners(checked[order], RANGES)
+        is_edge = np.diff(ranges, prepend=-1, append=-1) != 0
+        return ids.take(order.compress(is_edge[:-1] | is_edge[1:]))
 
     async def is_ready(self) -> bool:
         """Whether a read is answered, even if with stale rows."""

@@ -15,6 +15,7 @@ from graphtide.client.read.bundle import ReadResult
 from graphtide.gateway import arrow_streams, requests
 from graphtide.gateway.arrivals import DOUBT_S
 from graphtide.gateway.backend import Backend
+from graphtide.gateway.json_rows import JsonRows
 from graphtide.gateway.messages import (
     ARROW,
     JSON,
@@ -23,7 +24,6 @@ from graphtide.gateway.messages import (
     MAX_JSON_VALUES,
     ReadQuery,
     ReadRequest,
-    Rows,
     Vertex,
     WriteQuery,
     WriteRequest,
@@ -55,6 +55,7 @@ class DataEndpoints:
         self._write_bodies, self._read_bodies = requests.Bodies(), requests.Bodies()
         self._medium_reads = ByteBudget(WAITING_READS_BYTES)
         self._large_reads = ByteBudget(WAITING_READS_BYTES)
+        self._json_rows = JsonRows()
 
     async def write(self, request: Request) -> Response:
         try:
@@ -69,9 +70,8 @@ class DataEndpoints:
         deadline = Deadline.of(request, query.timeout)
         async with AsyncExitStack() as held:
             ids, seen = await self._receive_read(request, is_arrow, deadline, held)
-            reading = self._read(ids, seen, query, deadline)
-            found, seen = await requests.while_connected(request, reading)
-        return _arrow_rows(ids, found, seen) if is_arrow else _json_rows(found, seen)
+            answering = self._answer(ids, seen, query, deadline, is_arrow)
+            return await requests.while_connected(request, answering)
 
     async def vertex(self, request: Request) -> Response:
         query = requests.query(request, ReadQuery)
@@ -105,18 +105,51 @@ class DataEndpoints:
         """Its ids and `seen`. Only they take room while it waits, and its body takes none."""
         async with self._read_bodies.receive(request, deadline) as body:
             ids, seen = _arrow_read(body) if is_arrow else _json_read(body)
-            if (size_bytes := 8 * len(ids) + len(seen or "")) > SMALL_READ_BYTES:
-                room = self._large_reads if size_bytes > MEDIUM_READ_BYTES else self._medium_reads
-                async with deadline.for_room():
-                    await room.acquire(size_bytes)
-                held.callback(room.release, size_bytes)
+            if (size_bytes := _size_bytes(ids, seen)) > MEDIUM_READ_BYTES:
+                await _take_room(self._large_reads, size_bytes, deadline, held)
         return ids, seen
+
+    async def _answer(
+        self,
+        ids: NDArray[Any],
+        seen: str | None,
+        query: ReadQuery,
+        deadline: Deadline,
+        is_arrow: bool,
+    ) -> Response:
+        """Reads that have to wait get only half of the room, and leave the rest to the others."""
+        async with AsyncExitStack() as held:
+            if SMALL_READ_BYTES < (size_bytes := _size_bytes(ids, seen)) <= MEDIUM_READ_BYTES:
+                if self._medium_reads.used_bytes >= WAITING_READS_BYTES // 2:
+                    few = await self._backend.sample(ids, deadline.left_s, _vertex_type(query))
+                    await self._read(few, seen, query, deadline)
+                await _take_room(self._medium_reads, size_bytes, deadline, held)
+            found, seen = await self._read(ids, seen, query, deadline)
+            if is_arrow:
+                return _arrow_rows(ids, found, seen)
+            return Response(await self._json_rows.encode(found, seen), media_type=JSON)
 
     async def _read(
         self, ids: NDArray[Any], seen: str | None, query: ReadQuery, deadline: Deadline
     ) -> tuple[ReadResult, str]:
-        vertex_type = None if query.type is msgspec.UNSET else query.type
+        vertex_type = _vertex_type(query)
         return await self._backend.read(ids, query.at_least, seen, deadline.left_s, vertex_type)
+
+
+def _vertex_type(query: ReadQuery) -> str | None:
+    return None if query.type is msgspec.UNSET else query.type
+
+
+def _size_bytes(ids: NDArray[Any], seen: str | None) -> int:
+    return 8 * len(ids) + len(seen or "")
+
+
+async def _take_room(
+    room: ByteBudget, size_bytes: int, deadline: Deadline, held: AsyncExitStack
+) -> None:
+    async with deadline.for_room():
+        await room.acquire(size_bytes)
+    held.callback(room.release, size_bytes)
 
 
 def _json_read(body: bytes) -> tuple[NDArray[Any], str | None]:
@@ -131,12 +164,6 @@ def _arrow_read(body: bytes) -> tuple[NDArray[Any], str | None]:
     ids = integers(asked, "id", np.ones(len(asked), bool)).copy()  # or it would keep the body
     seen = (asked.schema.metadata or {}).get(SEEN_KEY)
     return ids, seen and seen.decode(errors="replace")
-
-
-def _json_rows(found: ReadResult, seen: str) -> Response:
-    positions = list(map(str, found.positions.tolist()))
-    rows = Rows(positions, found.stale.tolist(), found.embeddings.tolist(), found.model, seen)
-    return json_response(rows)
 
 
 def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:

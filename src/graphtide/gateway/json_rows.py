@@ -1,0 +1,41 @@
+"""Writing rows as JSON, which takes far longer than reading them did.
+
+A worker that comes back answers hundreds of reads at once. Were all written in one turn of the
+event loop, nobody else would be heard for seconds.
+"""
+
+import asyncio
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from graphtide.client.read.bundle import ReadResult
+from graphtide.gateway.messages import Rows
+
+FEW_VALUES = 1 << 11  # which take no longer than the rest of their request
+VALUES_IN_A_TURN = 1 << 15  # a few milliseconds
+
+
+@dataclass
+class JsonRows:
+    """One answer is written at a time, so that it can be sent and let go. Short ones go apart."""
+
+    _short: asyncio.Lock = field(default_factory=asyncio.Lock)
+    _long: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    async def encode(self, found: ReadResult, seen: str) -> bytes:
+        embeddings = found.embeddings
+        if embeddings.size <= FEW_VALUES:
+            return _encode(found, embeddings.tolist(), seen)
+        count, pieces = max(1, VALUES_IN_A_TURN // embeddings.shape[1]), []
+        async with self._long if len(embeddings) > count else self._short:
+            for first in range(0, len(embeddings), count):
+                await asyncio.sleep(0)
+                pieces.append(msgspec.json.encode(embeddings[first : first + count].tolist())[1:-1])
+            return _encode(found, msgspec.Raw(b"[%b]" % b",".join(pieces)), seen)
+
+
+def _encode(found: ReadResult, embeddings: Any, seen: str) -> bytes:
+    positions = list(map(str, found.positions.tolist()))
+    return msgspec.json.encode(Rows(positions, found.stale.tolist(), embeddings, found.model, seen))

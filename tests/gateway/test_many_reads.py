@@ -1,0 +1,110 @@
+"""A gateway's reads in this process, where its loop's turns and its memory can be counted."""
+
+import asyncio
+import json
+import tracemalloc
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager
+
+import numpy as np
+import pytest
+from starlette.requests import Request
+
+from graphtide.client.target import resolve
+from graphtide.gateway import data
+from graphtide.gateway.backend import Backend
+from graphtide.gateway.data import DataEndpoints
+from graphtide.gateway.messages import JSON, MAX_JSON_IDS
+from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
+from tests.keys import PARTITIONER
+
+MANY_IDS = np.resize(IDS, MAX_JSON_IDS)
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    with open_rig(tmp_path_factory.mktemp("reads")) as rig:
+        yield rig
+
+
+@asynccontextmanager
+async def open_backend(rig: Rig) -> AsyncIterator[Backend]:
+    backend = Backend(resolve(rig.folder, None))
+    running = asyncio.create_task(backend.run())
+    try:
+        await backend.read(IDS, 0, None, PATIENCE_S)
+        yield backend
+    finally:
+        running.cancel()
+        await asyncio.wait([running])
+
+
+async def read(endpoints: DataEndpoints, ids: np.ndarray, at_least: int = 0) -> bytes:
+    arrivals: asyncio.Queue[dict] = asyncio.Queue()
+    arrivals.put_nowait(
+        {"type": "http.request", "body": json.dumps({"ids": ids.tolist()}).encode()}
+    )
+    query = f"timeout={PATIENCE_S}&at_least={at_least}".encode()
+    scope = {"type": "http", "query_string": query, "headers": [(b"content-type", JSON.encode())]}
+    return (await endpoints.read(Request(scope, arrivals.get))).body
+
+
+async def until_waiting(backend: Backend, reads: int) -> None:
+    async with asyncio.timeout(PATIENCE_S):
+        while backend.backlog.reads < reads:  # noqa: ASYNC110 - nothing announces it
+            await asyncio.sleep(0.05)
+
+
+def test_rows_that_come_at_once_are_written_as_json_in_turns(rig: Rig) -> None:
+    """Several such reads travel together, so their rows come in one turn."""
+
+    async def burst() -> tuple[list[bytes], list[int]]:
+        async with open_backend(rig) as backend:
+            endpoints, ended = DataEndpoints(backend), [0]
+            reads = [asyncio.create_task(read(endpoints, MANY_IDS[:1000])) for _ in range(8)]
+            while ended[-1] < len(reads):
+                await asyncio.sleep(0)
+                ended.append(sum(each.done() for each in reads))
+            return [*await asyncio.gather(*reads), await read(endpoints, MANY_IDS)], ended
+
+    answers, ended = asyncio.run(burst())
+    assert np.diff(ended).max() == 1
+    rows = rig.read(MANY_IDS).embeddings
+    assert np.array_equal(json.loads(answers[0])["embeddings"], rows[:1000])
+    assert np.array_equal(json.loads(answers[-1])["embeddings"], rows)
+
+
+def test_beyond_the_room_reads_wait_without_their_rows(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(data, "WAITING_READS_BYTES", 4 * 8 * MAX_JSON_IDS)
+    count, ids = 40, np.arange(MAX_JSON_IDS)
+
+    async def measure() -> int:
+        async with open_backend(rig) as backend:
+            endpoints = DataEndpoints(backend)
+            tracemalloc.start()
+            try:
+                reads = [asyncio.create_task(read(endpoints, ids, 2**62)) for _ in range(count)]
+                await until_waiting(backend, count)
+                size_bytes = tracemalloc.get_traced_memory()[0]
+            finally:
+                tracemalloc.stop()
+            for each in reads:
+                each.cancel()
+            await asyncio.wait(reads)
+            return size_bytes
+
+    assert asyncio.run(measure()) < count * rig.read(ids).embeddings.nbytes / 2
+
+
+def test_a_sample_has_an_id_of_every_partition_that_its_read_needs(rig: Rig) -> None:
+    async def sample(ids: np.ndarray) -> np.ndarray:
+        async with open_backend(rig) as backend:
+            return await backend.sample(ids, PATIENCE_S, None)
+
+    owners = PARTITIONER.owners(ids := np.arange(MAX_JSON_IDS), 61)
+    ids = np.append(ids[owners % 2 == 0], ids[owners == 29][0])
+    few = asyncio.run(sample(ids))
+    assert len(few) <= 128
+    assert set(PARTITIONER.owners(few, 61)) == set(PARTITIONER.owners(ids, 61))
