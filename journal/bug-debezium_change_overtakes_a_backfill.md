@@ -41,3 +41,4 @@ Each filled table takes one name, and one more for each partition.
 - [Features](bug-debezium_backfill_loses_features.md) are safe only with `"all"`.
 - Before any snapshot, a row is deleted, another with its edge is inserted in another partition, and a lagging connector applies the two in the wrong order. Nothing records that order.
   Stopping at every such pair would stop every graph in which an edge was removed and made again, so it stops only if the delete was waiting when the connector first began.
+  `test_an_edge_that_is_made_again_before_a_snapshot_may_overtake_its_delete` is expected to fail.

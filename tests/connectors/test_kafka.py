@@ -1179,6 +1179,20 @@ def test_an_edge_that_was_taken_from_another_partition_before_a_snapshot_began_s
         assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 2, 0): 1}
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+def test_an_edge_that_is_made_again_before_a_snapshot_may_overtake_its_delete(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    connector = connectors.start(debezium_mapping(broker, topic := broker.new_topic(2), ALL_ROWS))
+    eventually(lambda: committed(broker, topic) == committed(broker, topic, 1) == 0)
+    produce(broker, topic, change("c", 1, 2, 2, 147, ts_ms=60), key="made again")
+    eventually(lambda: committed(broker, topic) == 1)
+    produce(broker, topic, overtaking(147, 1, None, 1), key="deleted", partition=1)
+    produce(broker, topic, incremental(2, 3, 147), key="third", partition=1)
+    eventually(lambda: connector.process.poll() or committed(broker, topic, 1) == 2)
+    assert connector.process.poll() or (147, 1, 0) in graph_of(rig, range(147, 148)).edges
+
+
 @pytest.mark.parametrize(("src", "first_has_source"), [(141, True), (142, False)])
 def test_a_change_without_a_source_that_overtakes_a_snapshot_loses_no_edge(
     rig: Rig, broker: Broker, connectors: Connectors, src: int, first_has_source: bool
