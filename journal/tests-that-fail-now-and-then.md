@@ -15,7 +15,7 @@ own process at random, for up to 0.2 s at a time.
 | Three tests of the client. One failed in a squeezed run, and two when we blocked their event loop for 0.1 to 0.35 s at random moments. | The tests. One counted open reads while a repeat of its first read was still open. One changed the clock before the worker's greeting had come. One expected the trailing replica's answer, though the client heard of that replica only if two heartbeats happened to alternate. | Each now waits for the state that it assumed. The last also catches a client that asks the leading replica needlessly. |
 | A stalled peer did not hold the others back at their source, in 1 run of 16 on a busy core. | The test. With two threads, the moment of the stall depends on their timing, and 0 to 5 jobs were left to hold back. | That is now asserted of a stall as the layer begins, which left 6 to 12 in 42 trials. The later stall is still checked for its buffers and bits. |
 | A stall was not traced to the worker that had been paused. | The system. A worker that was paused while it waited for a peer counted the whole pause as that wait. | No sleep counts for longer than was asked for. The test is unchanged. |
-| A read of a healthy partition was refused in a test of overload, when we stopped its process. | The test. Its relays share the client's loop, so a stall made them busy by themselves, or late. The client then asked the other partition's relay too, which became overloaded. | Only a worker can make that test's relays busy, and its client does not go round them. A relay that hides its worker's overload fails it, as does a client that refuses every partition. |
+| A read of a healthy partition was refused in a test of overload, when we stopped its process. | The test. Its relays share the client's loop, so a stall made them busy by themselves, or late. The client then asked the other partition's relay too, which became overloaded. | Only a worker can make that test's relays busy, and its client does not go round them. A relay that hides its worker's overload fails it, as does a client that refuses every partition. A client with no patience failed it before, and now fails a separate test, on a clock that stands still. |
 | Two overloaded replicas were awaited in vain, or a read that should have been in flight was not. | The test. It ended the load at the first refusal, and then waited for a state that needs load. And it took 0.1 s for proof that a read had left. | The load goes on until that state, and the read is waited for. A client that always hedges fails it. |
 | A forking client chose the old log, when we paused the new one's node for 0.9 s. | The test. Its fixture has clients wait for slow addresses, but that did not reach the process that the test starts. | It does now. |
 | A majority did not replace a snapshot. | The system. A worker [missed its own digest](bug-worker_misses_its_own_digest.md). | The test is unchanged. |

@@ -108,6 +108,35 @@ async def test_the_excess_is_refused_and_every_other_read_is_answered(relays, mo
         await cluster.read(ids)
 
 
+@pytest.mark.parametrize(("is_busy", "late_s"), [(False, 0.07), (True, 0.45)])
+@on_loop
+async def test_a_late_relay_is_not_gone_round_at_once_least_of_all_a_busy_one(
+    is_busy, late_s, monkeypatch
+):
+    """Or its load would spread to the relays of other partitions. Only the test moves the clock."""
+    monkeypatch.setattr(server.RelayServer, "is_busy", is_busy)
+    monkeypatch.setattr(server, "HOLD_S", 600)
+    monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENT_CHECKS", 10**9)
+    async with fake_cluster(2, relays=4) as cluster:
+        now_s, route, ids = time.monotonic(), cluster.readers[0]._route, ids_of(1, 2, 5)
+        monkeypatch.setattr(time, "monotonic", lambda: now_s)
+        await cluster.read(ids, timeout=600)
+        for relay in cluster.relays:
+            relay.flowing.clear()
+        before = cluster.counters.messages
+        reading = asyncio.create_task(cluster.read(ids, timeout=600))
+        await until(lambda: cluster.counters.messages > before)
+        now_s += late_s
+        route._check()
+        assert cluster.counters.messages == before + 1
+        now_s += BUSY_FOR_S
+        route._check()
+        assert cluster.counters.messages == before + 2
+        for relay in cluster.relays:
+            relay.flowing.set()
+        await reading
+
+
 @on_loop
 async def test_a_read_that_queues_at_an_overloaded_worker_is_not_sent_to_the_other(monkeypatch):
     def are_both_overloaded():
