@@ -6,6 +6,7 @@ takes everything made here with it. A cut drops packets silently, and the router
 
 import fcntl
 import os
+import select
 import struct
 import subprocess
 import threading
@@ -18,7 +19,6 @@ from functools import partial
 from pathlib import Path
 
 from graphtide.cluster.config import Placement
-from graphtide.protocol.polling import readable
 from graphtide_lab.runners.chaos.background import in_background
 
 SUBNET = "10.213"
@@ -108,7 +108,7 @@ def _forward(
         wait_s = held[0][0] - time.monotonic() if held else _IDLE_S
         if wait_s <= 0:
             os.write(tunnel, held.popleft()[1])
-        elif readable([tunnel], wait_s):
+        elif select.select([tunnel], [], [], wait_s)[0]:  # `poll` would round the delay up
             packet = os.read(tunnel, 1 << 16)
             if not is_lost(packet):
                 held.append((time.monotonic() + delay_s, packet))
