@@ -38,7 +38,7 @@ Each filled table takes one name, and one more for each partition.
 - With `"some"`, a row that Debezium leaves out is lost. No fix is possible: the topic is the same, byte for byte, as if that row were outside the snapshot and already in the graph,
   and adding it then would double it. Stopping at each such change would stop at every update of a loaded row, for ever. The same holds for `apply_again` once the topic no longer shows
   which rows were applied. `test_a_row_that_is_left_out_of_a_snapshot_of_some_rows_is_added` is expected to fail.
-- [Features](bug-debezium_backfill_loses_features.md) are safe only with `"all"`.
+- With `"some"`, so are [its features](bug-debezium_backfill_loses_features.md).
 - Before any snapshot, a row is deleted, another with its edge is inserted in another partition, and a lagging connector applies the two in the wrong order. Nothing records that order.
   Stopping at every such pair would stop every graph in which an edge was removed and made again, so it stops only if the delete was waiting when the connector first began.
   `test_an_edge_that_is_made_again_before_a_snapshot_may_overtake_its_delete` is expected to fail.

@@ -761,19 +761,7 @@ def test_another_group_may_set_features_again_but_removes_no_vertex_again(
     )
 
 
-@pytest.mark.parametrize(
-    "settings",
-    [
-        ALL_ROWS,
-        pytest.param(
-            "",
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bug-debezium_backfill_loses_features.md"
-            ),
-        ),
-    ],
-    ids=["all", "no setting"],
-)
+@pytest.mark.parametrize("settings", [ALL_ROWS, ""], ids=["all", "no setting"])
 def test_a_vertex_that_is_updated_before_an_incremental_snapshot_brings_it_has_its_features(
     rig: Rig, broker: Broker, connectors: Connectors, settings: str
 ) -> None:
@@ -785,6 +773,17 @@ def test_a_vertex_that_is_updated_before_an_incremental_snapshot_brings_it_has_i
     )
     await_end(1, connectors.start(vertices_mapping(broker, topic, settings)))
     assert graph_of(rig, ids).features == dict.fromkeys(ids, read["x"])
+
+
+def test_unchanged_features_are_set_only_once_and_bad_ones_stop_nothing(
+    broker: Broker, connectors: Connectors
+) -> None:
+    topic, good, bad = broker.new_topic(), {"v": 8714, "x": [1] * WIDTH}, {"v": 8715, "x": None}
+    inserted = good | {"v": 8716}
+    updates = ({"op": "u", "before": row, "after": row} for row in (good, bad, good, inserted))
+    produce(broker, topic, {"op": "c", "after": inserted}, *updates)
+    await_end(1, connector := connectors.start(vertices_mapping(broker, topic)))
+    assert connector.updates() == 2
 
 
 def configure(broker: Broker, topic: str, name: str, value: str) -> None:

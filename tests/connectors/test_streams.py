@@ -106,6 +106,23 @@ def test_a_batch_that_was_not_is_repeated_with_the_same_end(scene: Scene, lands_
     assert scene.batches() == [[0], [1, 2, 3], [7, 8]]
 
 
+@pytest.mark.parametrize("lands_late", [False, True])
+def test_a_repeat_that_has_outgrown_a_batch_is_cut_again(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch, lands_late: bool
+) -> None:
+    """A successor may make more updates of the same records. Here the limit shrinks instead."""
+    with scene.dying(is_sent=False):
+        feed(scene.open(), 0, 1, 2)
+    successor = scene.open()
+    if lands_late:
+        scene.destination.submit(LogWriter.write(*scene.unsent[0])).result()
+    monkeypatch.setattr(streams, "MAX_BATCH_BYTES", encoded_size(2, 0))
+    with pytest.raises(Overtaken, match="too large to repeat"):
+        feed(successor, 0, 1, 2)
+    feed(scene.open(), 0, 1, 2, 3)
+    assert scene.batches() == ([[0, 1, 2], [3]] if lands_late else [[0, 1], [2, 3]])
+
+
 def test_a_zombie_is_refused(scene: Scene) -> None:
     feed(zombie := scene.open(), 0)
     feed(scene.open(), 1, 2)

@@ -4,7 +4,8 @@ A connector reads and decodes in its own thread, while an event loop in another 
 batch. A batch's bookmark holds the range of offsets that it covers. A successor asks whether that
 batch was applied, and only if it was not does it read the range again, which may be long gone.
 
-A batch that has lost its room is abandoned, and the bookmark goes back to its start.
+A batch that has lost its room, or has grown too large, is abandoned, and the bookmark goes back to
+its start.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, NoReturn, TypeVar
 
 import msgspec
 import xxhash
@@ -176,6 +177,8 @@ class Stream:
         if offset <= self._latest[0]:
             return offset == self._latest[0]
         if self._end_to_repeat is not None:
+            if self._is_oversize(self.out.length()):
+                self._abandon_repeat()
             if offset < self._end_to_repeat:
                 self._mark(offset, self.out.length(), is_boundary)
                 return True
@@ -247,9 +250,18 @@ class Stream:
         """A bookmark without records."""
         return OffsetBookmark(1, self._origin_at(offset), sequence, offset, offset, memo)
 
+    def _is_oversize(self, length: Length) -> bool:
+        return length[0] > self._most_updates or encoded_size(*length) > MAX_BATCH_BYTES
+
+    def _abandon_repeat(self) -> NoReturn:
+        """Its records give more updates than at first. If it has been applied, the next sees so."""
+        start = msgspec.msgpack.encode(self._at(self._first, self._sequence, self.first_memo))
+        self._destination.submit(self._writer.replace(start, self._sequence)).result()
+        raise Abandoned(f"a batch of {self.source} is too large to repeat")
+
     def _fits(self, length: Length) -> bool:
         """A batch that the workers have no room for would be abandoned, and read again."""
-        if length[0] > self._most_updates or encoded_size(*length) > MAX_BATCH_BYTES:
+        if self._is_oversize(length):
             return False
         if length[0] <= self._has_room_for or not self._latest[1][0]:  # or it is all one record
             return True

@@ -7,8 +7,8 @@ from typing import TypeVar
 import msgspec
 import pyarrow as pa
 
-from graphtide.connectors.mapping import Entry, Vertices
-from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, is_unchanged
+from graphtide.connectors.mapping import Entry
+from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.errors import InvalidInput, InvalidRow
@@ -52,19 +52,6 @@ def decoder_for(entries: list[Entry]) -> Decoder:
     if not mapper.columns:
         return _arrow_updates if form == "arrow" else _json_update
     return partial({"json": _json_row, "arrow": _arrow_rows, "debezium": _debezium}[form], mapper)
-
-
-def unchanged_features(entries: list[Entry]) -> Decoder | None:
-    """Sets those that an update of Debezium's leaves alone, for a graph that may lack them."""
-    vertices = [each for each in entries if isinstance(each, Vertices)]
-
-    def decode_unchanged(value: bytes | None, out: BatchBuilder) -> None:
-        change = read_envelope(value) if value else DebeziumEnvelope()
-        if (old := change.before) and (new := change.after):
-            same = [each for each in vertices if is_unchanged(each, old, new)]
-            RowMapper(list(same)).change(None, new, out)
-
-    return decode_unchanged if vertices and entries[0].format == "debezium" else None
 
 
 def read_envelope(value: bytes | None) -> DebeziumEnvelope:

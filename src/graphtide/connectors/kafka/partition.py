@@ -19,7 +19,7 @@ from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.envelopes import Change
 from graphtide.connectors.kafka.first_read import Gaps
-from graphtide.connectors.kafka.formats import decoder_for, unchanged_features
+from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.handover import hand_over, is_handed_over
 from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
@@ -27,6 +27,7 @@ from graphtide.connectors.kafka.moved_keys import MovedKeys
 from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.samples import SHORT_OFFSETS, Sample
 from graphtide.connectors.kafka.topics import Key, Topics
+from graphtide.connectors.kafka.unchanged_features import UnchangedFeatures
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import (
     Destination,
@@ -111,7 +112,7 @@ class Partition:
         self._key = topic, number = committed.topic, committed.partition
         self._name = f"{topic}[{number}]"
         self._decode = decoder_for(entries)
-        self._fill_features = unchanged_features(entries) if group.backfill == "all" else None
+        self._unchanged = UnchangedFeatures([] if group.backfill == "some" else entries)
         self._needs_every_record = not group.accepts_loss and not _has_only_features(entries)
         self._is_debezium = entries[0].format == "debezium"
         self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
@@ -180,10 +181,9 @@ class Partition:
         if not self._skips_repeats or self._is_new(record, offset):
             try:
                 self._apply(record, offset)
-                if self._fill_features:  # a snapshot leaves out a row that changes as it is read
-                    self._fill_features(record.value(), self.stream.out)
             except InvalidInput as error:
                 self.stream.reject(f"offset {offset}", str(error), record.value() or b"")
+            self._unchanged.add(record.value(), self.stream.out)
         if not self._has_claims and self.stream.out.length()[0]:
             self._take_claims()
         self._next = offset + 1
