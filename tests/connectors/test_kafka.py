@@ -1,5 +1,6 @@
 """`graphtide ingest --follow` between a running broker and a real cluster."""
 
+import asyncio
 import json
 import random
 import signal
@@ -12,19 +13,25 @@ from contextlib import closing, contextmanager
 from itertools import pairwise
 from pathlib import Path
 
+import msgspec
 import pyarrow as pa
 import pytest
 from confluent_kafka import Consumer, Message, Producer, TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions
+from msgspec.structs import replace
 
+from graphtide.cli.options import access, connected
 from graphtide.cli.writers import forget
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.samples import Sample
 from graphtide.connectors.kafka.topics import Key
+from graphtide.connectors.streams import OffsetBookmark
 from graphtide.gateway import arrow_streams
+from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.protocol.certificates import host_identity, new_admin_token
 from graphtide.protocol.tls import certificate
+from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually
 from tests.connectors.brokers import (
     OTHER_BROKER,
@@ -660,6 +667,50 @@ def test_another_group_begins_only_where_one_of_an_earlier_release_stopped(
         group.commit(offsets=[TopicPartition(topic, 0, 3)], asynchronous=False)
     eventually(connectors.start(renamed).updates)
     assert graph_of(rig, range(183, 184)).edges == {(183, dst, 0): 1 for dst in range(4)}
+
+
+def set_offset(broker: Broker, group: str, topic: str, offset: int) -> None:
+    broker.expire(group, "graphtide")
+    with closing(Consumer(broker.settings | {"group.id": group})) as member:
+        member.commit(offsets=[TopicPartition(topic, 0, offset)], asynchronous=False)
+
+
+def bookmark_a_batch(rig: Rig, writer: str, end: int) -> None:
+    """As a process does that is killed before it can send it."""
+
+    async def move() -> None:
+        async with connected(access(rig.folder, None, None), Role.WRITE) as log:
+            old = await read_bookmark(log, writer)
+            last = msgspec.msgpack.decode(old, type=OffsetBookmark)
+            named = replace(last, sequence=last.sequence + 1, first=last.end, end=(end, 0))
+            await move_bookmark(log, writer, old, msgspec.msgpack.encode(named))
+
+    asyncio.run(move())
+
+
+@pytest.mark.parametrize("is_bookmarked", [False, True])
+def test_another_group_skips_no_record_that_the_first_has_not_applied(
+    rig: Rig, broker: Broker, connectors: Connectors, is_bookmarked: bool
+) -> None:
+    topic, src = broker.new_topic(), 8720 + is_bookmarked
+    text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    produce(broker, topic, *(edges := edges_from(src, 6))[:3])
+    await_end(1, connector := connectors.start(text))
+    connector.kill()
+    produce(broker, topic, *edges[3:])
+    if is_bookmarked:
+        bookmark_a_batch(rig, f"kafka/{topic}/{topic}/0", 5)
+    set_offset(broker, f"new-{topic}", topic, 5)
+    connector = connectors.start(in_another_group(text))
+    eventually(
+        lambda: connector.process.poll() or graph_of(rig, range(src, src + 1)).edges[src, 5, 0]
+    )
+    assert connector.process.poll(), "it has skipped two records"
+    assert ("its last batch" if is_bookmarked else "its offset to 3") in connector.last_words()
+    if not is_bookmarked:
+        set_offset(broker, f"new-{topic}", topic, 3)
+    await_end(1, connectors.start(text if is_bookmarked else in_another_group(text)))
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in range(6)}
 
 
 def test_a_group_that_still_runs_stops_once_another_has_taken_over(

@@ -77,6 +77,9 @@ class Claims:
         for name in self._names:
             self._require_free(name, self._move(name, "", ""), is_excused, advice)
 
+    def other_owners(self) -> set[str]:
+        return {self._move(name, "", "") for name in self._names} - {"", self._writer}
+
     def check_earlier(self, is_excused: Callable[[str], bool], advice: str) -> None:
         """As `check`, of the streams that have no receipt. For one that has applied nothing."""
         prefix = earlier_streams_list(self._writer)

@@ -7,6 +7,7 @@ marked, and they can no longer move that. The mark is the lowest bit of an offse
 import msgspec
 
 from graphtide.connectors.streams import Destination, OffsetBookmark, Stream
+from graphtide.log.messages import Identity, Verdict
 from graphtide.log.named_writers import move_bookmark
 
 MARK = 1
@@ -28,6 +29,14 @@ def hand_over(destination: Destination, writer: str, offset: int) -> bool:
         marked = msgspec.structs.replace(theirs, first=first, end=end)
         found = move(found, msgspec.msgpack.encode(marked))
     return False
+
+
+def is_finished(destination: Destination, writer: str, theirs: OffsetBookmark) -> bool:
+    """Whether the batch that a group's bookmark names has been applied."""
+    if theirs.first == theirs.end:
+        return True
+    question = destination.sender.withdraw(Identity(writer, theirs.sequence))
+    return destination.submit(question).result() is Verdict.DONE
 
 
 def is_handed_over(stream: Stream) -> bool:

@@ -20,7 +20,7 @@ from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.envelopes import Change
 from graphtide.connectors.kafka.first_read import Gaps
 from graphtide.connectors.kafka.formats import decoder_for
-from graphtide.connectors.kafka.handover import hand_over, is_handed_over
+from graphtide.connectors.kafka.handover import hand_over, is_finished, is_handed_over
 from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
 from graphtide.connectors.kafka.moved_keys import MovedKeys
@@ -31,6 +31,7 @@ from graphtide.connectors.kafka.unchanged_features import UnchangedFeatures
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import (
     Destination,
+    OffsetBookmark,
     SourceError,
     Stream,
     another_source,
@@ -136,6 +137,8 @@ class Partition:
         self._claims.check(self._may_follow, self._advice())
         if self._is_new_stream():
             self._claims.check_earlier(self._may_follow_earlier, self._advice())
+            for other in () if group.applies_again else self._claims.other_owners():
+                self._require_no_gap(other)
         if claims and is_handed_over(self.stream) and not group.applies_again:
             raise SourceError(f"another group has taken over {self._name}. {self._advice()}")
         self._memo = self._first_memo()
@@ -254,16 +257,42 @@ class Partition:
 
     def _may_follow(self, other: str, stops_it: bool = False) -> bool:
         """Whether this group begins where another stopped, or that one read another topic."""
-        group, first = self._group, (self._start[0] if self._start else self.stream.applied)[0]
+        group, first = self._group, self._first_offset()
         if group.applies_again or not (theirs := bookmark_of(group.destination, other)):
             return group.applies_again
         if group.starts_at_committed and first >= theirs.end[0]:
             return not stops_it or hand_over(group.destination, other, first)
-        if group.topics.has_id(self._key[0]):
+        return self._is_of_another_topic(theirs)
+
+    def _first_offset(self) -> int:
+        return (self._start[0] if self._start else self.stream.applied)[0]
+
+    def _is_of_another_topic(self, theirs: OffsetBookmark) -> bool:
+        topics = self._group.topics
+        if topics.has_id(self._key[0]):
             return False
         memo, end = msgspec.convert(theirs.memo or (0, 0), _Memo), theirs.end[0]
-        is_remade = _is_remade(memo.oldest, group.topics.oldest(self._key))
-        return is_remade or group.topics.end(self._key) < end or self._is_replaced(memo, end)
+        is_remade = _is_remade(memo.oldest, topics.oldest(self._key))
+        return is_remade or topics.end(self._key) < end or self._is_replaced(memo, end)
+
+    def _require_no_gap(self, other: str) -> None:
+        """Between what another group has applied, and where this one would take over."""
+        destination, first = self._group.destination, self._first_offset()
+        theirs = bookmark_of(destination, other)
+        if self._group.accepts_loss or not theirs or self._is_of_another_topic(theirs):
+            return
+        if not is_finished(destination, other, theirs):
+            raise SourceError(
+                f"{other} has yet to apply its last batch. Run that group until it has no lag. "
+                f"Or else {_ADVICE_ON_LOSS}"
+            )
+        if (end := theirs.end[0]) < first:
+            records, is_whole = self._reread(end, first)
+            if not is_whole or any(records):  # and not just transactions' markers
+                raise SourceError(
+                    f"{other} stopped at offset {end}, and this group would begin at {first}. "
+                    f"Set its offset to {end}. Or else {_ADVICE_ON_LOSS}"
+                )
 
     def _advice(self) -> str:
         advice = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
