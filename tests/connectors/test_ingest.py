@@ -8,7 +8,7 @@ import re
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -17,12 +17,17 @@ import pytest
 
 from graphtide import InvalidInput, Overloaded, Updates
 from graphtide.cli.options import access, connected
+from graphtide.cli.writers import forget as forget_here
 from graphtide.cluster.local import commands as local
 from graphtide.connectors import exactly_once
+from graphtide.connectors.copies import refuse_copy
 from graphtide.connectors.exactly_once import Sender
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, _Reading, writer_name
-from graphtide.log.named_writers import forget_aliases, forget_writers, list_writers, move_bookmark
+from graphtide.log import named_writers
+from graphtide.log.messages import Answer, Request
+from graphtide.log.named_writers import ALIAS_PREFIX, link_from, list_writers, move_bookmark
+from graphtide.log.nats.connection import Log
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
@@ -428,26 +433,74 @@ def test_forgetting_a_file_hides_no_other_that_begins_alike(rig: Rig, tmp_path: 
     assert asyncio.run(count_names()) == names
 
 
-@pytest.mark.parametrize("earlier", [0, 1])
-def test_a_file_that_is_ingested_while_one_like_it_is_forgotten_hides_none(
-    rig: Rig, tmp_path: Path, earlier: int
-) -> None:
-    async def forget_while_ingesting() -> None:
-        async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
-            writers, names = await list_writers(log), [writer_name(str(forgotten))]
-            await asyncio.to_thread(ingest, rig, newest)
-            await forget_writers(log, names)
-            await forget_aliases(log, writers, set(names))
-
-    same, tails = rig.batch(300), [rig.batch(1) for _ in range(earlier + 2)]
-    *older, forgotten, newest = days = [tmp_path / f"{day}.jsonl" for day in range(len(tails))]
+@contextmanager
+def alike_files(rig: Rig, folder: Path, count: int) -> Iterator[list[Path]]:
+    """With the same first 4 KB. Each must be ingested once."""
+    same, tails = rig.batch(300), [rig.batch(1) for _ in range(count)]
+    days = [folder / f"{day}.jsonl" for day in range(count)]
     for path, tail in zip(days, tails, strict=True):
         path.write_bytes(b"".join(as_lines(same) + as_lines(tail)))
     with applying_once(rig, *(part for tail in tails for part in (same, tail))):
+        yield days
+
+
+def meanwhile(patch: pytest.MonkeyPatch, word: str, other: Callable[[], object]) -> list[object]:
+    """Before this process first asks about a name with that word. The list gets the result."""
+    ask, results = named_writers.ask_until_answered, []
+
+    async def ask_late(log: Log, request: Request) -> Answer:
+        if word in getattr(request, "writer", "") and not results:
+            results.append(other())
+        return await ask(log, request)
+
+    patch.setattr(named_writers, "ask_until_answered", ask_late)
+    return results
+
+
+def forget_file(rig: Rig, path: Path) -> None:
+    succeed(start_command("writers", "forget", "--dir", rig.folder, writer_name(str(path))))
+
+
+@pytest.mark.parametrize("earlier", [0, 1])
+@pytest.mark.parametrize("word", ["ingest.", ALIAS_PREFIX])
+def test_a_file_that_is_ingested_while_one_like_it_is_forgotten_hides_none(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, earlier: int, word: str
+) -> None:
+    with alike_files(rig, tmp_path, earlier + 2) as (*older, forgotten, newest):
         ingest(rig, *older, forgotten, "--batch-rows", 100)
-        asyncio.run(forget_while_ingesting())
+        ingested = meanwhile(monkeypatch, word, lambda: ingest(rig, newest))
+        forget_here([writer_name(str(forgotten))], rig.folder)
+        assert ingested
         for path in *older, newest:
             assert "begins with the 301 rows" in ingest(rig, path.rename(f"{path}.moved"))
+
+
+@pytest.mark.parametrize("slow", [1, 2])
+def test_files_that_are_forgotten_at_the_same_time_hide_no_other(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, slow: int
+) -> None:
+    with alike_files(rig, tmp_path, 3) as days:
+        ingest(rig, *days, "--batch-rows", 100)
+        overtaken = meanwhile(monkeypatch, ALIAS_PREFIX, lambda: forget_file(rig, days[3 - slow]))
+        forget_here([writer_name(str(days[slow]))], rig.folder)
+        assert overtaken
+        assert "begins with the 301 rows" in ingest(rig, days[0].rename(f"{days[0]}.moved"))
+
+
+def test_a_copy_is_noticed_though_a_file_like_it_is_forgotten_during_the_search(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def search(path: Path) -> None:
+        async with connected(access(rig.folder, None, None), Role.WRITE) as log:
+            await refuse_copy(Ingester(log, Schema(WIDTH), 100, None), path, str(path))
+
+    with alike_files(rig, tmp_path, 2) as (first, second):
+        ingest(rig, first, second, "--batch-rows", 100)
+        link = link_from(writer_name(str(second)), "")
+        overtaken = meanwhile(monkeypatch, link, lambda: forget_file(rig, second))
+        with pytest.raises(InvalidInput, match="begins with the 301 rows"):
+            asyncio.run(search(first.rename(f"{first}.moved")))
+        assert overtaken
 
 
 @pytest.mark.parametrize("start", ["a line", "no newline", "a blank"])

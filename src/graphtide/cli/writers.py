@@ -49,7 +49,7 @@ def list_names(
     writers = _run(shared.access(folder, log, token), list_writers, timeout)
     lines = [
         f"{name if name.isprintable() else repr(name)}\t{sequence}\t{idle_s / 3600:.1f}"
-        for name, sequence, idle_s, _ in writers
+        for name, sequence, idle_s, *_ in writers
     ]
     typer.echo("\n".join(["name\thighest sequence\tidle hours", *lines]))
 
@@ -80,8 +80,9 @@ def forget(
         if unknown := set(names or ()) - idle_s.keys():
             raise InvalidInput(f"there is no writer named {min(unknown)!r}")
         chosen = {name for name in names or idle_s if idle_s[name] >= 3600 * (idle_hours or 0)}
-        await forget_writers(connection, list(chosen), erase=erase)
-        await forget_aliases(connection, writers, chosen)
+        aliases = {each.name for each in writers if each.is_alias}
+        await forget_writers(connection, list(chosen - aliases), erase=erase)
+        await forget_aliases(connection)
         return len(chosen)
 
     count = _run(shared.access(folder, log, token), forget_chosen, timeout)

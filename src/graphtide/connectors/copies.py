@@ -41,6 +41,7 @@ async def refuse_copy(ingester: Ingester, path: Path, name: str) -> None:
     if is_new and (others := known - {writer}):
         await _require_other_rows(ingester, path, others)
     if writer not in known:  # or each growth takes a name
+        await ingester.take_name(writer)  # or the alias may be dropped, as that of one that is gone
         await _take_alias(ingester.log, sample, writer)
 
 
@@ -52,7 +53,17 @@ def _beginnings(sample: bytes) -> list[bytes]:
 
 
 async def _owners(log: Log, sample: bytes) -> set[str]:
-    """The writers of all the files that have had this sample."""
+    """The writers of all the files that have had this sample.
+
+    A link goes if its writer is forgotten meanwhile. The next walk then takes another way.
+    """
+    owners = set[str]()
+    while (found := await _walk(log, sample)) != owners:
+        owners = found
+    return owners
+
+
+async def _walk(log: Log, sample: bytes) -> set[str]:
     owners, alias = set[str](), _alias(sample)
     while owner := (await read_bookmark(log, alias)).decode(errors="replace"):
         if owner in owners:

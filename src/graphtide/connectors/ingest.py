@@ -26,7 +26,7 @@ from graphtide.connectors.exactly_once import (
 )
 from graphtide.connectors.files import Input
 from graphtide.log.messages import checksum
-from graphtide.log.named_writers import read_bookmark
+from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.nats.connection import Log
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -146,6 +146,9 @@ class Ingester:
 
     async def has_begun(self, writer: str) -> bool:
         return bool(_decoded(await read_bookmark(self.log, writer)).rows)
+
+    async def take_name(self, writer: str) -> None:
+        await move_bookmark(self.log, writer, b"", msgspec.json.encode(_NOTHING_SENT))
 
     async def rows_in_common(self, source: Input, writers: set[str]) -> int:
         """How many rows one of those has sent, if they are the first of this input. Or else 0."""

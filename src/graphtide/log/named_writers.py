@@ -36,7 +36,7 @@ ALIAS_PREFIX = "ingest-alias."  # of a name that never writes, and whose bookmar
 CLAIM_PREFIX = "claim/"  # the same, of a connector's edges. It outlasts that writer.
 
 _OLD_PREFIX = "ingest."
-_IMPORTED_AT_ONCE = 2000
+_MOVED_AT_ONCE = 2000
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +70,7 @@ async def import_bookmarks(log: Log) -> None:
         for writer, entry in entries.items()
         if len(writer) <= MAX_WRITER_LENGTH and len(entry.value) <= MAX_BOOKMARK_BYTES
     ]
-    await _import(log, moves)
+    await _ask_all(log, moves)
     await registry.delete([_OLD_PREFIX], max(entry.revision for entry in entries.values()))
     logger.info("moved %d bookmarks out of the registry", len(moves))
 
@@ -106,12 +106,12 @@ async def list_earlier_streams(log: Log, state: SequencerState) -> None:
             length += 1
         for number, each in enumerate(sorted(names), length):
             moves.append(MoveBookmark(f"{prefix}{number}", b"", each, is_import=True))
-    await _import(log, moves)
+    await _ask_all(log, moves)
 
 
-async def _import(log: Log, moves: list[MoveBookmark]) -> None:
-    for first in range(0, len(moves), _IMPORTED_AT_ONCE):
-        some = moves[first : first + _IMPORTED_AT_ONCE]
+async def _ask_all(log: Log, moves: list[MoveBookmark]) -> None:
+    for first in range(0, len(moves), _MOVED_AT_ONCE):
+        some = moves[first : first + _MOVED_AT_ONCE]
         await asyncio.gather(*(ask_until_answered(log, move) for move in some))
 
 
@@ -123,6 +123,7 @@ class NamedWriter(NamedTuple):
     highest_sequence: int
     idle_s: float  # by the log's clock, which stands still while the cluster is down
     aliases: tuple[str, ...] = ()  # to be forgotten with it
+    is_alias: bool = False  # of a writer that is gone. It may lead to others: see `forget_aliases`.
 
     @property
     def is_connector(self) -> bool:
@@ -149,7 +150,11 @@ async def list_writers(log: Log) -> list[NamedWriter]:
             del writers[name]
     return sorted(
         NamedWriter(
-            name, writer.highest_sequence, (state.clock_ms - writer.active_ms) / 1000, aliases[name]
+            name,
+            writer.highest_sequence,
+            (state.clock_ms - writer.active_ms) / 1000,
+            aliases[name],
+            name.startswith(ALIAS_PREFIX) and bool(writer.bookmark),
         )
         for name, writer in writers.items()
     )
@@ -163,29 +168,54 @@ def link_from(writer: str, alias: str) -> str:
     return f"{alias.partition('/')[0]}/{xxhash.xxh3_128_hexdigest(writer.encode())}"
 
 
-async def forget_aliases(log: Log, writers: list[NamedWriter], forgotten: set[str]) -> None:
-    """Those of writers that were forgotten. One that also led to others now leads past them."""
-    owners = {alias: each.name for each in writers for alias in each.aliases}
-    theirs = {alias: owner for alias, owner in owners.items() if owner in forgotten}
-    links = {link_from(owner, alias) for alias, owner in theirs.items()} & owners.keys()
-    moves = []
-    for alias in theirs.keys() - links:
-        heir = theirs[alias]
-        while heir in forgotten:
-            heir = owners.pop(link_from(heir, alias), "")
-        moves.append((alias, theirs[alias], heir))
-    for first in range(0, len(moves), _FORGOTTEN_AT_ONCE):
-        some = moves[first : first + _FORGOTTEN_AT_ONCE]
-        await asyncio.gather(*(_lead_past(log, *move) for move in some))
-    await forget_writers(log, list(links), erase=True)
+async def forget_aliases(log: Log) -> None:
+    """Lead each past the writers that are gone, or drop it. Call this after forgetting them.
+
+    Others may do so at the same time. Each looks only after its own writers have gone, so the last
+    sees them all. And a link is dropped only once it has seen that nothing leads there.
+    """
+    while True:
+        chains = _Chains(await _current_state(log))
+        detours = chains.detours()
+        await _ask_all(log, detours or chains.unreachable())
+        if not detours:
+            return
 
 
-async def _lead_past(log: Log, alias: str, owner: str, heir: str) -> None:
-    """Without an heir, the name goes. Newer files may have come between the alias and its owner."""
-    ends = {heir.encode(), b""}
-    while (newer := await move_bookmark(log, alias, owner.encode(), heir.encode())) not in ends:
-        ends.add(newer)
-        alias = link_from(newer.decode(errors="replace"), alias)
+class _Chains:
+    """The files that share aliases, at one moment."""
+
+    def __init__(self, state: SequencerState) -> None:
+        self._aliases = {
+            name: writer.bookmark
+            for name, writer in state.named_writers()
+            if name.startswith(ALIAS_PREFIX) and writer.bookmark
+        }
+        self._writers = {name for name, _ in state.named_writers()} - self._aliases.keys()
+        self._link_ends = {"", *(link_from(name, "") for name in self._writers)}
+
+    def detours(self) -> list[MoveBookmark]:
+        aliases = ((name, owner) for name, owner in self._aliases.items() if self._is_kept(name))
+        moves = (MoveBookmark(name, owner, self._heir(name)) for name, owner in aliases)
+        return [move for move in moves if move.old != move.new]
+
+    def unreachable(self) -> list[MoveBookmark]:
+        links = (name for name in self._aliases if not self._is_kept(name))
+        return [MoveBookmark(name, self._aliases[name], b"") for name in links]
+
+    def _is_kept(self, alias: str) -> bool:
+        """Unless it is the link of a writer that is gone."""
+        return "".join(alias.partition("/")[1:]) in self._link_ends
+
+    def _heir(self, alias: str) -> bytes:
+        """The first writer from there on that is not gone, if any."""
+        passed = set()
+        while (owner := self._aliases.get(alias, b"")) and owner not in passed:
+            if (name := owner.decode(errors="replace")) in self._writers:
+                return owner
+            passed.add(owner)
+            alias = link_from(name, alias)
+        return b""
 
 
 async def forgotten_among(log: Log, names: Iterable[str]) -> set[str]:
