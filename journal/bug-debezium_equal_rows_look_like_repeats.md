@@ -1,4 +1,4 @@
-# Equal rows from Debezium were dropped, or a snapshot was doubled
+# Equal rows from Debezium were dropped, or a snapshot was doubled (partly open)
 
 **How it showed.** In three ways, all silent.
 

@@ -1,4 +1,4 @@
-# A change that Debezium published twice added two edges
+# A change that Debezium published twice added two edges (partly open)
 
 **How it showed.** Debezium goes back to its last saved position after a crash. Each insert that it repeated added another copy of its edge.
 

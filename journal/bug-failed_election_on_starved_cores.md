@@ -1,4 +1,4 @@
-# On starved cores, a failed election can stop writes for more than 4 s (partly fixed)
+# On starved cores, a failed election can stop writes for more than 4 s (partly open)
 
 **How it showed.** We silently dropped the established connections of the order stream's leader. With three clusters on three cores, writes stopped for 5.5 and 6.0 s
 in 2 of 11 faults, and with more clusters once for 7.0 s. With at most one other cluster there, they stopped for at most 1.9 s in 21 faults.

@@ -1,4 +1,4 @@
-# A machine that was frozen along with its clocks left old rows unmarked
+# A machine that was frozen along with its clocks left old rows unmarked (partly open)
 
 **How it showed.** The documents admitted it. Some hypervisors stop a guest's clocks while it is paused. Its worker then took a read index
 from before the pause for a recent one, for up to 2 s.

@@ -1,4 +1,4 @@
-# The first records of a topic that was made again were skipped
+# The first records of a topic that was made again were skipped (partly open)
 
 **How it showed.** A topic was deleted and made again under a connector with `auto.offset.reset = "earliest"`. 30 of its 130 records were
 applied, with a lag of 0.

@@ -1,4 +1,4 @@
-# With 1,200 writes in flight, less was saved, and refusals came late
+# With 1,200 writes in flight, less was saved, and refusals came late (partly open)
 
 **How it showed.** Forty clients in one process kept 30 writes of 20,000 rows each in flight, on full cores. In three runs, 58, 38 and 111% as much was
 saved as with 16 in flight, and a refusal took up to 11 s. At `4293658` it was 62%. Nothing was lost or doubled.

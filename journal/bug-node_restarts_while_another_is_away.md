@@ -1,4 +1,4 @@
-# A log node that restarts while another is away stops writes
+# A log node that restarts while another is away stops writes (open)
 
 **Open.** It is what remains of [a wider bug](bug-restart_while_a_log_node_is_gone_stops_the_log.md), and takes two faults.
 

@@ -1,4 +1,4 @@
-# A backup that was only partly copied was restored without a word
+# A backup that was only partly copied was restored without a word (partly open)
 
 **How it showed.** Copies of a backup lacked one file of edges, lacked `vertices/`, or had a file of edges a second time under another name. `up --graph`
 said "Serving" for each, and the embeddings were wrong.

@@ -1,4 +1,4 @@
-# A row of nulls is taken for another partition's key
+# A row of nulls is taken for another partition's key (partly open)
 
 **How it showed.** A new partition got rows before it got `REPLICA IDENTITY FULL`. Then, in another partition, a row was updated whose columns were
 all null but for its key. The connector stopped: "it lacks the old row". With `--dead-letter` the change would be set aside.

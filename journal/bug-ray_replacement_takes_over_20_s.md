@@ -1,4 +1,4 @@
-# On Ray, a lost worker was waited for twice
+# On Ray, a lost worker was waited for twice (partly open)
 
 **How it showed.** In four losses of a machine, on four full cores, the new worker held its assignment after 23 to 42 s. The promise is 10 to 20 s.
 

@@ -1,4 +1,4 @@
-# A reader's name can fill the memory of a NATS server that someone else runs
+# A reader's name can fill the memory of a NATS server that someone else runs (open)
 
 **How it showed.** On a server with the accounts of `--nats-accounts`, a reader logged in with `%999999[1]s`, 330 times over, as its name, and published
 one empty message. For those 3,778 bytes the server printed 314 MiB, and grew from 14 MiB to 1.1 GiB. A plain name of that length did nothing.

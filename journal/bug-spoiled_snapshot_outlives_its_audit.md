@@ -1,4 +1,4 @@
-# A worker whose memory had failed passed its wrong graph on in a snapshot (fixed for the stored graph)
+# A worker whose memory had failed passed its wrong graph on in a snapshot (partly open)
 
 **How it showed.** We spoiled a vertex's features in the memory of the replica that was saving the snapshots, ran `verify`, and then killed a sound worker. It loaded
 the wrong graph. Two replicas then agreed on wrong rows, and served them unmarked. Of three, the wrong ones had the majority.

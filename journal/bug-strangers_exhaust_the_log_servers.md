@@ -1,4 +1,4 @@
-# Failed logins, with no token, stopped the log
+# Failed logins, with no token, stopped the log (partly open)
 
 **How it showed.** For a minute, one loop sent wrong logins to each log server's own port, and another opened connections to its route port. Each
 server reached its limit of 20,000 descriptors and grew by 1.5 GB, one was restarted, and writes timed out for most of that minute.

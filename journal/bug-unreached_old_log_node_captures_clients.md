@@ -1,4 +1,4 @@
-# Old log nodes that reach none of the new ones captured clients
+# Old log nodes that reach none of the new ones captured clients (partly open)
 
 **Fixed for every client that reaches a new node. For the others no fix is possible, and it is open.**
 
