@@ -22,11 +22,17 @@ from msgspec.structs import replace
 
 from graphtide.cli.options import access, connected
 from graphtide.cli.writers import forget
+from graphtide.connectors.follow import Options, open_destination
+from graphtide.connectors.kafka.announcements import News
 from graphtide.connectors.kafka.compaction import GapReader
+from graphtide.connectors.kafka.consumer import KafkaSource
 from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.moved_keys import MovedKeys
+from graphtide.connectors.kafka.partition import Group, Partition
 from graphtide.connectors.kafka.samples import Sample
-from graphtide.connectors.kafka.topics import Key
-from graphtide.connectors.streams import OffsetBookmark
+from graphtide.connectors.kafka.topics import Key, Topics
+from graphtide.connectors.mapping import Edges, read_mapping
+from graphtide.connectors.streams import BadRecord, Destination, OffsetBookmark
 from graphtide.gateway import arrow_streams
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.protocol.certificates import host_identity, new_admin_token
@@ -1227,6 +1233,46 @@ def test_an_edge_that_was_taken_from_another_partition_before_a_snapshot_began_s
     else:
         eventually(lambda: connector.check_running() or committed(broker, topic, 1) == 2)
         assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 2, 0): 1}
+
+
+def apply_as_another_member(broker: Broker, destination: Destination, key: Key) -> None:
+    """All that waits in a partition, as one batch. It joins no group, so nothing is rebalanced."""
+    topic = key[0]
+    config = broker.settings | {"group.id": topic, "enable.partition.eof": True}
+    topics = Topics(config, [topic], lambda: None)
+    with closing(GapReader(config)) as gaps:
+        moved = MovedKeys(topics, config)
+        group = Group(topic, destination, topics, gaps, moved, config, False, False, False, "all")
+        entry = Edges(topic=topic, format="debezium", src="a", dst="b")
+        partition = Partition(group, TopicPartition(*key), [entry])
+        for record in reread(config, key, partition.begin(), topics.end(key)):
+            partition.add(record)
+        partition.stream.flush(even_if_empty=True)
+        partition.stream.wait()
+
+
+def test_an_edge_that_another_member_adds_after_a_snapshot_has_begun_was_not_taken_before_it(
+    rig: Rig, broker: Broker, tmp_path: Path
+) -> None:
+    """It is added while this member, which applied a delete of that edge, joins its group again."""
+    topic, src, path = broker.new_topic(2), 148, tmp_path / "mapping.toml"
+    text = debezium_mapping(broker, topic, ALL_ROWS)
+    path.write_text(text.replace(f"= {SESSION_S * 1000}", "= 600000"))
+    connection = connected(access(rig.folder, None, None), Role.WRITE)
+    with open_destination(connection, Options(batch_rows=100)) as destination:
+        for dst in 1, 2:  # so that the first is not in the partition's last batch
+            produce(broker, topic, overtaking(src, dst, None, dst), key=f"old {dst}", partition=1)
+            apply_as_another_member(broker, destination, (topic, 1))
+        produce(broker, topic, incremental(3, 3, src), key="first")
+        source = KafkaSource(read_mapping(path), destination)
+        with pytest.raises(News):
+            source.follow()
+        produce(broker, topic, change("c", 1, 4, 4, src, ts_ms=60), key="made again")
+        apply_as_another_member(broker, destination, (topic, 0))
+        produce(broker, topic, b"the only way to end it", partition=1)
+        with pytest.raises(BadRecord):
+            source.follow()
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 3, 0): 1}
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
