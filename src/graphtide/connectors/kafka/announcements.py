@@ -79,3 +79,9 @@ class Announcements:
             else:
                 self._applied |= before
         self._question = self._saved.propose(b""), applied
+
+    def stop_watching(self) -> None:
+        """Or a process that ends would print that it had left a task pending."""
+        if self._question:
+            self._question[0].cancel()
+            self._question = None

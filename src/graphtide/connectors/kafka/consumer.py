@@ -100,6 +100,8 @@ class KafkaSource:
         finally:
             while self._partitions:
                 self._partitions.popitem()[1].stream.close()
+            for announcements in self._group.announcements.values():
+                announcements.stop_watching()
             self._group.gaps.close()
             consumer.close()
 
