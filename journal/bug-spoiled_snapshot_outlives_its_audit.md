@@ -36,5 +36,6 @@ Snapshots for each replica would double the storage, and still not tell which of
 | copying it for a snapshot, or before its first window | 197 ms | 273 ms |
 | restoring it | 734 ms | 726 ms |
 
+The check's slices are sized for the average list. With 30M edges, all at the 20,000 oldest vertices, one slice took 83 ms, and the average 6 ms.
 A fault costs a restart, even if an update has overwritten it since. While two replicas disagree and both pass the check, the log is not trimmed, so recoveries get longer, and writers wait if it fills.
 Each worker of a majority saves one more snapshot.

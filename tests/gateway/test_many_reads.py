@@ -7,14 +7,16 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from starlette.requests import Request
 
 from graphtide.client.target import resolve
-from graphtide.gateway import data
+from graphtide.gateway import arrow_streams, data
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.data import DataEndpoints
-from graphtide.gateway.messages import JSON, MAX_JSON_IDS
+from graphtide.gateway.messages import ARROW, JSON, MAX_JSON_IDS
+from graphtide.protocol.errors import Unavailable
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
 from tests.keys import PARTITIONER
 
@@ -40,12 +42,15 @@ async def open_backend(rig: Rig) -> AsyncIterator[Backend]:
 
 
 async def read(endpoints: DataEndpoints, ids: np.ndarray, at_least: int = 0) -> bytes:
+    body = json.dumps({"ids": ids.tolist()}).encode()
+    return await post(endpoints, JSON, body, f"timeout={PATIENCE_S}&at_least={at_least}")
+
+
+async def post(endpoints: DataEndpoints, kind: str, body: bytes, query: str) -> bytes:
     arrivals: asyncio.Queue[dict] = asyncio.Queue()
-    arrivals.put_nowait(
-        {"type": "http.request", "body": json.dumps({"ids": ids.tolist()}).encode()}
-    )
-    query = f"timeout={PATIENCE_S}&at_least={at_least}".encode()
-    scope = {"type": "http", "query_string": query, "headers": [(b"content-type", JSON.encode())]}
+    arrivals.put_nowait({"type": "http.request", "body": body})
+    headers = [(b"content-type", kind.encode())]
+    scope = {"type": "http", "query_string": query.encode(), "headers": headers}
     return (await endpoints.read(Request(scope, arrivals.get))).body
 
 
@@ -108,3 +113,25 @@ def test_a_sample_has_an_id_of_every_partition_that_its_read_needs(rig: Rig) -> 
     few = asyncio.run(sample(ids))
     assert len(few) <= 128
     assert set(PARTITIONER.owners(few, 61)) == set(PARTITIONER.owners(ids, 61))
+
+
+@pytest.mark.xfail(reason="journal/bug-waiting_reads_take_all_the_room.md", raises=Unavailable)
+def test_the_largest_reads_hold_up_no_other_as_they_wait(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ids = np.arange(20_000)
+    body = bytes(arrow_streams.encode(pa.table({"id": ids})))
+    monkeypatch.setattr(data, "WAITING_READS_BYTES", ids.nbytes)
+
+    async def pass_one_that_waits() -> None:
+        async with open_backend(rig) as backend:
+            endpoints, never = DataEndpoints(backend), f"timeout={PATIENCE_S}&at_least={2**62}"
+            waiting = asyncio.create_task(post(endpoints, ARROW, body, never))
+            try:
+                await until_waiting(backend, 1)
+                await post(endpoints, ARROW, body, "timeout=2")
+            finally:
+                waiting.cancel()
+                await asyncio.wait([waiting])
+
+    asyncio.run(pass_one_that_waits())
