@@ -9,7 +9,7 @@ from torch.nn import functional
 from torch_geometric import utils
 
 import graphtide
-from tests.pyg.custom import graph, in_float64, model_with, served
+from tests.pyg.custom import WIDTH, graph, in_float64, model_with, served
 
 RARELY = 2e-7
 MANY = 10**9
@@ -23,6 +23,19 @@ def _repeatable_draws():
 
 def times(factor):
     return model_with(lambda m, x, e: m.conv(x, e) * factor(x))
+
+
+def seeded():
+    return torch.Generator().manual_seed(0)
+
+
+def new_generator():
+    return np.random.default_rng(random.getrandbits(64))
+
+
+def puts_the_generator_back(x):
+    with torch.random.fork_rng(devices=[]):
+        return torch.rand(1) > RARELY
 
 
 @pytest.mark.parametrize(
@@ -43,8 +56,11 @@ def times(factor):
         lambda x: int(random.random() > RARELY),
         lambda x: int(random.randint(1, MANY) != 1),
         lambda x: random.choices([0, 1], [RARELY, 1])[0],
-        lambda x: int(np.random.default_rng(0).random() > RARELY),
-        lambda x: torch.from_numpy(np.random.default_rng(0).binomial(1, 1 - RARELY, 1)),
+        lambda x: int(new_generator().random() > RARELY),
+        lambda x: torch.from_numpy(new_generator().binomial(1, 1 - RARELY, 1)),
+        lambda x: torch.rand(len(x), 1, generator=seeded()) > RARELY,
+        lambda x: torch.randn(1, generator=seeded()) * (torch.rand(1) > RARELY),
+        puts_the_generator_back,
     ],
 )
 def test_a_model_that_is_seldom_random_is_refused(factor, tmp_path):
@@ -88,6 +104,59 @@ def test_a_draw_that_cannot_change_the_embeddings_is_harmless(factor):
     model, data = times(factor), graph()
     own = in_float64(model.conv, data.x, data.edge_index)
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def seeds_for_a_while(x):
+    with torch.random.fork_rng(devices=[]):
+        torch.manual_seed(1)
+        return torch.randint(2, (WIDTH,))
+
+
+@pytest.mark.parametrize(
+    "factor",
+    [
+        lambda x: torch.randn(WIDTH, generator=seeded()) * (torch.rand(len(x), 1) > 0),
+        lambda x: torch.from_numpy(np.random.default_rng(0).normal(size=WIDTH)),
+        lambda x: random.Random(0).uniform(1, 2) + random.Random(0).randrange(9),
+        seeds_for_a_while,
+    ],
+)
+def test_what_is_drawn_from_a_fixed_seed_is_a_constant(factor):
+    model, data = times(factor), graph()
+    own = in_float64(model, data.x, data.edge_index)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+def scores_some_edges(m, h, e):
+    pairs = utils.dropout_edge(e, 0.5)[0]
+    return m.score(torch.cat([h[pairs[0]], h[pairs[1]]], dim=1))
+
+
+def compares_some_rows(m, h, e):
+    kept = torch.rand(len(h)) < 0.5
+    return functional.mse_loss(m.head(h[kept]), h[kept])
+
+
+def scores_unless_it_fails(m, h, e):
+    try:
+        return scores_some_edges(m, h, utils.negative_sampling(e, len(h)))
+    except ValueError:
+        return 0 * h.sum()
+
+
+@pytest.mark.parametrize("decode", [scores_some_edges, compares_some_rows, scores_unless_it_fails])
+def test_a_decoder_may_be_left_with_no_pairs_but_its_encoder_is_still_tried(decode, tmp_path):
+    def export(change):
+        def forward(m, x, e):
+            return decode(m, change(m.conv(x, e)), e)
+
+        model = model_with(forward, score=torch.nn.Linear(2 * WIDTH, 1))
+        graphtide.export(model, tmp_path / "model", graph())
+
+    export(lambda h: h)
+    for change in (torch.neg, lambda h: h - h.mean(dim=0)):
+        with pytest.raises(graphtide.InvalidInput, match="if only seldom"):
+            export(lambda h, change=change: change(h) if torch.rand(()) < RARELY else h)
 
 
 def test_a_decoder_may_draw_pairs_until_they_are_no_edges(tmp_path):

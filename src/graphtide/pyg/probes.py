@@ -1,11 +1,13 @@
 """Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import chain, islice, product
 from typing import Any
 
 import numpy as np
+import torch
 
 from graphtide.model.files import save_program
 from graphtide.model.program import Aggregate, Apply, Program
@@ -13,7 +15,7 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
-from graphtide.pyg.tracing.chance import Draw, Luck
+from graphtide.pyg.tracing.chance import Draw, Luck, Origin
 from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, Uses, is_guard
 from graphtide.pyg.tracing.results import picked_from
 from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
@@ -62,7 +64,7 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
         _check_other_threads(subject, trial, way)
         _check_several_pieces(subject, program, trial, way, limit)
         _check_caught_errors(subject, program, trial, way)
-        _check_rare_draws(subject, program, trial, way)
+        _check_rare_draws(subject, program, trial, way, limit)
     for way in ways:  # last, since it is slow, and names no branch
         _check_late_pieces(subject, program, way, limit)
     _check_errors_without_edges(subject, program, trial, run)
@@ -290,10 +292,20 @@ def _gives_no_other(
     return _gives_the_same(subject, program, trial, run, tracer, result)
 
 
+def _embeds_no_other(
+    subject: Subject, program: Program, trial: Trial, run: Run, **pretences: Any
+) -> bool:
+    """As `_gives_no_other`, but these may leave a decoder with no pairs to score."""
+    if _gives_no_other(subject, program, trial, run, **pretences):
+        return True
+    pretences = _pretences_of(run) | pretences | {"only_compares": True, "is_lenient": True}
+    return run.has_decoder and not picked_from(*subject.call(trial, **pretences))
+
+
 def _check_caught_errors(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
     """Each call that may fail for another graph is made to, and a handler's branches are tried."""
     uses = run.tracer.sizes.uses
-    gives_no_other = partial(_gives_no_other, subject, program, trial, run)
+    gives_no_other = partial(_embeds_no_other, subject, program, trial, run)
     for sites, kinds in uses.attempts.items():
         for kind in kinds:
             failure = Failure(sites, kind("a length or an index is out of range, or out of bounds"))
@@ -318,20 +330,47 @@ def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: Ru
         raise run.tracer.refusal(Refused(_SQUEEZED))
 
 
-def _check_rare_draws(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
-    """All are made low, then all high, and then each is the opposite of the others."""
-
-    def draws_with(luck: Luck) -> set[Draw]:
-        with luck.imposed():
-            is_same = _gives_no_other(subject, program, trial, run)
-        if luck.draws and not is_same:
+def _check_rare_draws(
+    subject: Subject, program: Program, trial: Trial, run: Run, limit: float
+) -> None:
+    """Those that follow from a seed of the model's own are constants, and may matter."""
+    minds_luck = partial(_minds_luck, subject, program, trial, run)
+    if minds_luck(set()):
+        seeded = _seeded_draws(subject, trial, run, limit)
+        if not seeded or minds_luck(seeded):
             raise run.tracer.refusal(Refused(_BY_CHANCE))
-        return {*luck.draws}
 
-    if draws := draws_with(Luck(is_high=False)):
-        draws |= draws_with(Luck(is_high=True))
-    for draw, is_high in product(draws if len(draws) > 1 else (), (False, True)):
-        draws_with(Luck(is_high, [draw]))
+
+def _minds_luck(
+    subject: Subject, program: Program, trial: Trial, run: Run, seeded: set[Origin]
+) -> bool:
+    """All draws are made low, then all high, and then each is the opposite of the others."""
+    draws = set[Draw]()
+
+    def minds(luck: Luck) -> bool:
+        is_same = _embeds_no_other(subject, program, trial, run, luck=luck)
+        draws.update(luck.draws)
+        return bool(luck.draws) and not is_same
+
+    if minds(Luck(False, (), seeded)) or (draws and minds(Luck(True, (), seeded))):
+        return True
+    contrary = product([*draws] if len(draws) > 1 else (), (False, True))
+    return any(minds(Luck(is_high, [draw], seeded)) for draw, is_high in contrary)
+
+
+def _seeded_draws(subject: Subject, trial: Trial, run: Run, limit: float) -> set[Origin]:
+    """Those that are the same in another call, on a graph of another size."""
+
+    def origins(each: Trial) -> set[Origin]:
+        luck = Luck(None)
+        with suppress(InvalidInput):
+            subject.call(each, only_compares=True, luck=luck, **_pretences_of(run))
+        return luck.origins
+
+    first = origins(trial)
+    with torch.random.fork_rng(devices=[]):
+        torch.rand(())  # since a model that only puts the state back has no seed of its own
+        return first & origins(subject.random_trial(SIZES[1], limit))
 
 
 def _check_on_a_gpu(
@@ -345,7 +384,7 @@ def _check_on_a_gpu(
             _check_several_pieces(subject, program, trial, other, limit)
             _check_late_pieces(subject, program, other, limit)
             _check_caught_errors(subject, program, trial, other)
-            _check_rare_draws(subject, program, trial, other)
+            _check_rare_draws(subject, program, trial, other, limit)
             met = (each for each in other.tracer.sizes.uses.branches if not each.is_for_no_edges)
             ways += {flipped | {each} for each in met} - {*ways}
 

@@ -4,12 +4,13 @@ Only the draws of the thread that calls the model are changed.
 """
 
 import math
+import pickle
 import random
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -20,6 +21,7 @@ from graphtide.pyg.tracing.counts import Site, own_sites
 from graphtide.pyg.tracing.interception import Function
 
 Draw = tuple[Site, ...]  # the model's own calls that are under way
+Origin = tuple[Draw, Hashable]  # with its generator's state and its shape, which decide it
 
 _MOST_REPEATS = 20  # of one draw, since a loop may go on until it gets another number
 # Not 0 and 1 themselves, which would tell `rand > p` from no mask where p is 0 in eval mode.
@@ -73,21 +75,35 @@ _OF_TORCH: dict[str, Callable[[float, dict[str, Any]], Any]] = {
 
 
 class Luck(TorchDispatchMode):
-    """Every draw `is_high`, or else low, but for the `exceptions`. It counts them."""
+    """Every draw `is_high`, or else low, but for the `exceptions`. It counts them.
 
-    def __init__(self, is_high: bool, exceptions: Collection[Draw] = ()) -> None:
+    Those that are `seeded` are left as they are. So are all, if `is_high` is None.
+    """
+
+    def __init__(
+        self,
+        is_high: bool | None,
+        exceptions: Collection[Draw] = (),
+        seeded: Collection[Origin] = (),
+    ) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.draws, self._is_high, self._exceptions = Counter[Draw](), is_high, exceptions
+        self.draws, self.origins = Counter[Draw](), set[Origin]()
+        self._is_high, self._exceptions, self._seeded = is_high, exceptions, seeded
 
-    def share(self, most: float = _MOST) -> float | None:
+    def share(self, state: Hashable, most: float = _MOST) -> float | None:
         """How far along its range the current draw is to be, unless it is left to chance."""
-        self.draws[draw := own_sites()] += 1
+        self.origins.add(origin := (draw := own_sites(), hash(state)))
+        if self._is_high is None or origin in self._seeded:
+            return None
+        self.draws[draw] += 1
         if self.draws[draw] > _MOST_REPEATS:
             return None
         return most if self._is_high != (draw in self._exceptions) else _LEAST
 
     @contextmanager
     def imposed(self) -> Iterator[None]:
+        """On one call of the model."""
+        self.draws.clear()
         before = _luck.set(self)
         try:
             with self:
@@ -96,16 +112,16 @@ class Luck(TorchDispatchMode):
             _luck.reset(before)
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        result = func(*args, **(kwargs or {}))
         extreme = _OF_TORCH.get(func.overloadpacket.__name__.rstrip("_").removesuffix("_like"))
-        if extreme is None or result.is_meta:
+        if extreme is None:
+            return func(*args, **(kwargs or {}))
+        given = _by_name(func, args, kwargs or {})
+        state = (given.get("generator") or torch.default_generator).get_state().numpy().tobytes()
+        result = func(*args, **(kwargs or {}))
+        most = _MOST if result.dtype == torch.float64 else _MOST_IN_FLOAT32
+        if result.is_meta or (share := self.share((state, result.shape), most)) is None:
             return result
-        share = self.share(_MOST if result.dtype == torch.float64 else _MOST_IN_FLOAT32)
-        if share is None:
-            return result
-        return result.copy_(
-            torch.as_tensor(extreme(share, _by_name(func, args, kwargs or {})), dtype=result.dtype)
-        )
+        return result.copy_(torch.as_tensor(extreme(share, given), dtype=result.dtype))
 
 
 _luck: ContextVar[Luck | None] = ContextVar("luck", default=None)
@@ -117,15 +133,18 @@ def _by_name(operator: Any, args: Any, kwargs: dict[str, Any]) -> dict[str, Any]
     return defaults | dict(zip(defaults, args, strict=False)) | kwargs
 
 
-def _share() -> float | None:
+def _share_of(generator: random.Random) -> float | None:
     luck = _luck.get()
-    return luck.share() if luck else None
+    return luck.share(random.Random.getstate(generator)) if luck else None
 
 
 def by_numpy(function: Function, *args: Any, **kwargs: Any) -> Any:
     """What one of its functions draws."""
-    result, extreme = function(*args, **kwargs), OF_NUMPY.get(function.__name__)
-    if extreme is None or (share := _share()) is None:
+    luck, extreme = _luck.get(), OF_NUMPY.get(function.__name__)
+    if luck is None or extreme is None:
+        return function(*args, **kwargs)
+    state, result = pickle.dumps(cast(Any, function).__self__), function(*args, **kwargs)
+    if (share := luck.share((state, np.shape(result)))) is None:
         return result
     is_array = isinstance(result, np.ndarray)
     number = extreme(share, *args, **kwargs)
@@ -134,11 +153,11 @@ def by_numpy(function: Function, *args: Any, **kwargs: Any) -> Any:
 
 def fraction(function: Function, *args: Any) -> Any:
     """Python's `random`, from which it computes all its other floats."""
-    return _share() or function(*args)
+    return _share_of(args[0] if args else cast(Any, function).__self__) or function(*args)
 
 
 def _below(function: Function, generator: random.Random, end: int) -> Any:
-    share = _share()
+    share = _share_of(generator)
     return function(generator, end) if share is None else _integer(share, end)
 
 

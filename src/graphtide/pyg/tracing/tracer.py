@@ -7,7 +7,7 @@ do as it likes on the side, and after its embeddings are ready.
 
 import inspect
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, NamedTuple
@@ -123,6 +123,7 @@ class Tracer(TorchFunctionMode):
     `small_pieces`.
     If it `is_lenient`, a decoder's picks are followed even from such rows, to compare them.
     A `failure` is raised by a call that has worked, as it might be for another graph.
+    Its `luck` changes what it draws at random.
     If it `only_compares`, the results will not be served, so Python may read any number.
     """
 
@@ -141,6 +142,7 @@ class Tracer(TorchFunctionMode):
         failure: Failure | None = None,
         only_compares: bool = False,
         small_pieces: SmallPieces | None = None,
+        luck: chance.Luck | None = None,
     ) -> None:
         super().__init__()
         uses = Uses(
@@ -148,7 +150,7 @@ class Tracer(TorchFunctionMode):
         )
         self.sizes = Sizes(uses, self._symbol_of, self._type_of)
         self.has_asked_for_device, self.is_on_a_gpu = False, is_on_a_gpu
-        self._is_lenient, self._only_compares = is_lenient, only_compares
+        self._is_lenient, self._only_compares, self._luck = is_lenient, only_compares, luck
         self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
         self._in_view: list[Tensor] = []  # which have that class
         self._dtype = torch.promote_types(dtype, torch.float32)
@@ -203,6 +205,7 @@ class Tracer(TorchFunctionMode):
                 torch.autocast("cuda", enabled=False),
                 self._hooked(),
                 self._intercepted(),
+                self._luck.imposed() if self._luck else nullcontext(),
                 self,
             ):
                 result = call()
