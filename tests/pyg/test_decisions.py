@@ -892,6 +892,17 @@ def test_a_model_may_catch_what_every_graph_raises_or_none_does_or_what_changes_
     np.testing.assert_allclose(rows, in_float64(model, data.x, data.edge_index), atol=1e-5)
 
 
+def test_a_decoder_may_unpack_the_ends_of_some_edges_but_not_count_them(tmp_path):
+    def unpacks(m, x, e):
+        h, (src, dst) = m.conv(x, e), e[:, e[0] < e[1]]
+        return (h[src] * h[dst]).sum(dim=1)
+
+    graphtide.export(model_with(unpacks), tmp_path / "model", graph())
+    counts = over(lambda x, e: max(HUB, e[:, e[0] < 0].size(1)))
+    with pytest.raises(graphtide.InvalidInput, match=BRANCH):
+        graphtide.export(model_with(counts), tmp_path / "model", graph())
+
+
 def test_pieces_may_be_joined_before_a_decoder_that_works_in_pieces_too():
     def forward(m, x, e):
         h = torch.cat([each.relu() for each in m.conv(x, e).split(HUB)])

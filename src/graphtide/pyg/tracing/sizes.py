@@ -422,7 +422,9 @@ def _growing_lengths(step: Step, result: Tensor) -> set[int]:
     keys = leaves(step.args[1:]) if step.name == "getitem" else []
     is_masked = any(isinstance(each, Tensor) and each.dtype == torch.bool for each in keys)
     if is_masked or step.name.startswith(_SELECTING):  # so that its length may be anything
-        return {*result.shape[:1], *others}
+        is_second = is_masked and len(keys) == 2 and takes_every_row(keys[0])  # as in e[:, mask]
+        axis = int(is_second and type(step.shapes[0][0]) is int)
+        return {*result.shape[axis : axis + 1], *others}
     is_hidden = step.is_of_constants and growing & {0, 1} and not growing & {*result.shape}
     if step.name in ("arange", "unfold") or is_hidden:  # even if that does not show in a trial
         return {*result.shape}
