@@ -27,6 +27,7 @@ from tqdm import tqdm
 
 import graphtide
 from graphtide.pyg.subject import SIZES
+from graphtide.pyg.translation import translate
 from tests.pyg.custom import COUNT, WIDTH, column_of_ones, graph, in_float64, model_with, served
 
 pytestmark = [
@@ -540,6 +541,15 @@ def in_another_thread(work, path):
 
 def test_another_thread_has_the_real_torch_during_an_export(tmp_path):
     in_another_thread(lambda: torch.ones(2).type(torch.LongTensor), tmp_path / "model")
+
+
+def test_several_threads_may_translate_at_once():
+    def forward(m, x, e):
+        return m.conv(x, e).view(len(x), -1) + torch.zeros(x.size(0), WIDTH)
+
+    models = [model_with(forward) for _ in range(4)]
+    with ThreadPoolExecutor(len(models)) as pool:
+        list(pool.map(translate, models, [graph() for _ in models]))
 
 
 def counting(rows: torch.Tensor):

@@ -4,6 +4,7 @@ A copy is not enough: its lambdas and hooks still refer to the original, and the
 """
 
 import copy
+import threading
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -16,11 +17,14 @@ from torch_geometric import nn
 
 from graphtide.pyg.tracing.symbols import leaves
 
+# Tracing replaces functions for the whole process, and so does turning torch.compile off.
+one_at_a_time = threading.RLock()
+
 
 @contextmanager
 def borrowed(model: torch.nn.Module) -> Iterator[None]:
     """Meanwhile it is in eval mode, and has forgotten the graph that it was trained on."""
-    with ExitStack() as undo:
+    with one_at_a_time, ExitStack() as undo:
         for module in model.modules():
             for holder in (vars(module), *vars(module).values()):
                 if type(holder) in (dict, OrderedDict, list, set):

@@ -16,7 +16,7 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, VertexType
 from graphtide.pyg import calling, conventions, reference, trials
-from graphtide.pyg.borrowing import forget_graph
+from graphtide.pyg.borrowing import forget_graph, one_at_a_time
 from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
 from graphtide.pyg.layout import Layout
 from graphtide.pyg.own_output import Place
@@ -83,7 +83,7 @@ class Subject:
         modes = {each: each.training for each in model.modules()}
         tensors = calling.moved(trials.as_matrices(self.example, trial), model, self.example)
         try:
-            with torch.no_grad(), calling.uncompiled():
+            with one_at_a_time, torch.no_grad(), calling.uncompiled():
                 self.invocation.of(model.eval(), tensors, trial.counts)()
         finally:
             for module, is_training in modes.items():
