@@ -9,11 +9,16 @@
 **Fix.** On each way through its branches, the model is run with every draw as low as it can be. If it drew any, it is run with all high, and with each the opposite of the others.
 It must give the same embeddings. That covers torch's common distributions, Python's `random`, and NumPy's common draws. The very ends are left out,
 so that `rand > p` is still served where `p` is 0 in eval mode, though float32 draws a 0 once in 2^24 times.
+Then its draws are made each number that its code has at hand, up to 32: literals, variables and attributes, and for floats what lies between each two. That shows `randint(10**9) != 7`, or a narrow band.
+A NumPy generator that the model or its module keeps is covered too. Each trial is a draw that could happen, so this refuses no model that does the same for all.
+
+The first form of the fix refused two sound kinds of model. One draws from a seed that it sets in each call, as for a fixed projection. Such a draw is now left alone, if its generator's state
+and its shape are the same in another call, on a graph of another size. The other is a decoder over `dropout_edge` or a random mask, which an extreme draw, or a caught error, leaves with no pairs.
 
 **Test.** `tests/pyg/test_chance.py`.
 
-**Cost.** One more call of every model for each way through its branches, and up to two for each draw.
+**Cost.** One more call of every model for each way through its branches. A model that draws takes up to two for each draw, and one for each of those numbers.
 
-**Still open.** A model can mind only a rare draw in the middle of its range, as `randint(10**9) != 7` does. Or it can draw in a way that is not changed: from a NumPy generator that
-was made beforehand, by `randperm` or a rarer distribution, or from the clock. Refusing whatever is computed from a draw would close most of that. It would also refuse noise that is
-scaled by 0 in eval mode, masks with a `p` of 0, and logging by chance, which are served rightly. `test_so_is_one_that_minds_only_a_draw_in_the_middle_of_its_range` is expected to fail.
+**Still open.** A model can mind only a rare draw in the middle of its range that its code does not name, as `randint(10**9) ** 2 != 12346**2` does. Or it can draw in a way that is not changed: from a NumPy
+`RandomState` of its own, by `randperm` or a rarer distribution, or from the clock. No trial can close that. Refusing whatever is computed from one of torch's draws was tried, and not kept: it also refuses
+noise that is scaled by 0 in eval mode, masks with a `p` of 0, and fixed projections, which are served rightly. `test_so_is_one_that_minds_only_a_draw_that_its_code_does_not_name` is expected to fail.

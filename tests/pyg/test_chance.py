@@ -13,6 +13,8 @@ from tests.pyg.custom import WIDTH, graph, in_float64, model_with, served
 
 RARELY = 2e-7
 MANY = 10**9
+CHOSEN = 12345
+GENERATOR = np.random.default_rng(0)
 
 
 @pytest.fixture(autouse=True)
@@ -61,6 +63,13 @@ def puts_the_generator_back(x):
         lambda x: torch.rand(len(x), 1, generator=seeded()) > RARELY,
         lambda x: torch.randn(1, generator=seeded()) * (torch.rand(1) > RARELY),
         puts_the_generator_back,
+        lambda x: torch.randint(MANY, (1,)) != 7,
+        lambda x: torch.randint(MANY, (1,)) % (MANY // 2) != CHOSEN,
+        lambda x: (torch.rand(1) - 0.5).abs() > RARELY,
+        lambda x: int(not 0.3 < random.random() < 0.3000001),
+        lambda x: int(random.randint(1, MANY) != 42),
+        lambda x: int(GENERATOR.random() > RARELY),
+        lambda x: int(GENERATOR.integers(MANY) != CHOSEN),
     ],
 )
 def test_a_model_that_is_seldom_random_is_refused(factor, tmp_path):
@@ -68,12 +77,20 @@ def test_a_model_that_is_seldom_random_is_refused(factor, tmp_path):
         graphtide.export(times(factor), tmp_path / "model", graph())
 
 
+def test_so_is_one_that_keeps_its_generator_and_its_number(tmp_path):
+    def forward(m, x, e):
+        return m.conv(x, e) * int(m.generator.integers(MANY) != m.number)
+
+    model = model_with(forward, generator=np.random.default_rng(0), number=CHOSEN)
+    with pytest.raises(graphtide.InvalidInput, match="if only seldom"):
+        graphtide.export(model, tmp_path / "model", graph())
+
+
 @pytest.mark.xfail(reason="journal/bug-export_misses_rare_draws.md", strict=True)
-def test_so_is_one_that_minds_only_a_draw_in_the_middle_of_its_range(tmp_path):
+def test_so_is_one_that_minds_only_a_draw_that_its_code_does_not_name(tmp_path):
+    model = times(lambda x: torch.randint(MANY, (1,)) ** 2 != CHOSEN**2 + 2 * CHOSEN + 1)
     with pytest.raises(graphtide.InvalidInput):
-        graphtide.export(
-            times(lambda x: torch.randint(MANY, (1,)) != 7), tmp_path / "model", graph()
-        )
+        graphtide.export(model, tmp_path / "model", graph())
 
 
 def seldom_reports(x):
@@ -96,6 +113,10 @@ def draws_until_two_differ(x):
         lambda x: 1 + 0 * torch.randn(x.shape),
         lambda x: torch.bernoulli(torch.ones(1)),
         lambda x: int(random.random() >= 0),
+        lambda x: torch.randint(MANY, (1,)) != MANY,
+        lambda x: 1 + 0 * (noise := torch.randn(WIDTH)) / noise.norm(),
+        lambda x: ((drawn := torch.rand(1)) < 0.5).double() + (drawn >= 0.5),
+        lambda x: int(GENERATOR.random() < 1),
         draws_until_two_differ,
         seldom_reports,
     ],
@@ -139,8 +160,8 @@ def compares_some_rows(m, h, e):
 
 def scores_unless_it_fails(m, h, e):
     try:
-        return scores_some_edges(m, h, utils.negative_sampling(e, len(h)))
-    except ValueError:
+        return (h[e[0]] * h[e[1]]).sum(dim=1).topk(9).values
+    except RuntimeError:
         return 0 * h.sum()
 
 

@@ -26,6 +26,7 @@ from graphtide.pyg.trials import Trial
 
 _MOST_WAYS = 64  # through the branches on sizes
 _MOST_PIECES = 2048  # that a model is given
+_MOST_NOTABLE = 32  # numbers that its draws are made to be
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
 _MARGIN, _MARGIN_OF_A_SUM = 1e-3, 2.0**-23
 _BY_ZERO = (
@@ -344,18 +345,21 @@ def _check_rare_draws(
 def _minds_luck(
     subject: Subject, program: Program, trial: Trial, run: Run, seeded: set[Origin]
 ) -> bool:
-    """All draws are made low, then all high, and then each is the opposite of the others."""
-    draws = set[Draw]()
+    """All draws are made low, then high, then each the opposite of the others, and then notable."""
+    draws, notable = set[Draw](), set[float]()
 
     def minds(luck: Luck) -> bool:
         is_same = _embeds_no_other(subject, program, trial, run, luck=luck)
         draws.update(luck.draws)
+        notable.update(luck.notable)
         return bool(luck.draws) and not is_same
 
     if minds(Luck(False, (), seeded)) or (draws and minds(Luck(True, (), seeded))):
         return True
     contrary = product([*draws] if len(draws) > 1 else (), (False, True))
-    return any(minds(Luck(is_high, [draw], seeded)) for draw, is_high in contrary)
+    if any(minds(Luck(is_high, [draw], seeded)) for draw, is_high in contrary):
+        return True
+    return any(minds(Luck(None, (), seeded, each)) for each in sorted(notable)[:_MOST_NOTABLE])
 
 
 def _seeded_draws(subject: Subject, trial: Trial, run: Run, limit: float) -> set[Origin]:

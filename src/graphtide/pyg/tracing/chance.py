@@ -1,4 +1,4 @@
-"""Making a model's random draws as low or as high as they can be, to show what is seldom drawn.
+"""Making a model's random draws low, high, or a number that it names, to show what is seldom drawn.
 
 Only the draws of the thread that calls the model are changed.
 """
@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from itertools import pairwise
 from typing import Any, cast
 
 import numpy as np
@@ -17,7 +18,7 @@ import torch
 from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from graphtide.pyg.tracing.counts import Site, own_sites
+from graphtide.pyg.tracing.counts import Site, own_numbers, own_sites
 from graphtide.pyg.tracing.interception import Function
 
 Draw = tuple[Site, ...]  # the model's own calls that are under way
@@ -77,7 +78,8 @@ _OF_TORCH: dict[str, Callable[[float, dict[str, Any]], Any]] = {
 class Luck(TorchDispatchMode):
     """Every draw `is_high`, or else low, but for the `exceptions`. It counts them.
 
-    Those that are `seeded` are left as they are. So are all, if `is_high` is None.
+    If `is_high` is None, they are left to chance, but for those that can be this `number`.
+    Those that are `seeded` are always left as they are.
     """
 
     def __init__(
@@ -85,20 +87,27 @@ class Luck(TorchDispatchMode):
         is_high: bool | None,
         exceptions: Collection[Draw] = (),
         seeded: Collection[Origin] = (),
+        number: float | None = None,
     ) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.draws, self.origins = Counter[Draw](), set[Origin]()
+        self.notable = set[float]()  # which a draw can be, and the model may look for
         self._is_high, self._exceptions, self._seeded = is_high, exceptions, seeded
+        self._number = number
 
-    def share(self, state: Hashable, most: float = _MOST) -> float | None:
-        """How far along its range the current draw is to be, unless it is left to chance."""
+    def chosen(self, state: Hashable, at: Callable[[float], Any], most: float = _MOST) -> Any:
+        """What the current draw is to be, or None. It is `at` some share of its range."""
         self.origins.add(origin := (draw := own_sites(), hash(state)))
-        if self._is_high is None or origin in self._seeded:
+        if origin in self._seeded:
             return None
         self.draws[draw] += 1
         if self.draws[draw] > _MOST_REPEATS:
             return None
-        return most if self._is_high != (draw in self._exceptions) else _LEAST
+        low, high = at(_LEAST), at(most)
+        self.notable |= (notable := _notable_between(low, high))
+        if self._is_high is None:
+            return type(low)(self._number) if self._number in notable else None
+        return high if self._is_high != (draw in self._exceptions) else low
 
     @contextmanager
     def imposed(self) -> Iterator[None]:
@@ -118,10 +127,13 @@ class Luck(TorchDispatchMode):
         given = _by_name(func, args, kwargs or {})
         state = (given.get("generator") or torch.default_generator).get_state().numpy().tobytes()
         result = func(*args, **(kwargs or {}))
-        most = _MOST if result.dtype == torch.float64 else _MOST_IN_FLOAT32
-        if result.is_meta or (share := self.share((state, result.shape), most)) is None:
+        if result.is_meta:
             return result
-        return result.copy_(torch.as_tensor(extreme(share, given), dtype=result.dtype))
+        most = _MOST if result.dtype == torch.float64 else _MOST_IN_FLOAT32
+        number = self.chosen((state, result.shape), lambda share: extreme(share, given), most)
+        if number is not None:
+            result.copy_(torch.as_tensor(number, dtype=result.dtype))
+        return result
 
 
 _luck: ContextVar[Luck | None] = ContextVar("luck", default=None)
@@ -133,9 +145,18 @@ def _by_name(operator: Any, args: Any, kwargs: dict[str, Any]) -> dict[str, Any]
     return defaults | dict(zip(defaults, args, strict=False)) | kwargs
 
 
-def _share_of(generator: random.Random) -> float | None:
-    luck = _luck.get()
-    return luck.share(random.Random.getstate(generator)) if luck else None
+def _notable_between(low: Any, high: Any) -> set[float]:
+    """The numbers that the model's code has at hand, and others that those may single out.
+
+    For floats those are between each two, and for integers 1 less, which `randint(1, n)` adds.
+    Not 0, by which noise that is normalised would be divided.
+    """
+    if type(low) not in (int, float) or type(high) is not type(low):
+        return set()
+    numbers = sorted({each for each in own_numbers() if low < each < high})
+    if type(low) is int:
+        return {x - less for x in numbers if type(x) is int for less in (0, 1) if x != less}
+    return {*numbers, *((one + next) / 2 for one, next in pairwise(numbers))} - {0}
 
 
 def by_numpy(function: Function, *args: Any, **kwargs: Any) -> Any:
@@ -144,21 +165,25 @@ def by_numpy(function: Function, *args: Any, **kwargs: Any) -> Any:
     if luck is None or extreme is None:
         return function(*args, **kwargs)
     state, result = pickle.dumps(cast(Any, function).__self__), function(*args, **kwargs)
-    if (share := luck.share((state, np.shape(result)))) is None:
+    number = luck.chosen((state, np.shape(result)), lambda share: extreme(share, *args, **kwargs))
+    if number is None:
         return result
-    is_array = isinstance(result, np.ndarray)
-    number = extreme(share, *args, **kwargs)
-    return np.full_like(result, number) if is_array else type(result)(number)
+    return np.full_like(result, number) if isinstance(result, np.ndarray) else type(result)(number)
+
+
+def _by_python(generator: random.Random, at: Callable[[float], Any]) -> Any:
+    luck = _luck.get()
+    return luck.chosen(random.Random.getstate(generator), at) if luck else None
 
 
 def fraction(function: Function, *args: Any) -> Any:
     """Python's `random`, from which it computes all its other floats."""
-    return _share_of(args[0] if args else cast(Any, function).__self__) or function(*args)
+    return _by_python(args[0] if args else cast(Any, function).__self__, float) or function(*args)
 
 
 def _below(function: Function, generator: random.Random, end: int) -> Any:
-    share = _share_of(generator)
-    return function(generator, end) if share is None else _integer(share, end)
+    number = _by_python(generator, lambda share: _integer(share, end))
+    return function(generator, end) if number is None else number
 
 
 OF_PYTHON = {(random.Random, "random"): fraction, (random.Random, "_randbelow"): _below}

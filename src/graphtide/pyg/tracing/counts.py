@@ -134,6 +134,16 @@ def own_sites() -> tuple[Site, ...]:
     return tuple(_settled(each.f_code, each.f_lasti) for each in _own_frames())
 
 
+def own_numbers() -> Iterator[float]:
+    """Those that these calls have at hand: literals, variables, and their modules' attributes."""
+    for frame in (each for each in _own_frames() if each.f_globals.get("__name__") != "random"):
+        code, variables = frame.f_code, [*frame.f_locals.values()]
+        modules = (vars(each) for each in variables if issubclass(type(each), torch.nn.Module))
+        named = [each.get(name) for each in (frame.f_globals, *modules) for name in code.co_names]
+        found: list[Any] = [*leaves(code.co_consts), *variables, *named]
+        yield from (each for each in found if type(each) in (int, float))
+
+
 def catching_sites() -> tuple[Site, ...]:
     """The same, but none unless one of them is in a `try` or a `with`."""
     is_caught = any(x.f_lasti in each for x in _own_frames() for each in _handled(x.f_code))

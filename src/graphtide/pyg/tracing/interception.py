@@ -80,6 +80,16 @@ def intercepted(
         yield
 
 
+@contextmanager
+def converted(model: torch.nn.Module, kind: type, convert: Function) -> Iterator[None]:
+    """Meanwhile, so is each object of this kind that the model keeps, or its code's modules do."""
+    with ExitStack() as undo:
+        for namespace in (*map(vars, model.modules()), *_namespaces_of_code(model)):
+            found = [each for each in list(namespace.values()) if type(each) is kind]
+            _replace(namespace, {id(each): convert(each) for each in found}, undo)
+        yield
+
+
 def _replace(namespace: dict[str, Any], by_id: Mapping[int, object], undo: ExitStack) -> None:
     if not by_id.keys().isdisjoint(map(id, list(namespace.values()))):
         originals = {name: each for name, each in list(namespace.items()) if id(each) in by_id}

@@ -140,7 +140,12 @@ class _Generator(np.random.Generator):
 
 
 def _generator(function: Function, *args: Any, **kwargs: Any) -> Any:
-    return _Generator(function(*args, **kwargs).bit_generator)
+    return with_listeners(function(*args, **kwargs))
+
+
+def with_listeners(generator: np.random.Generator) -> np.random.Generator:
+    """It draws from the same state."""
+    return _Generator(generator.bit_generator)
 
 
 def _drawn(function: Function, *args: Any, **kwargs: Any) -> Any:

@@ -39,9 +39,9 @@ from graphtide.pyg.tracing.counts import (
     plain,
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
-from graphtide.pyg.tracing.interception import Function, intercepted
+from graphtide.pyg.tracing.interception import Function, converted, intercepted
 from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
-from graphtide.pyg.tracing.shadows import LISTENERS, SHADOWS
+from graphtide.pyg.tracing.shadows import LISTENERS, SHADOWS, with_listeners
 from graphtide.pyg.tracing.sizes import Sizes
 from graphtide.pyg.tracing.small_pieces import SmallPieces, is_unfollowed
 from graphtide.pyg.tracing.symbols import (
@@ -205,7 +205,7 @@ class Tracer(TorchFunctionMode):
                 torch.autocast("cuda", enabled=False),
                 self._hooked(),
                 self._intercepted(),
-                self._luck.imposed() if self._luck else nullcontext(),
+                self._by_luck(self._luck) if self._luck else nullcontext(),
                 self,
             ):
                 result = call()
@@ -278,6 +278,11 @@ class Tracer(TorchFunctionMode):
         }
         shadows = (*SHADOWS, slices.Enumerate(self.sizes.uses))
         return intercepted(self._model, functions, methods, shadows, LISTENERS)
+
+    @contextmanager
+    def _by_luck(self, luck: chance.Luck) -> Iterator[None]:
+        with converted(self._model, np.random.Generator, with_listeners), luck.imposed():
+            yield
 
     def _length(self, function: Function, sized: Any) -> Any:
         are_many_pieces = self._are_many_pieces(function, sized)
