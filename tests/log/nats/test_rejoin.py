@@ -92,6 +92,19 @@ def test_the_answer_of_a_node_under_this_ones_own_name_does_not_count():
     assert gate_after([misnamed, other], [mended, other]).may_start
 
 
+def test_a_peer_that_takes_the_others_name_does_not_lower_an_open_gates_floor():
+    gate = gate_after()
+
+    def floor_after(peers_by_place):
+        gate.hear(OWN, gate.check_names(peers_by_place))
+        return gate.floor("order")
+
+    assert floor_after({0: stopped("b", (1, 9)), 1: stopped("c", (1, 5))}) == (1, 9)
+    for _ in range(2):
+        assert floor_after({1: stopped("b", (1, 5))}) == (1, 9)
+    assert floor_after({0: stopped("b", (1, 3)), 1: stopped("c", (1, 4))}) == (1, 4)
+
+
 def test_all_servers_of_a_new_log_start_and_vote():
     gate = gate_after([replace(stopped(node, (0, 0)), stored={}) for node in "bc"])
     assert gate.may_vote_for("order", (0, 0))

@@ -57,15 +57,19 @@ class RejoinGate:
         self._lineages: dict[str, Lineage] = {}  # by peer
         self._names: dict[int, str] = {}  # by place in this node's list of peers
 
-    def note_names(self, names: Mapping[int, str]) -> None:
-        """Call it before `hear`, with what the peer at each place in the list calls itself.
+    def check_names(self, peers: Mapping[int, Presence]) -> list[Presence]:
+        """Those to `hear`, given the peer at each place in the list.
 
-        One that was misnamed and has been mended would count twice, so all must then answer anew.
+        One that changes its name would speak for two disks. So all must then answer anew, or,
+        if all have answered, it counts only under the name that it answered with.
         """
-        is_renamed = any(self._names.get(place, name) != name for place, name in names.items())
-        self._names.update(names)
-        if is_renamed and not self.has_all_answers:
+        renamed = {at for at, peer in peers.items() if self._names.get(at, peer.node) != peer.node}
+        if self.has_all_answers:
+            return [peer for at, peer in peers.items() if at not in renamed]
+        self._names.update({at: peer.node for at, peer in peers.items()})
+        if renamed:
             self._answers.clear()
+        return list(peers.values())
 
     def hear(self, own: Presence, peers: Sequence[Presence]) -> None:
         """Call it again and again, also once the server runs."""

@@ -114,7 +114,7 @@ class Gatekeeper:
         content_s = complained_s = now()
         while True:
             own, peers = presence(), self._neighbours.present()
-            self._hear_answers(own)
+            self.gate.hear(own, self.gate.check_names(self._neighbours.present_by_place()))
             if not (awaited := self._awaited(own, peers)):
                 content_s = now()
             elif await asyncio.to_thread(self._disk.take_trust):
@@ -128,11 +128,6 @@ class Gatekeeper:
                 logger.warning("waiting for %s", self.awaited)
             await self._keep_answering(peers)
             await asyncio.sleep(_LOOK_INTERVAL_S)
-
-    def _hear_answers(self, own: Presence) -> None:
-        peers = self._neighbours.present_by_place()
-        self.gate.note_names({place: peer.node for place, peer in peers.items()})
-        self.gate.hear(own, list(peers.values()))
 
     async def _keep_answering(self, peers: Sequence[Presence]) -> None:
         if is_asked(peers, self.answer[1]):
