@@ -1,9 +1,11 @@
 """What the tests of failing log nodes share. They are in several files, to run side by side."""
 
 import asyncio
+import contextlib
 import random
 import shutil
 
+from graphtide import Overloaded
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from tests.log.helpers import all_copies_current, read_labels, record
@@ -21,14 +23,23 @@ class History:
         self.labels = {}
         self._next_label = 0
 
-    async def write(self, count, updates=200):
+    async def write(self, count, updates=200, tolerated=()):
+        async def write_one(label, batch):
+            while True:
+                with contextlib.suppress(*tolerated):
+                    return await self.writer.write(batch, "w", label, 90)
+
         labels = range(self._next_label, self._next_label + count)
         self._next_label += count
-        writes = (self.writer.write(record(label, updates), "w", label, 90) for label in labels)
+        writes = (write_one(label, record(label, updates)) for label in labels)
         written = dict(zip(await asyncio.gather(*writes), labels, strict=True))
         assert len(written) == count
         assert not written.keys() & self.labels.keys()
         self.labels |= written
+
+    async def fill(self, count):
+        """Large batches, all at once. A slow machine rightly refuses some, which are repeated."""
+        await self.write(count, updates=60_000, tolerated=[Overloaded])
 
     async def check(self):
         await self.write(1)

@@ -79,7 +79,7 @@ def test_each_disk_is_damaged_as_soon_as_the_last_is_verified_and_nothing_is_los
         registry = Registry(history.log)
         for key, value in keys.items():
             await registry.put(key, value)
-        await history.write(30, updates=60_000)
+        await history.fill(30)
         await until_all_verified(cluster)
         for node in NODES:
             await stop_and_halve(cluster, node, "streams/*/msgs/1.blk")
@@ -97,7 +97,7 @@ def test_a_disk_with_silent_holes_and_then_with_garbage_is_made_whole(tmp_path):
 
     async def scenario(cluster, history):
         await Registry(history.log).put("kept", b"safe")
-        await history.write(60, updates=60_000)  # several blocks in each shard
+        await history.fill(60)  # several blocks in each shard
         await until_whole(cluster, node)
         await stop_and_halve(cluster, node, "streams/shard*/msgs/1.blk")
         cluster.start(node)

@@ -215,7 +215,7 @@ def test_the_files_show_what_the_server_says_and_an_empty_disk_keeps_the_terms_i
     tmp_path,
 ):
     async def scenario(cluster, history):
-        await history.write(30, updates=60_000)  # several blocks, and snapshots
+        await history.fill(30)  # several blocks, and snapshots
         cluster.kill(LAGGING)
         shutil.rmtree(tmp_path / LAGGING)
         disk = LogDisk(tmp_path / LAGGING)
