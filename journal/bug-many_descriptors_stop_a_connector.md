@@ -7,7 +7,8 @@ so either would stop with that error if it had inherited so many descriptors.
 
 **Cause.** `select` takes no descriptor above 1,023.
 
-**Fix.** They wait with `poll`, and so do the tests. The lab's delayed packets keep `select`, since `poll` would round their delay up to a millisecond, and a sandbox inherits no descriptors. Those of rot had left 1,800 blocks open, and now close them.
+**Fix.** They wait with `poll`, and so do the tests. Those of rot had left 1,800 blocks open, and now close them.
+The lab's delayed packets keep `select`, since `poll` would make them up to a millisecond late, and a sandbox inherits no descriptors.
 
 **Test.** `test_lines_are_read_in_a_process_that_has_over_a_thousand_files_open` in `tests/connectors/test_files.py`.
 

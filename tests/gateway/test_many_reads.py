@@ -17,6 +17,7 @@ from graphtide.gateway.backend import Backend
 from graphtide.gateway.data import DataEndpoints
 from graphtide.gateway.messages import ARROW, JSON, MAX_JSON_IDS
 from graphtide.protocol.errors import Unavailable
+from tests.client.fakes import until
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
 from tests.keys import PARTITIONER
 
@@ -101,6 +102,36 @@ def test_beyond_the_room_reads_wait_without_their_rows(
             return size_bytes
 
     assert asyncio.run(measure()) < count * rig.read(ids).embeddings.nbytes / 2
+
+
+def test_only_so_many_ids_wait_for_their_rows_and_small_reads_pass_them(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The Arrow reads are the largest that once took no room. They stall after their samples."""
+    room, largest, stalled = 256, np.zeros(16_384, np.int64), []
+    arrow = bytes(arrow_streams.encode(pa.table({"id": largest})))
+    middling = json.dumps({"ids": [1] * 2000}).encode()
+
+    async def stall_if_largest(backend: Backend, ids: np.ndarray, *rest, real=Backend.read):
+        if len(ids) == len(largest):
+            stalled.append(ids)
+            await asyncio.Future()
+        return await real(backend, ids, *rest[:2], PATIENCE_S, *rest[3:])  # so no sample times out
+
+    async def crowd() -> None:
+        async with open_backend(rig) as backend:
+            monkeypatch.setattr(Backend, "read", stall_if_largest)
+            endpoints = DataEndpoints(backend)
+            posts = (post(endpoints, ARROW, arrow, f"timeout={PATIENCE_S}") for _ in range(room))
+            reads = [asyncio.create_task(each) for each in posts]
+            await until(lambda: len(stalled) == room)
+            with pytest.raises(Unavailable, match="is busy"):
+                await post(endpoints, JSON, middling, "timeout=0.1")
+            await read(endpoints, MANY_IDS[:1000])
+            reads[0].cancel()
+            await read(endpoints, MANY_IDS[:2000])
+
+    asyncio.run(crowd())
 
 
 def test_a_sample_has_an_id_of_every_partition_that_its_read_needs(rig: Rig) -> None:
