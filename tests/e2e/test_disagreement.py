@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import psutil
 import pytest
 
 import graphtide
@@ -143,7 +144,8 @@ def test_a_restart_does_not_spread_a_fault_that_no_audit_has_found_yet(tmp_path:
             with rig.paused("worker-0"):
                 spoil_memory(faulty, row.tobytes(), (-row).tobytes())
             position = rig.write(graphtide.Updates(np.array([2]), IDS[1:2], features=2 * row))
-            eventually(lambda: has_saved(rig, position), PATIENCE_S)
+            eventually(lambda: has_saved(rig, position) or not psutil.pid_exists(faulty))
+            eventually(lambda: has_saved(rig, position), PATIENCE_S)  # after its restart
             os.kill(sound, signal.SIGKILL)
         eventually(lambda: (now := rig.worker("worker-1")).pid != sound and now.serving)
         rig.audit()  # which would make a faulty one's rows from its spoiled features
