@@ -59,6 +59,8 @@ def has_saved(rig: Rig, position: int) -> bool:
 
 def spoil_memory(pid: int, old: bytes, new: bytes) -> None:
     """Only in its smaller mappings, since the large ones are mostly unused."""
+    threads = Path(f"/proc/{pid}/task")  # until each has stopped, one may unmap what is listed
+    eventually(lambda: all(") T " in each.read_text() for each in threads.glob("*/stat")))
     maps = Path(f"/proc/{pid}/maps").read_text()
     with Path(f"/proc/{pid}/mem").open("r+b", buffering=0) as memory:
         for bounds in re.findall(r"^(\w+)-(\w+) rw-p \w+ 00:00 ", maps, re.MULTILINE):
