@@ -6,7 +6,7 @@ Entries from before [the threaded worker](one-graph-for-all-cores.md) describe t
 the scripts that they name can still be found.
 
 Each bug found in or after the review of `4293658` has a file `bug-NAME.md`: how it showed, who found it, its cause, its fix, its test and what
-the fix cost. [The changelog](../CHANGELOG.md) links to the gravest, and [the README](../README.md#known-issues) to those that are still open.
+the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the README](../README.md#known-issues) to those that are still open.
 [admitted-weak-spots.md](admitted-weak-spots.md) says what became of those that we had known of before.
 
 **Before we began**
