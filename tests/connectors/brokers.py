@@ -15,6 +15,7 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -146,6 +147,7 @@ class Proxy(socketserver.ThreadingTCPServer):
         self.replacements = {old: new}
         self.drops_at: int | None = None  # a request's number. A change cuts all connections.
         self.dropped = 0
+        self.delays_s: dict[bytes, float] = {}  # for the answers that contain each
 
     def give_id(self, topic: str, number: int) -> None:
         """The test broker gives every topic the id 0. So clients must go on fetching by name."""
@@ -168,6 +170,9 @@ class _Relay(socketserver.BaseRequestHandler):
                     answer = _frame(to)
                     for old, new in list(proxy.replacements.items()):
                         answer = answer.replace(old, new)
+                    for text, delay_s in list(proxy.delays_s.items()):
+                        if text in answer:
+                            time.sleep(delay_s)
                     client.sendall(answer)
 
 

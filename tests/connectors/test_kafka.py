@@ -1439,3 +1439,23 @@ def test_repeats_without_an_order_are_searched_for_in_the_topic(
     assert "offset 21004: it may be a repeat of one that the topic no" in connector.last_words()
     expected = {(113, 0, 0): 10_500, (113, 1, 0): 10_500, (113, 2, 0): 1}
     assert graph_of(rig, range(113, 114)).edges == expected
+
+
+@needs_one_broker
+@pytest.mark.xfail(strict=False, reason="journal/bug-large_partition_stalls_a_connector.md")
+def test_a_restarted_connector_goes_on_however_long_its_partition_takes_to_read_again(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    """One record that is slow to fetch stands for millions. Such a snapshot may be incremental."""
+    topic, src, slow = broker.new_topic(), 7770, "slow to fetch"
+    for key, dst in (slow, 1), ("deleted", 2):
+        produce(broker, topic, {"op": "r", "after": {"a": src, "b": dst}}, key=key)
+    await_end(1, first := connectors.start(text := debezium_mapping(broker, topic)))
+    first.kill()
+    produce(broker, topic, {"op": "d", "before": {"a": src, "b": 2}}, key="deleted")
+    with open_proxy(broker.address) as proxy:
+        proxy.delays_s[slow.encode()] = SESSION_S * 2 / 3  # each pass fetches it twice
+        second = connectors.start(text.replace(broker.address, proxy.address))
+        eventually(lambda: second.updates() or second.output().count("joining the group again") > 1)
+        assert second.updates(), second.output()
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1}
