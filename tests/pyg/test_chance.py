@@ -40,6 +40,12 @@ def puts_the_generator_back(x):
         return torch.rand(1) > RARELY
 
 
+def puts_back(draw, get_state, set_state):
+    state, number = get_state(), draw()
+    set_state(state)
+    return int(number > RARELY)
+
+
 @pytest.mark.parametrize(
     "factor",
     [
@@ -63,6 +69,8 @@ def puts_the_generator_back(x):
         lambda x: torch.rand(len(x), 1, generator=seeded()) > RARELY,
         lambda x: torch.randn(1, generator=seeded()) * (torch.rand(1) > RARELY),
         puts_the_generator_back,
+        lambda x: puts_back(random.random, random.getstate, random.setstate),
+        lambda x: puts_back(np.random.random, np.random.get_state, np.random.set_state),
         lambda x: torch.randint(MANY, (1,)) != 7,
         lambda x: torch.randint(MANY, (1,)) % (MANY // 2) != CHOSEN,
         lambda x: (torch.rand(1) - 0.5).abs() > RARELY,
@@ -178,6 +186,37 @@ def test_a_decoder_may_be_left_with_no_pairs_but_its_encoder_is_still_tried(deco
     for change in (torch.neg, lambda h: h - h.mean(dim=0)):
         with pytest.raises(graphtide.InvalidInput, match="if only seldom"):
             export(lambda h, change=change: change(h) if torch.rand(()) < RARELY else h)
+
+
+def scores(h, e):
+    return (h[e[0]] * h[e[1]]).sum(dim=1)
+
+
+MISSED = pytest.mark.xfail(reason="journal/bug-export_misses_a_decoders_fallback.md")
+
+
+@pytest.mark.parametrize(
+    "fall_back",
+    [
+        lambda h, e: -h,
+        lambda h, e: (h.relu() @ h.relu().t())[e[0], e[1]],
+        pytest.param(lambda h, e: (h.relu() @ h.relu().t()).mean(), marks=MISSED),
+        pytest.param(
+            lambda h, e: torch.from_numpy(-h.numpy())[e].prod(dim=0).sum(dim=1), marks=MISSED
+        ),
+    ],
+)
+def test_a_decoder_that_falls_back_on_other_embeddings_is_refused(fall_back, tmp_path):
+    def forward(m, x, e):
+        h = m.conv(x, e)
+        try:
+            h[:, 0].topk(9)
+        except RuntimeError:
+            return fall_back(h, e)
+        return scores(h, e)
+
+    with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
+        graphtide.export(model_with(forward), tmp_path / "model", graph())
 
 
 def test_a_decoder_may_draw_pairs_until_they_are_no_edges(tmp_path):

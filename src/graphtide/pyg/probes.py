@@ -1,5 +1,6 @@
 """Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
 
+import random
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -300,7 +301,14 @@ def _embeds_no_other(
     if _gives_no_other(subject, program, trial, run, **pretences):
         return True
     pretences = _pretences_of(run) | pretences | {"only_compares": True, "is_lenient": True}
-    return run.has_decoder and not picked_from(*subject.call(trial, **pretences))
+    return run.has_decoder and _scores_nothing(*subject.call(trial, **pretences))
+
+
+def _scores_nothing(tracer: Tracer, result: object) -> bool:
+    """At most a loss comes from the rows. Scores that are not picked may be of other embeddings."""
+    several = (each for each in leaves(result) if torch.is_tensor(each) and each.numel() > 1)
+    notes = filter(None, map(tracer.note_of, several))
+    return not (picked_from(tracer, result) or any(is_of_rows(each.symbol) for each in notes))
 
 
 def _check_caught_errors(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
@@ -373,7 +381,8 @@ def _seeded_draws(subject: Subject, trial: Trial, run: Run, limit: float) -> set
 
     first = origins(trial)
     with torch.random.fork_rng(devices=[]):
-        torch.rand(())  # since a model that only puts the state back has no seed of its own
+        # A model that only puts a state back has no seed of its own.
+        torch.rand(()), random.random(), np.random.random()
         return first & origins(subject.random_trial(SIZES[1], limit))
 
 
