@@ -1,4 +1,4 @@
-# A new Kafka group that was set too far on skipped records
+# A new Kafka group that was set too far on skipped records (partly open)
 
 **How it showed.** A connector had applied a partition up to offset 3. A new group was set to offset 5, as resetting it to the latest would do, and given `start = "committed"`.
 It took over, and the two records between were never applied. There was no error.
@@ -13,4 +13,8 @@ Transactions' markers and aborted records do not count. `auto.offset.reset = "ea
 
 **Test.** `test_another_group_skips_no_record_that_the_first_has_not_applied` in `tests/connectors/test_kafka.py`.
 
-**Cost.** A few requests at a takeover. A group of an earlier release that has not run since the upgrade has no claims, so a new one may still begin beyond it: it may be for other edges.
+**Cost.** A few requests at a takeover.
+
+**Still open.** A group of an earlier release that has not run since the upgrade has no claims, so a new one may still begin beyond it, and skip the records between.
+Nothing records which edges the old one mapped. Stopping would also stop a new group that is meant for other edges of the topic, so it was not built.
+Running the old group once gives it claims. `test_another_group_skips_no_record_that_one_of_an_earlier_release_has_not_applied` is expected to fail.

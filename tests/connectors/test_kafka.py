@@ -719,6 +719,25 @@ def test_another_group_skips_no_record_that_the_first_has_not_applied(
     assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in range(6)}
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-kafka_new_group_skips_records.md")
+def test_another_group_skips_no_record_that_one_of_an_earlier_release_has_not_applied(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, src = broker.new_topic(), 8729
+    text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    produce(broker, topic, *(edges := edges_from(src, 6))[:3])
+    with as_an_earlier_release(rig):
+        await_end(1, connector := connectors.start(text))
+        connector.kill()
+    produce(broker, topic, *edges[3:])
+    set_offset(broker, f"new-{topic}", topic, 5)
+    connector = connectors.start(in_another_group(text))
+    eventually(
+        lambda: connector.process.poll() or graph_of(rig, range(src, src + 1)).edges[src, 5, 0]
+    )
+    assert connector.process.poll(), "it has skipped two records"
+
+
 def test_a_group_that_still_runs_stops_once_another_has_taken_over(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
