@@ -108,6 +108,22 @@ async def test_the_excess_is_refused_and_every_other_read_is_answered(relays, mo
         await cluster.read(ids)
 
 
+@pytest.mark.xfail(reason="journal/bug-small_reader_is_refused_in_a_crowd.md")
+@on_loop
+async def test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_up(monkeypatch):
+    monkeypatch.setattr(server.RelayServer, "is_busy", True)
+    monkeypatch.setattr(server, "HOLD_S", 600)
+    async with fake_cluster(2, relays=4) as cluster:
+        ids = ids_of(1, 2, 300)
+        await cluster.read(ids, timeout=600)
+        for relay in cluster.relays:
+            relay.flowing.clear()
+        for _ in range(8):
+            with pytest.raises(Unavailable):
+                await cluster.read(ids, timeout=0.02)
+        assert cluster.counters.refused_reads == 0
+
+
 @pytest.mark.parametrize(("is_busy", "late_s"), [(False, 0.07), (True, 0.45)])
 @on_loop
 async def test_a_late_relay_is_not_gone_round_at_once_least_of_all_a_busy_one(
