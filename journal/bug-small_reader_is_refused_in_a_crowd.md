@@ -1,13 +1,15 @@
-# A client that waits for few ids can be refused while a crowd overloads its relay (open)
+# A client that waited for few ids was refused while a crowd overloaded its relay
 
 **How it showed.** In `crowd-relays`, a client that never waited for more than 284 ids had 48 reads refused as overloaded, in two bursts of under half a second.
 A client with at most 1,024 ids in flight at a server is never to be refused. No answer was wrong.
 
 **Found by.** The last check of the promises.
 
-**Cause.** Probably that a client counts a read's ids until the server answers them, even once that read has timed out or been sent elsewhere.
-The test shows that this gives such refusals. We did not show that it gave those of the run.
+**Cause.** A client counts a read's ids until the server answers them, even once that read has timed out or been sent elsewhere.
+The test shows that this gave such refusals. We infer that it gave those of the run.
 
-**Fix.** None was tried. The exemption could count only the ids that callers still wait for. The estimate of the queue should go on counting all.
+**Fix.** A client whose callers wait for at most 1,024 ids in all refuses nothing. One that waits for more still counts all that a server has not answered, since they queue there.
 
-**Test.** `test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_up` in `tests/client/test_overload.py`, which is expected to fail.
+**Test.** `test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_up` in `tests/client/test_overload.py`.
+
+**Cost.** Such a client goes on sending to a busy server, however many of its reads time out.

@@ -108,7 +108,6 @@ async def test_the_excess_is_refused_and_every_other_read_is_answered(relays, mo
         await cluster.read(ids)
 
 
-@pytest.mark.xfail(reason="journal/bug-small_reader_is_refused_in_a_crowd.md")
 @on_loop
 async def test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_up(monkeypatch):
     monkeypatch.setattr(server.RelayServer, "is_busy", True)

@@ -6,13 +6,14 @@ A bundle leaves when the pacer says so, or as soon as it is full.
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from itertools import accumulate
 
 import numpy as np
 
 from graphtide.client.read.bundle import Bundle, Read, ReadResult, fail
 from graphtide.client.read.direct import Addresses
 from graphtide.client.read.lookup import Counters, ReplicaSet
-from graphtide.client.read.overload import Admission
+from graphtide.client.read.overload import FEW_IDS, Admission
 from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.relayed import RelayedRoute
 from graphtide.client.read.teams import UNKNOWN_PLACEMENT, Placement
@@ -41,7 +42,9 @@ class Reader:
         self._counters = counters
         self._pacer = Pacer(self._depart)
         self._route = RelayedRoute(token, replica_set, self._pacer, counters)
-        self._admission = Admission(replica_set, self._pacer, counters, self._route.waits_s)
+        self._admission = Admission(
+            replica_set, self._pacer, counters, self._route.waits_s, self._awaits_few
+        )
         self.min_positions = self._route.direct.min_positions
         self._full = min(max(MAX_IDS, FULL_IDS_PER_WORKER * replica_set.workers), MAX_BUNDLE_IDS)
         self._loop = asyncio.get_running_loop()
@@ -97,6 +100,11 @@ class Reader:
         for bundle in list(self._bundles):
             bundle.fail(error)
         self.set_servers({}, [])
+
+    def _awaits_few(self) -> bool:
+        """It stops counting once there are many, since refusing must be cheap."""
+        totals = accumulate(len(bundle.lookup.ids) for bundle in self._bundles)
+        return all(total <= FEW_IDS for total in totals)
 
     def _gather(self, ids: Int64s, at_least: int, deadline: float) -> asyncio.Future[ReadResult]:
         if self._closed_with is not None:
