@@ -8,8 +8,9 @@ A client with at most 1,024 ids in flight at a server is never to be refused. No
 **Cause.** A client counts a read's ids until the server answers them, even once that read has timed out or been sent elsewhere.
 The test shows that this gave such refusals. We infer that it gave those of the run.
 
-**Fix.** A client whose callers wait for at most 1,024 ids in all refuses nothing. One that waits for more still counts all that a server has not answered, since they queue there.
+**Fix.** A client whose callers wait for at most 1,024 ids in all, with the new read's, refuses nothing. One that waits for more still counts all that a server has not answered, since they queue there.
+A first version left out the new read and those not yet sent, and a tester got large reads and bursts past it. With that version, two more runs of `crowd-relays` broke no rule.
 
-**Test.** `test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_up` in `tests/client/test_overload.py`.
+**Test.** `test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_up`, and the test after it, in `tests/client/test_overload.py`.
 
 **Cost.** Such a client goes on sending to a busy server, however many of its reads time out.

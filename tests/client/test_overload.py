@@ -123,6 +123,17 @@ async def test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_
         assert cluster.counters.refused_reads == 0
 
 
+@on_loop
+async def test_a_large_read_is_not_few_ids_nor_is_a_burst_that_has_not_left():
+    async with fake_cluster(2) as cluster:
+        reader, deadline = cluster.readers[0], time.monotonic() + 600
+        assert reader._awaits_few(overload.FEW_IDS)
+        assert not reader._awaits_few(overload.FEW_IDS + 1)
+        burst = [reader.read(ids_of(1, 2, 300), 0, deadline) for _ in range(4)]
+        assert not reader._awaits_few(1)
+        await asyncio.gather(*burst)
+
+
 @pytest.mark.parametrize(("is_busy", "late_s"), [(False, 0.07), (True, 0.45)])
 @on_loop
 async def test_a_late_relay_is_not_gone_round_at_once_least_of_all_a_busy_one(

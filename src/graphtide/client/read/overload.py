@@ -64,8 +64,8 @@ class Backlog:
 class Admission:
     """`waits_s` gives `Backlog.wait_s` of the server that each partition would be asked at.
 
-    A backlog includes reads that were given up, so `awaits_few` says whether callers wait for
-    no more than `FEW_IDS` in all.
+    A backlog includes reads that were given up, so `awaits_few` says whether, with so many
+    more ids, callers would wait for at most `FEW_IDS` in all.
     """
 
     def __init__(
@@ -74,7 +74,7 @@ class Admission:
         pacer: Pacer,
         counters: Counters,
         waits_s: Callable[[float], Float64s],
-        awaits_few: Callable[[], bool] = lambda: False,
+        awaits_few: Callable[[int], bool] = lambda more: False,
     ) -> None:
         self._replica_set = replica_set
         self._pacer = pacer
@@ -93,7 +93,7 @@ class Admission:
             self._waits_s, self._estimated_s = self._estimate(now_s), now_s
             self._least_s, self._most_s = float(self._waits_s.min()), float(self._waits_s.max())
         limit_s = min(MAX_WAIT_S, max(0.0, deadline - now_s) / 2)
-        if self._most_s <= limit_s or self._awaits_few():
+        if self._most_s <= limit_s or self._awaits_few(len(ids)):
             return
         deciding = ids[:1] if self._least_s > limit_s else ids
         owners = self._replica_set.partitioner.owners(deciding, self._replica_set.workers)

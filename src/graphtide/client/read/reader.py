@@ -6,7 +6,7 @@ A bundle leaves when the pacer says so, or as soon as it is full.
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, chain
 
 import numpy as np
 
@@ -101,9 +101,11 @@ class Reader:
             bundle.fail(error)
         self.set_servers({}, [])
 
-    def _awaits_few(self) -> bool:
+    def _awaits_few(self, more: int) -> bool:
         """It stops counting once there are many, since refusing must be cheap."""
-        totals = accumulate(len(bundle.lookup.ids) for bundle in self._bundles)
+        gathered = (each.ids for each in self._gathering.values())
+        sent = (len(bundle.lookup.ids) for bundle in self._bundles)
+        totals = accumulate(chain([more], gathered, sent))
         return all(total <= FEW_IDS for total in totals)
 
     def _gather(self, ids: Int64s, at_least: int, deadline: float) -> asyncio.Future[ReadResult]:
