@@ -9,6 +9,7 @@ from torch.nn import functional
 from torch_geometric import utils
 
 import graphtide
+from graphtide.pyg.tracing import chance
 from tests.pyg.custom import WIDTH, graph, in_float64, model_with, served
 
 RARELY = 2e-7
@@ -154,6 +155,18 @@ def test_what_is_drawn_from_a_fixed_seed_is_a_constant(factor):
     model, data = times(factor), graph()
     own = in_float64(model, data.x, data.edge_index)
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+@pytest.mark.parametrize("kind", [np.random.Generator, np.random.RandomState])
+@pytest.mark.parametrize("bits", ["MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64"])
+def test_two_draws_of_numpys_have_one_origin_only_if_they_have_one_state(kind, bits):
+    luck = chance.Luck(None)
+    with luck.imposed():
+        for seed in (0, 0, 1):
+            generator = kind(getattr(np.random, bits)(seed))
+            for _ in range(3):
+                chance.by_numpy(generator.standard_normal)
+    assert len(luck.origins) == 2 * 3
 
 
 def scores_some_edges(m, h, e):

@@ -4,7 +4,6 @@ Only the draws of the thread that calls the model are changed.
 """
 
 import math
-import pickle
 import random
 from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Iterator
@@ -20,6 +19,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from graphtide.pyg.tracing.counts import Site, own_numbers, own_sites
 from graphtide.pyg.tracing.interception import Function
+from graphtide.pyg.tracing.symbols import leaves
 
 Draw = tuple[Site, ...]  # the model's own calls that are under way
 Origin = tuple[Draw, Hashable]  # with its generator's state and its shape, which decide it
@@ -164,11 +164,20 @@ def by_numpy(function: Function, *args: Any, **kwargs: Any) -> Any:
     luck, extreme = _luck.get(), OF_NUMPY.get(function.__name__)
     if luck is None or extreme is None:
         return function(*args, **kwargs)
-    state, result = pickle.dumps(cast(Any, function).__self__), function(*args, **kwargs)
+    state, result = _state_of(cast(Any, function).__self__), function(*args, **kwargs)
     number = luck.chosen((state, np.shape(result)), lambda share: extreme(share, *args, **kwargs))
     if number is None:
         return result
     return np.full_like(result, number) if isinstance(result, np.ndarray) else type(result)(number)
+
+
+def _state_of(generator: np.random.Generator | np.random.RandomState) -> Hashable:
+    """NumPy's global functions are the methods of a `RandomState`."""
+    if isinstance(generator, np.random.RandomState):
+        parts = leaves(generator.get_state(legacy=False))  # with a normal draw that it has in hand
+    else:
+        parts = leaves(generator.bit_generator.state)
+    return tuple(each.tobytes() if isinstance(each, np.ndarray) else each for each in parts)
 
 
 def _by_python(generator: random.Random, at: Callable[[float], Any]) -> Any:
