@@ -123,6 +123,43 @@ async def test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_
         assert cluster.counters.refused_reads == 0
 
 
+@contextlib.asynccontextmanager
+async def behind_an_overloaded_relay(monkeypatch):
+    """It answers nothing, and the client's estimate of its queue never falls."""
+    monkeypatch.setattr(Backlog, "wait_s", lambda *_: 600.0)
+    monkeypatch.setattr(overload, "BUSY_FOR_S", math.inf)
+    monkeypatch.setattr(overload, "ESTIMATE_LASTS_S", -1.0)
+    monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENT_CHECKS", 10**9)
+    async with fake_cluster(1, relays=1) as cluster:
+        await cluster.read(np.arange(1), timeout=600)
+        cluster.relays[0].flowing.clear()
+        yield cluster
+
+
+@on_loop
+async def test_nor_is_one_that_cancels_a_read_and_at_once_repeats_it(monkeypatch):
+    async with behind_an_overloaded_relay(monkeypatch) as cluster:
+        for _ in range(3):
+            with pytest.raises(TimeoutError):
+                async with asyncio.timeout(0.05):
+                    await cluster.read(np.arange(overload.FEW_IDS), timeout=600)
+        with pytest.raises(Unavailable, match="overloaded"):
+            await cluster.read(np.arange(overload.FEW_IDS + 1), timeout=1)
+
+
+@on_loop
+async def test_nor_is_one_that_gave_up_a_read_which_left_with_another(monkeypatch):
+    async with behind_an_overloaded_relay(monkeypatch) as cluster:
+        ids = np.arange(overload.FEW_IDS)
+        patient = cluster.readers[0].read(ids[:1], 0, time.monotonic() + 600)
+        for _ in range(3):
+            with pytest.raises(Unavailable, match="timed out"):
+                await cluster.read(ids[1:], timeout=0.05)
+        with pytest.raises(Unavailable, match="overloaded"):
+            await cluster.read(ids, timeout=1)
+        patient.cancel()
+
+
 @on_loop
 async def test_a_large_read_is_not_few_ids_nor_is_a_burst_that_has_not_left():
     async with fake_cluster(2) as cluster:

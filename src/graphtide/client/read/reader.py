@@ -6,7 +6,7 @@ A bundle leaves when the pacer says so, or as soon as it is full.
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
-from itertools import accumulate, chain
+from functools import partial
 
 import numpy as np
 
@@ -50,6 +50,7 @@ class Reader:
         self._loop = asyncio.get_running_loop()
         self._gathering: dict[int, _Gathering] = {}  # by at_least
         self._bundles: set[Bundle] = set()
+        self._awaited_ids = 0  # of reads that have not ended. A bundle may outlive some of its own
         self._last_was_shared = False
         self._has_relays = False
         self._closed_with: Callable[[], Exception] | None = None
@@ -102,11 +103,10 @@ class Reader:
         self.set_servers({}, [])
 
     def _awaits_few(self, more: int) -> bool:
-        """It stops counting once there are many, since refusing must be cheap."""
-        gathered = (each.ids for each in self._gathering.values())
-        sent = (len(bundle.lookup.ids) for bundle in self._bundles)
-        totals = accumulate(chain([more], gathered, sent))
-        return all(total <= FEW_IDS for total in totals)
+        return self._awaited_ids + more <= FEW_IDS
+
+    def _note_end(self, ids: int, _: object) -> None:
+        self._awaited_ids -= ids
 
     def _gather(self, ids: Int64s, at_least: int, deadline: float) -> asyncio.Future[ReadResult]:
         if self._closed_with is not None:
@@ -118,6 +118,8 @@ class Reader:
         if gathering is None:
             gathering = self._gathering[at_least] = _Gathering()
         result: asyncio.Future[ReadResult] = self._loop.create_future()
+        result.add_done_callback(partial(self._note_end, len(ids)))  # before its caller wakes
+        self._awaited_ids += len(ids)
         gathering.reads.append(Read(ids, deadline, result))
         gathering.ids += len(ids)
         if gathering.ids == self._full:
