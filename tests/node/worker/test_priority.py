@@ -34,6 +34,7 @@ def niceness():
     not Path("/proc/thread-self/schedstat").exists() or niceness() > 9,
     reason="takes the kernel's count of waiting, and room to be nicer",
 )
+@pytest.mark.usefixtures("apart_from_earlier_threads")
 def test_beside_a_busy_program_the_work_moves_to_normal_priority():
     thread, normal, core = DataflowThread(), niceness(), {min(os.sched_getaffinity(0))}
 

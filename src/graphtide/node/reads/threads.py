@@ -190,6 +190,7 @@ class ReadThreads:
         ]
         for thread in self._threads:
             thread.start()
+        self.native_ids = [each.native_id for each in self._threads if each.native_id]
 
     @property
     def counters(self) -> ReadCounters:

@@ -165,7 +165,8 @@ class WorkerProcess:
         model = load_model(model_file, self._description.schema.feature_limit)
         verdict = self._loading_verdict = Verdict(workers, time.monotonic())
         watched = self._log, ownership, self._loading, self._thread, verdict, config.token
-        watching = tasks.create_task(watch_loading(*watched, self._kernels.child_cpu_s))
+        others = self._kernels.child_cpu_s, server.threads.native_ids
+        watching = tasks.create_task(watch_loading(*watched, *others))
         worker = await self._load(model, model_file, replica, assignment.partition)
         watching.cancel()
         self._view.show(worker)

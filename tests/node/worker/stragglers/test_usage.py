@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 
+import numpy as np
 import pytest
 
 from graphtide.dataflow.ports import EmptyFeed
@@ -25,7 +26,9 @@ from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Fault, diagnose
 from graphtide.node.worker.stragglers.usage import HangTest, UsageMeter
 from graphtide.node.worker.threads import process_cpu_s
-from tests.client.fakes import on_loop
+from tests.client.fakes import fake_cluster, on_loop, until
+
+pytestmark = pytest.mark.usefixtures("apart_from_earlier_threads")
 
 
 @contextlib.asynccontextmanager
@@ -133,6 +136,33 @@ async def test_a_thread_that_is_idle_compiles_or_waits_to_does_not_stand_still(i
         assert await is_seen_to_move()
     finally:
         is_done.set()
+
+
+@on_loop
+async def test_busy_read_threads_do_not_excuse_a_thread_that_stands_still(monkeypatch):
+    """Clients that wait for a loading worker are each sent a status several times a second."""
+    thread, is_done, is_reading = DataflowThread(), threading.Event(), threading.Event()
+
+    def compute_rows(*_):
+        is_reading.set()
+        block = bytes(1 << 20)
+        while not is_done.is_set():
+            hashlib.sha256(block)
+        return 0
+
+    monkeypatch.setattr("tests.client.fakes.rows_at", compute_rows)
+    async with fake_cluster(1) as cluster:
+        test = HangTest(thread, read_thread_ids=cluster[0, 0].server.threads.native_ids)
+        thread.submit(is_done.wait)
+        reading = cluster.readers[0].read(np.arange(1), 0, time.monotonic() + 600)
+        try:
+            await until(is_reading.is_set)
+            async with asyncio.timeout(60):
+                while not await test.stands_still(0.3):
+                    pass
+        finally:
+            is_done.set()
+            reading.cancel()
 
 
 def test_a_thread_that_waits_for_a_child_stands_still_only_if_the_child_does():

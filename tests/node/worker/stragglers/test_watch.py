@@ -19,6 +19,8 @@ from graphtide.node.worker.stragglers.watch import StragglerWatch
 from tests.log.rig import LogCluster
 from tests.node.worker.stragglers.test_diagnosis import CRAWLING, STARVED
 
+pytestmark = pytest.mark.usefixtures("apart_from_earlier_threads")
+
 CLOSED_PORT = 1
 MEMBERS = {
     (0, index): Member(f"w{index}", f"i{index}", (host, CLOSED_PORT), (host, CLOSED_PORT))

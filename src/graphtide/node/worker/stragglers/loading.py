@@ -7,7 +7,7 @@ perhaps while it was a spare.
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NoReturn
 
 from graphtide.log.nats.connection import Log
@@ -29,9 +29,10 @@ async def watch_loading(
     verdict: Verdict,
     token: str,
     child_cpu_s: Callable[[], float] = float,
+    read_thread_ids: Sequence[int] = (),
 ) -> NoReturn:
     """A download that is only slow is left alone, since its successor would begin again."""
-    test = HangTest(thread, child_cpu_s)
+    test = HangTest(thread, child_cpu_s, read_thread_ids)
     if ownership.member.replaced_for == "cannot load":  # if it fails too, no machine is to blame
         verdict.note_takeover("cannot load", time.monotonic())
     # Where packets are dropped in silence, the first download takes half a minute to fail.

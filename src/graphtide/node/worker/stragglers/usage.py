@@ -63,23 +63,30 @@ def is_hung(spent: Totals) -> bool:
 class HangTest:
     """For a dataflow's thread that runs no rounds yet, and may well have nothing to do."""
 
-    def __init__(self, thread: DataflowThread, child_cpu_s: Callable[[], float] = float) -> None:
+    def __init__(
+        self,
+        thread: DataflowThread,
+        child_cpu_s: Callable[[], float] = float,
+        read_thread_ids: Sequence[int] = (),
+    ) -> None:
         self._thread = thread
         self._child_cpu_s = child_cpu_s
+        self._read_thread_ids = read_thread_ids
         self._run_queues = threads.RunQueues()
 
     async def stands_still(self, seconds: float) -> bool:
         """Whether for so long it takes up no work and wants no CPU, while the process runs.
 
         It may be waiting for a compiler that is at work: another thread, or a child process.
+        Read threads never compile, and are busy for as long as clients wait for this worker.
         """
-        began_s, wanted_s, ran_s = time.monotonic(), self._wanted_s(), _others_ran_s()
+        began_s, wanted_s, ran_s = time.monotonic(), self._wanted_s(), self._others_ran_s()
         child_ran_s = self._child_cpu_s()
         errand = self._thread.submit(lambda: None)
         await asyncio.sleep(seconds)
         is_ready = any(map(threads.is_ready, self._thread.native_ids))
         wanted_cpu = is_ready or self._wanted_s() - wanted_s > SIGN_OF_LIFE * seconds
-        may_be_waiting = _others_ran_s() - ran_s > SIGN_OF_COMPILING * seconds
+        may_be_waiting = self._others_ran_s() - ran_s > SIGN_OF_COMPILING * seconds
         may_be_waiting |= self._child_cpu_s() != child_ran_s
         was_paused = time.monotonic() - began_s > 2 * seconds
         return not (errand.done() or wanted_cpu or may_be_waiting or was_paused)
@@ -88,9 +95,9 @@ class HangTest:
         native_ids = self._thread.native_ids
         return sum(threads.cpu_s(each) + self._run_queues.waited_s(each) for each in native_ids)
 
-
-def _others_ran_s() -> float:
-    return time.process_time() - time.thread_time()
+    def _others_ran_s(self) -> float:
+        reads_s = sum(map(threads.cpu_s, self._read_thread_ids))
+        return time.process_time() - time.thread_time() - reads_s
 
 
 async def cpu_on_offer() -> float:
