@@ -1,27 +1,67 @@
-"""A process that is forked while a model is borrowed."""
+"""An export that would wait for ever for its turn is refused at once."""
 
 import subprocess
 import sys
 
 import pytest
 
+import graphtide
+from tests.pyg.custom import graph, model_with
+
 FORKS = """
-import os
-from concurrent.futures import ThreadPoolExecutor
-import torch
-from graphtide.pyg.borrowing import borrowed, one_at_a_time
+import os, signal, sys, threading
+import graphtide, torch
+from torch_geometric import nn
+from torch_geometric.data import Data
 
-def fork():
+torch.set_num_threads(1)  # since OpenMP's threads do not survive a fork
+is_traced, may_go_on = threading.Event(), threading.Event()
+
+class Waits(nn.SAGEConv):
+    def forward(self, x, edge_index):
+        is_traced.set()
+        may_go_on.wait()
+        return super().forward(x, edge_index)
+
+def export(kind):
+    data = Data(torch.ones(3, 4), torch.tensor([[0, 1], [1, 2]]))
+    try:
+        graphtide.save_graph(data, f"{sys.argv[1]}/{os.getpid()}", model=kind(4, 4))
+        print("done", flush=True)
+    except graphtide.InvalidInput as error:
+        print(error, flush=True)
+
+def export_in_a_fork():
     if not (pid := os.fork()):
-        os._exit(not one_at_a_time.acquire(blocking=False))
-    return os.waitpid(pid, 0)[1]
+        signal.alarm(120)
+        export(nn.SAGEConv)
+        os._exit(0)
+    os.waitpid(pid, 0)
 
-with borrowed(torch.nn.Identity()), ThreadPoolExecutor(1) as pool:
-    print("has its turn" if pool.submit(fork).result() == 0 else "would wait for ever")
+(thread := threading.Thread(target=export, args=[Waits])).start()
+is_traced.wait()
+export_in_a_fork()
+may_go_on.set()
+thread.join()
+export_in_a_fork()
 """
 
 
-@pytest.mark.xfail(reason="journal/bug-export_hangs_in_a_fork.md")
-def test_a_process_that_is_forked_during_an_export_can_have_its_turn():
-    said = subprocess.check_output([sys.executable, "-c", FORKS], text=True, timeout=60)
-    assert said.strip() == "has its turn"
+def test_a_process_may_export_if_it_was_forked_after_another_export_but_not_during_it(tmp_path):
+    command = [sys.executable, "-c", FORKS, tmp_path]
+    said = subprocess.check_output(command, text=True, timeout=300)
+    during, of_the_parent, after = said.splitlines()
+    assert "forked during another export" in during
+    assert of_the_parent == after == "done"
+
+
+def test_a_model_that_exports_another_is_refused_and_others_still_have_their_turn(tmp_path):
+    inner, data = model_with(lambda m, x, e: m.conv(x, e)), graph()
+
+    def forward(m, x, e):
+        graphtide.export(inner, tmp_path / "inner", data)
+        return m.conv(x, e)
+
+    with pytest.raises(graphtide.InvalidInput, match="itself exports"):
+        graphtide.export(model_with(forward), tmp_path / "outer", data)
+    graphtide.export(inner, tmp_path / "inner", data)

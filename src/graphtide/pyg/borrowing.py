@@ -4,6 +4,7 @@ A copy is not enough: its lambdas and hooks still refer to the original, and the
 """
 
 import copy
+import os
 import threading
 from collections import OrderedDict
 from collections.abc import Iterator
@@ -15,10 +16,34 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch_geometric import nn
 
+from graphtide.protocol.errors import InvalidInput
+from graphtide.pyg.tracing.interception import is_heard
 from graphtide.pyg.tracing.symbols import leaves
 
 # Tracing replaces functions for the whole process, and so does turning torch.compile off.
 one_at_a_time = threading.RLock()
+_exporting: list[int] = []  # the id of the process that began each export that is under way
+
+
+@contextmanager
+def exporting() -> Iterator[None]:
+    """Raises `InvalidInput` where an export would wait for ever for its turn.
+
+    A fork copies the locks that another thread holds, Numba's too, and the functions that it has
+    replaced, but not the thread that would put them back.
+    """
+    if {*_exporting} - {os.getpid()}:
+        raise InvalidInput(
+            "cannot export in a process that was forked during another export. Fork it between "
+            'exports, or start it with multiprocessing.get_context("spawn")'
+        )
+    if is_heard():
+        raise InvalidInput("cannot export a model that itself exports one; do that outside it")
+    _exporting.append(pid := os.getpid())
+    try:
+        yield
+    finally:
+        _exporting.remove(pid)
 
 
 @contextmanager

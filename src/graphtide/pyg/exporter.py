@@ -17,6 +17,7 @@ from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, TYPE_SHIFT
+from graphtide.pyg.borrowing import exporting
 from graphtide.pyg.layout import batches_of, remember
 from graphtide.pyg.reference import Graph
 from graphtide.pyg.subject import require_equal
@@ -60,6 +61,7 @@ def export(
     print(f"Exported {type(model).__name__} to {path}", *lines, sep="\n  ")
 
 
+@exporting()
 def checked(
     model: torch.nn.Module, example: object, options: Options, most_bytes: float = np.inf
 ) -> Exported:

@@ -16,7 +16,7 @@ from graphtide.model.program import Program
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 from graphtide.pyg import calling, reference, trials
-from graphtide.pyg.borrowing import borrowed
+from graphtide.pyg.borrowing import borrowed, exporting
 from graphtide.pyg.directions import Override
 from graphtide.pyg.layout import Choices, Layout
 from graphtide.pyg.own_output import OwnOutput
@@ -45,6 +45,7 @@ class Translation(NamedTuple):
     own: OwnOutput
 
 
+@exporting()
 def translate(
     model: torch.nn.Module,
     example: object,
