@@ -13,7 +13,7 @@ Then its draws are made each number that its code has at hand, up to 32: literal
 A NumPy generator that the model or its module keeps is covered too. Each trial is a draw that could happen, so this refuses no model that does the same for all.
 
 The first form of the fix refused two sound kinds of model. One draws from a seed that it sets in each call, as for a fixed projection. Such a draw is now left alone, if its generator's state
-and its shape are the same in another call, on a graph of another size, after the shared generators of torch, Python and NumPy have moved on. The other is a decoder over `dropout_edge` or a random mask, which an extreme draw, or a caught error, leaves with no pairs.
+and its shape are the same in another call, on a graph of another size, after the shared generators of torch, Python and NumPy have moved on by many draws. They are then put back. The other is a decoder over `dropout_edge` or a random mask, which an extreme draw, or a caught error, leaves with no pairs.
 
 **Test.** `tests/pyg/test_chance.py`.
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import torch
 from torch.nn import functional
-from torch_geometric import utils
+from torch_geometric import nn, utils
 
 import graphtide
 from graphtide.pyg.tracing import chance
@@ -41,6 +41,11 @@ def puts_the_generator_back(x):
         return torch.rand(1) > RARELY
 
 
+def puts_it_back_after_a_loop(x):
+    with torch.random.fork_rng(devices=[]):
+        return [torch.rand(1) for _ in range(2)][-1] > RARELY
+
+
 def puts_back(draw, get_state, set_state):
     state, number = get_state(), draw()
     set_state(state)
@@ -70,6 +75,7 @@ def puts_back(draw, get_state, set_state):
         lambda x: torch.rand(len(x), 1, generator=seeded()) > RARELY,
         lambda x: torch.randn(1, generator=seeded()) * (torch.rand(1) > RARELY),
         puts_the_generator_back,
+        puts_it_back_after_a_loop,
         lambda x: puts_back(random.random, random.getstate, random.setstate),
         lambda x: puts_back(np.random.random, np.random.get_state, np.random.set_state),
         lambda x: torch.randint(MANY, (1,)) != 7,
@@ -157,6 +163,21 @@ def test_what_is_drawn_from_a_fixed_seed_is_a_constant(factor):
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
 
 
+def test_such_a_model_leaves_the_callers_generators_as_they_were(tmp_path):
+    def next_draws():
+        return torch.rand(()).item(), random.random(), np.random.normal(), np.random.random()
+
+    def seed():
+        torch.manual_seed(0), random.seed(0), np.random.seed(0), np.random.normal()
+
+    model, data = times(lambda x: torch.randn(WIDTH, generator=seeded())), graph()
+    seed()
+    expected = next_draws()
+    seed()
+    graphtide.export(model, tmp_path / "model", data)
+    assert next_draws() == expected
+
+
 @pytest.mark.parametrize("kind", [np.random.Generator, np.random.RandomState])
 @pytest.mark.parametrize("bits", ["MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64"])
 def test_two_draws_of_numpys_have_one_origin_only_if_they_have_one_state(kind, bits):
@@ -179,6 +200,15 @@ def compares_some_rows(m, h, e):
     return functional.mse_loss(m.head(h[kept]), h[kept])
 
 
+def contrasts_some_rows(m, h, e):
+    kept = torch.rand(len(h)) < 0.5
+    return m.head(h[kept]) @ h[kept].t()
+
+
+def also_sums_up(m, h, e):
+    return scores_some_edges(m, h, e), h.mean(dim=0)
+
+
 def scores_unless_it_fails(m, h, e):
     try:
         return (h[e[0]] * h[e[1]]).sum(dim=1).topk(9).values
@@ -186,7 +216,16 @@ def scores_unless_it_fails(m, h, e):
         return 0 * h.sum()
 
 
-@pytest.mark.parametrize("decode", [scores_some_edges, compares_some_rows, scores_unless_it_fails])
+@pytest.mark.parametrize(
+    "decode",
+    [
+        scores_some_edges,
+        compares_some_rows,
+        contrasts_some_rows,
+        also_sums_up,
+        scores_unless_it_fails,
+    ],
+)
 def test_a_decoder_may_be_left_with_no_pairs_but_its_encoder_is_still_tried(decode, tmp_path):
     def export(change):
         def forward(m, x, e):
@@ -205,21 +244,7 @@ def scores(h, e):
     return (h[e[0]] * h[e[1]]).sum(dim=1)
 
 
-MISSED = pytest.mark.xfail(reason="journal/bug-export_misses_a_decoders_fallback.md")
-
-
-@pytest.mark.parametrize(
-    "fall_back",
-    [
-        lambda h, e: -h,
-        lambda h, e: (h.relu() @ h.relu().t())[e[0], e[1]],
-        pytest.param(lambda h, e: (h.relu() @ h.relu().t()).mean(), marks=MISSED),
-        pytest.param(
-            lambda h, e: torch.from_numpy(-h.numpy())[e].prod(dim=0).sum(dim=1), marks=MISSED
-        ),
-    ],
-)
-def test_a_decoder_that_falls_back_on_other_embeddings_is_refused(fall_back, tmp_path):
+def falling_back(fall_back):
     def forward(m, x, e):
         h = m.conv(x, e)
         try:
@@ -228,8 +253,78 @@ def test_a_decoder_that_falls_back_on_other_embeddings_is_refused(fall_back, tmp
             return fall_back(h, e)
         return scores(h, e)
 
+    return model_with(forward)
+
+
+@pytest.mark.parametrize(
+    "fall_back",
+    [
+        lambda h, e: -h,
+        lambda h, e: (h.relu() @ h.relu().t())[e[0], e[1]],
+        lambda h, e: (h.relu() @ h.relu().t()).mean(),
+        lambda h, e: torch.from_numpy(-h.numpy())[e].prod(dim=0).sum(dim=1),
+        lambda h, e: torch.tensor(np.maximum(h.numpy(), 0)[e.numpy()].prod(axis=0).sum()),
+        lambda h, e: np.ones((1000, WIDTH))[e].prod(axis=0).sum(axis=1),
+        lambda h, e: scores(torch.zeros_like(h), e),
+        lambda h, e: scores(torch.zeros_like(h[torch.ones(len(h)) > 0]), e),
+        lambda h, e: scores(torch.randn(h.shape), e).mean(),
+        lambda h, e: functional.embedding(e, h.relu()).prod(dim=0).sum(),
+        lambda h, e: (h.relu() * h.relu().roll(1, 0)).sum(),
+        lambda h, e: (h[e[0]] * torch.ones_like(h)[e[1]]).sum(),
+        lambda h, e: torch.zeros_like(h),
+        lambda h, e: h[:, :2].relu(),
+        lambda h, e: -h.t(),
+    ],
+)
+def test_a_decoder_that_falls_back_on_other_embeddings_is_refused(fall_back, tmp_path):
     with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
+        graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
+
+
+@pytest.mark.parametrize("decode", [scores, lambda h, e: scores(h, e).mean()])
+def test_so_is_one_whose_encoder_seldom_gives_zeros(decode, tmp_path):
+    def forward(m, x, e):
+        return decode(torch.zeros(len(x), WIDTH) if random.random() < RARELY else m.conv(x, e), e)
+
+    with pytest.raises(graphtide.InvalidInput, match="if only seldom"):
         graphtide.export(model_with(forward), tmp_path / "model", graph())
+
+
+@pytest.mark.parametrize(
+    "fall_back",
+    [
+        lambda h, e: torch.tensor(0.0),
+        lambda h, e: h.new_zeros(e.size(1)),
+        lambda h, e: h[:, :2].pow(2).sum(dim=1).mean(),
+        lambda h, e: (h @ h.t()).sigmoid().mean(),
+    ],
+)
+def test_a_decoder_may_give_up_or_fall_back_on_a_loss_of_the_same_embeddings(fall_back):
+    model, data = falling_back(fall_back), graph()
+    own = in_float64(model.conv, data.x, data.edge_index)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+class MayFail(nn.SAGEConv):
+    def forward(self, x, edge_index):
+        x[:, 0].topk(9)
+        return super().forward(x, edge_index)
+
+
+def test_a_decoder_is_followed_after_an_error_within_a_convolution(tmp_path):
+    def export(again):
+        def forward(m, x, e):
+            try:
+                h = m.conv(x, e)
+            except RuntimeError:
+                h = again(m, x, e)
+            return scores(h, e).mean()
+
+        graphtide.export(model_with(forward, conv=MayFail(WIDTH, WIDTH)), tmp_path / "m", graph())
+
+    export(lambda m, x, e: m.conv(x, e))
+    with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
+        export(lambda m, x, e: m.head(x))
 
 
 def test_a_decoder_may_draw_pairs_until_they_are_no_edges(tmp_path):

@@ -20,8 +20,8 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import calling, trials
 from graphtide.pyg.borrowing import borrowed
 from graphtide.pyg.reference import PLAIN_MAGNITUDE, TOLERANCE
+from graphtide.pyg.tracing.pairings import PICKING
 from graphtide.pyg.tracing.symbols import leaves
-from graphtide.pyg.tracing.tracer import PICKING
 from graphtide.pyg.trials import Trial
 
 _SLACK = 10  # by which two results may be further apart than the tolerance, or than the noise

@@ -1,8 +1,9 @@
 """Trials for what ordinary ones do not show: other sizes, a GPU, extreme numbers, and order."""
 
 import random
+from collections import Counter
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain, islice, product
 from typing import Any
@@ -17,7 +18,8 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.chance import Draw, Luck, Origin
-from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, Uses, is_guard
+from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, Site, Uses, is_guard
+from graphtide.pyg.tracing.pairings import Pairings
 from graphtide.pyg.tracing.results import picked_from
 from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
 from graphtide.pyg.tracing.small_pieces import SmallPieces
@@ -28,6 +30,7 @@ from graphtide.pyg.trials import Trial
 _MOST_WAYS = 64  # through the branches on sizes
 _MOST_PIECES = 2048  # that a model is given
 _MOST_NOTABLE = 32  # numbers that its draws are made to be
+_SKIPPED = 100_003  # draws, so that a loop of the model's meets no state twice
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
 _MARGIN, _MARGIN_OF_A_SUM = 1e-3, 2.0**-23
 _BY_ZERO = (
@@ -197,15 +200,15 @@ def _gives_the_same(
         return _is_served(subject, program, trial, run, result)
     expected = [each for each in reference.forward(program, subject.graph_of(trial)) if each]
     tensors = {id(each.tensor): each.tensor.numpy() for each in picked_from(tracer, result)}
-
-    def is_equal(own: Float64s, rows: reference.Rows) -> bool:
-        (type, count), width = [*trial.counts.items()][rows.type], rows.rows.shape[1]
-        return own.size == count * width and _is_within(
-            own.reshape(count, width)[trial.used[type]] - rows.rows, rows.tolerances
-        )
-
-    equal = np.array([[is_equal(tensor, rows) for rows in expected] for tensor in tensors.values()])
+    equal = np.array([[_is_equal(trial, x, rows) for rows in expected] for x in tensors.values()])
     return bool(tensors and equal.any(axis=0).all() and equal.any(axis=1).all())
+
+
+def _is_equal(trial: Trial, own: Float64s, rows: reference.Rows) -> bool:
+    (type, count), width = [*trial.counts.items()][rows.type], rows.rows.shape[1]
+    return own.size == count * width and _is_within(
+        own.reshape(count, width)[trial.used[type]] - rows.rows, rows.tolerances
+    )
 
 
 def _pretences_for_pieces(run: Run) -> dict[str, Any]:
@@ -297,18 +300,42 @@ def _gives_no_other(
 def _embeds_no_other(
     subject: Subject, program: Program, trial: Trial, run: Run, **pretences: Any
 ) -> bool:
-    """As `_gives_no_other`, but these may leave a decoder with no pairs to score."""
-    if _gives_no_other(subject, program, trial, run, **pretences):
+    """As `_gives_no_other`, but these may leave a decoder with no pairs, or make it give up.
+
+    It must then pair the rows of nothing but the embeddings, except where it always does.
+    """
+    if not run.has_decoder:
+        return _gives_no_other(subject, program, trial, run, **pretences)
+    usual = _pretences_of(run) | {"only_compares": True}
+    try:
+        call = subject.call(trial, **usual | pretences)
+    except InvalidInput:
         return True
-    pretences = _pretences_of(run) | pretences | {"only_compares": True, "is_lenient": True}
-    return run.has_decoder and _scores_nothing(*subject.call(trial, **pretences))
+    if call[1] is None or _gives_the_same(subject, program, trial, run, *call):
+        return True
+    others = partial(_other_pairings, subject, program, trial)
+    if others(**usual | pretences) - others(**usual):
+        return False
+    return not picked_from(*subject.call(trial, is_lenient=True, **usual | pretences))
 
 
-def _scores_nothing(tracer: Tracer, result: object) -> bool:
-    """At most a loss comes from the rows. Scores that are not picked may be of other embeddings."""
-    several = (each for each in leaves(result) if torch.is_tensor(each) and each.numel() > 1)
-    notes = filter(None, map(tracer.note_of, several))
-    return not (picked_from(tracer, result) or any(is_of_rows(each.symbol) for each in notes))
+def _other_pairings(
+    subject: Subject, program: Program, trial: Trial, **pretences: Any
+) -> Counter[tuple[Site, ...]]:
+    """Where a call pairs rows that are not the embeddings, or returns them in their place."""
+    counts = [*trial.counts.values()]
+    expected = [each for each in reference.forward(program, subject.graph_of(trial)) if each]
+    pairings = Pairings(counts, {(counts[each.type], each.rows.shape[1]) for each in expected})
+    tracer, result = subject.call(trial, pairings=pairings, **pretences)
+    for tensor in (x for x in leaves(result) if torch.is_tensor(x) and not tracer.is_picked(x)):
+        note = tracer.note_of(tensor)
+        pairings.note_a_result(tensor, note is not None and is_of_rows(note.symbol))
+    return Counter(
+        sites
+        for sites, own in pairings.found
+        if own is None
+        or not any(_is_equal(trial, own.double().numpy(force=True), x) for x in expected)
+    )
 
 
 def _check_caught_errors(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
@@ -380,10 +407,22 @@ def _seeded_draws(subject: Subject, trial: Trial, run: Run, limit: float) -> set
         return luck.origins
 
     first = origins(trial)
-    with torch.random.fork_rng(devices=[]):
-        # A model that only puts a state back has no seed of its own.
-        torch.rand(()), random.random(), np.random.random()
+    with _generators_moved_on():  # since a model that only puts a state back has no seed of its own
         return first & origins(subject.random_trial(SIZES[1], limit))
+
+
+@contextmanager
+def _generators_moved_on() -> Iterator[None]:
+    """The shared ones of torch, Python and NumPy, which are the caller's and so are put back."""
+    of_python, of_numpy = random.getstate(), np.random.get_state(legacy=False)
+    try:
+        with torch.random.fork_rng(devices=[]):
+            torch.rand(_SKIPPED, device="cpu"), random.randbytes(8 * _SKIPPED)
+            np.random.random(_SKIPPED)
+            yield
+    finally:
+        random.setstate(of_python)
+        np.random.set_state(of_numpy)
 
 
 def _check_on_a_gpu(

@@ -40,6 +40,7 @@ from graphtide.pyg.tracing.counts import (
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, converted, intercepted
+from graphtide.pyg.tracing.pairings import PICKING, Pairings
 from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
 from graphtide.pyg.tracing.shadows import LISTENERS, SHADOWS, with_listeners
 from graphtide.pyg.tracing.sizes import Sizes
@@ -62,7 +63,6 @@ _HARMLESS |= {"register_hook", "retain_grad", "result_type", "names", "version",
 _REVEALING = {"item", "tolist", "numpy", "array", "bool", "float", "int", "equal", "allclose"}
 _REVEALING |= {"is_nonzero", "contains", "index", "dlpack"}
 _IN_PLACE = {"__iadd__", "__isub__", "__imul__", "__idiv__", "__itruediv__", "__setitem__"}
-PICKING = {"getitem", "index_select", "narrow", "split", "chunk", "tensor_split"}
 _JOINING = {"cat", "concat", "concatenate", "vstack"}
 _SAME_NUMBERS = {*CASTS, "int", "clone", "contiguous", "detach", "cpu", "data", "view", "reshape"}
 _SAME_NUMBERS |= {"flatten", "squeeze", "unsqueeze"}
@@ -125,6 +125,7 @@ class Tracer(TorchFunctionMode):
     A `failure` is raised by a call that has worked, as it might be for another graph.
     Its `luck` changes what it draws at random.
     If it `only_compares`, the results will not be served, so Python may read any number.
+    Its `pairings` are told of the calls that the model makes outside its convolutions.
     """
 
     def __init__(
@@ -143,6 +144,7 @@ class Tracer(TorchFunctionMode):
         only_compares: bool = False,
         small_pieces: SmallPieces | None = None,
         luck: chance.Luck | None = None,
+        pairings: Pairings | None = None,
     ) -> None:
         super().__init__()
         uses = Uses(
@@ -167,6 +169,8 @@ class Tracer(TorchFunctionMode):
             for name, module in model.named_modules()
         }
         self._modules = [model]  # that have been called and have not returned
+        self._running = [model]  # nor raised
+        self._pairings = pairings
         self._is_inside = False  # of a function, whose own calls are not followed
         self._has_rounded = False  # that function, had it not been kept in float64
 
@@ -234,6 +238,10 @@ class Tracer(TorchFunctionMode):
         """A table as features, if it has a row for each vertex of some type."""
         type = self._type_with(len(tensor), table.name)
         return None if type is None else self._features(type, table.name, tensor)
+
+    def is_picked(self, tensor: Tensor) -> bool:
+        """Whether it is computed from some vertices' rows that a decoder has picked."""
+        return bool((note := self.note_of(tensor)) and note.picks)
 
     def is_of_vertices(self, symbol: object) -> bool:
         return isinstance(symbol, Rows) and isinstance(self.builder.domains[symbol.value], int)
@@ -361,6 +369,8 @@ class Tracer(TorchFunctionMode):
         if isinstance(result, Tensor) and self._watched and counts_in(self.sizes.shape_of(result)):
             self._watch(result)
         self._note_an_attempt(step, result)
+        if self._pairings and not (_is_harmless(name) or self._is_in_convolution()):
+            self._pairings.note(step, result, self.is_picked)
         return self.sizes.split(step, result)
 
     def _note_a_failure(self, step: sizes.Step, error: BaseException, is_pygs: bool) -> None:
@@ -637,7 +647,7 @@ class Tracer(TorchFunctionMode):
         }
 
     def _is_in_convolution(self) -> bool:
-        return any(isinstance(module, nn.MessagePassing) for module in self._modules)
+        return any(isinstance(x, nn.MessagePassing) for x in self._running)
 
     @contextmanager
     def _hooked(self) -> Iterator[None]:
@@ -645,10 +655,12 @@ class Tracer(TorchFunctionMode):
             for module in self._names:
                 hooks.enter_context(module.register_forward_pre_hook(self._enter, with_kwargs=True))
                 hooks.enter_context(module.register_forward_hook(self._leave))
+                hooks.enter_context(module.register_forward_hook(self._end, always_call=True))
             yield
 
     def _enter(self, module: torch.nn.Module, args: Any, kwargs: dict[str, Any]) -> Any:
         self._modules.append(module)
+        self._running.append(module)
         matrices = [id(x) for x in (*args, *kwargs.values()) if id(x) in self.weights_of_matrices]
         if matrices and isinstance(module, nn.MessagePassing):  # an adj_t brings its own weights
             bound = (signature := inspect.signature(module.forward)).bind(*args, **kwargs)
@@ -659,6 +671,10 @@ class Tracer(TorchFunctionMode):
 
     def _leave(self, module: torch.nn.Module, args: Any, result: object) -> None:
         self._modules.pop()
+
+    def _end(self, module: torch.nn.Module, args: Any, result: object) -> None:
+        if self._running[-1:] == [module]:  # or another hook has raised before it began
+            self._running.pop()
 
 
 def _is_of_a_piece(name: str, given: object) -> bool:
