@@ -1,9 +1,11 @@
 """What keeps every test's outcome independent of chance, and of how pytest was started."""
 
+import gc
 import os
 import signal
 from pathlib import Path
 
+import pytest
 from hypothesis import settings
 
 # Tests patch the code, so neither they nor the processes that they start may write kernels where a
@@ -26,3 +28,14 @@ os.environ["GRAPHTIDE_CORES"] = "2"
 
 # A shell's background job ignores interrupts, and so would the commands that tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def without_earlier_garbage():
+    """Or a test would now and then stand still while all that the process holds is searched.
+
+    What earlier files have left, such as clients with threads of their own, also ends here.
+    """
+    gc.unfreeze()
+    gc.collect()
+    gc.freeze()

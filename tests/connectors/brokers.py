@@ -75,7 +75,8 @@ def open_broker(folder: Path) -> Iterator[Broker]:
         process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
     try:
         eventually(lambda: _is_listening(port))
-        yield Broker(f"127.0.0.1:{port}")
+        with (broker := Broker(f"127.0.0.1:{port}")).admin:  # or it goes on trying to connect
+            yield broker
     finally:
         os.killpg(process.pid, signal.SIGKILL)  # the command only starts the broker
         process.wait()

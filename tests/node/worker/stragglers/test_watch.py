@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from graphtide.metadata.membership import Member
 from graphtide.node.worker.config import Assignment
@@ -40,6 +41,14 @@ def hurried(monkeypatch):
     monkeypatch.setattr(diagnosis, "REPLACED_AFTER_S", 0.5)
     for module in watch, loading:
         monkeypatch.setattr(module, "LOOK_EVERY_S", 0.1)
+
+
+@pytest.fixture(autouse=True)
+def new_incarnations(monkeypatch, request):
+    """An earlier test's last request may still be on its way."""
+    for key, member in MEMBERS.items():
+        incarnation = f"{member.incarnation} of {request.node.name}"
+        monkeypatch.setitem(MEMBERS, key, replace(member, incarnation=incarnation))
 
 
 def ownership_of(index):
