@@ -29,8 +29,8 @@ Without a snapshot that may be incremental, nothing is looked up.
 `test_a_change_without_a_source_that_overtakes_a_snapshot_loses_no_edge` has the very records that first showed it. The recorded output of Debezium 3.6.3 now gives the table's edges, in one partition or several.
 
 **Cost.** An incremental snapshot of a busy table will usually stop until the setting is given. After one, or after any snapshot with keys and no `source`, each new process reads the partition again at its first update or delete,
-for as long as the topic has all its records. That must take less than `max.poll.interval.ms`, and keeps about 30 bytes for each row and entry that there ever was. `backfill = "some"` ends that.
-On a busy machine, 400,000 records took about 13 s. With an interval of 6 s, the process then joined its group again and again, and applied nothing. By default that would take some 9 million.
+for as long as the topic has all its records. That keeps about 30 bytes for each row and entry that there ever was. `backfill = "some"` ends that.
+On a busy machine, 400,000 records took about 13 s. At first, that [could cost the process its partitions](bug-large_partition_stalls_a_connector.md).
 Each process joins its group again once for each table that is filled. With several partitions, each batch asks the cluster one more question, and so does each process twice a second.
 Each filled table takes one name, and one more for each partition.
 

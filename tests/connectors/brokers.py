@@ -149,6 +149,8 @@ class Proxy(socketserver.ThreadingTCPServer):
         self.drops_at: int | None = None  # a request's number. A change cuts all connections.
         self.dropped = 0
         self.delays_s: dict[bytes, float] = {}  # for the answers that contain each
+        self.withholds: bytes | None = None  # answers that contain it, until that is changed
+        self.withheld = 0
 
     def give_id(self, topic: str, number: int) -> None:
         """The test broker gives every topic the id 0. So clients must go on fetching by name."""
@@ -174,6 +176,10 @@ class _Relay(socketserver.BaseRequestHandler):
                     for text, delay_s in list(proxy.delays_s.items()):
                         if text in answer:
                             time.sleep(delay_s)
+                    if (text := proxy.withholds) and text in answer:
+                        proxy.withheld += 1
+                        while proxy.withholds == text:
+                            time.sleep(0.05)
                     client.sendall(answer)
 
 
@@ -184,6 +190,7 @@ def open_proxy(broker_address: str) -> Iterator[Proxy]:
         try:
             yield proxy
         finally:
+            proxy.withholds = None
             proxy.shutdown()
 
 

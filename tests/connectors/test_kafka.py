@@ -1264,7 +1264,9 @@ def apply_as_another_member(broker: Broker, destination: Destination, key: Key) 
         group = Group(topic, destination, topics, gaps, moved, config, False, False, False, "all")
         entry = Edges(topic=topic, format="debezium", src="a", dst="b")
         partition = Partition(group, TopicPartition(*key), [entry])
-        for record in reread(config, key, partition.begin(), topics.end(key)):
+        first = partition.begin()
+        partition.settle()
+        for record in reread(config, key, first, topics.end(key)):
             partition.add(record)
         partition.stream.flush(even_if_empty=True)
         partition.stream.wait()
@@ -1461,7 +1463,6 @@ def test_repeats_without_an_order_are_searched_for_in_the_topic(
 
 
 @needs_one_broker
-@pytest.mark.xfail(strict=False, reason="journal/bug-large_partition_stalls_a_connector.md")
 def test_a_restarted_connector_goes_on_however_long_its_partition_takes_to_read_again(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -1478,3 +1479,35 @@ def test_a_restarted_connector_goes_on_however_long_its_partition_takes_to_read_
         eventually(lambda: second.updates() or second.output().count("joining the group again") > 1)
         assert second.updates(), second.output()
     assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1}
+
+
+@needs_one_broker
+@pytest.mark.parametrize(("src", "strategy"), [(7771, "range"), (7772, "cooperative-sticky")])
+def test_a_member_that_is_reading_a_partition_again_takes_part_in_a_rebalance(
+    rig: Rig, broker: Broker, connectors: Connectors, src: int, strategy: str
+) -> None:
+    """Its reading cannot end until it has. No member is ever timed out."""
+    topic, slow = broker.new_topic(2), b"slow to fetch"
+    text = debezium_mapping(broker, topic, f'partition.assignment.strategy = "{strategy}"')
+    text = text.replace(f"= {SESSION_S * 1000}", "= 600000")
+    rows = [{"a": src, "b": dst} for dst in range(6)]
+
+    def publish(op: str, dst: int) -> None:
+        change = {"op": op, "before" if op == "d" else "after": rows[dst]}
+        produce(broker, topic, change, partition=dst % 2, key=f"{slow if dst < 2 else ''} {dst}")
+
+    for dst in range(4):
+        publish("r", dst)
+    await_end(2, first := connectors.start(text))
+    first.kill()
+    with open_proxy(broker.address) as proxy:
+        proxy.withholds = slow
+        await_end(2, reading := connectors.start(text.replace(broker.address, proxy.address)))
+        for op, dst in ("d", 2), ("d", 3), ("c", 4), ("c", 5):
+            publish(op, dst)
+        eventually(lambda: proxy.withheld)
+        other = connectors.start(text.replace('"only"', '"other"'))
+        eventually(lambda: other.updates() == 2)
+        proxy.withholds = None
+        eventually(lambda: reading.updates() == 2)
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in (0, 1, 4, 5)}

@@ -12,6 +12,7 @@ from typing import Any
 
 from confluent_kafka import Consumer, Message, TopicPartition
 
+from graphtide.connectors.kafka.earlier_records import KeepAlive
 from graphtide.connectors.kafka.topics import Key
 
 _POLL_S = 0.05
@@ -40,8 +41,8 @@ class _Fetches(logging.Handler):
 class GapReader:
     """It connects when it is first needed, and joins no group."""
 
-    def __init__(self, config: dict[str, Any]) -> None:
-        self._config = config | _SETTINGS
+    def __init__(self, config: dict[str, Any], keep_alive: KeepAlive = lambda: None) -> None:
+        self._config, self._keep_alive = config | _SETTINGS, keep_alive
         self._consumer: Consumer | None = None
         self._fetches = _Fetches()
 
@@ -63,22 +64,36 @@ class GapReader:
 
     def fetch(self, key: Key, first: int) -> Message:
         """The first record, even an aborted one, or else an event such as the partition's end."""
-        if self._consumer is None:
-            logger = logging.Logger(__name__)
-            logger.addHandler(self._fetches)
-            self._consumer = Consumer(self._config | {"logger": logger})
-        self._consumer.poll(0)
-        self._fetches.first.clear()
-        self._consumer.assign([TopicPartition(*key, first)])
-        while (found := self._consumer.poll(_POLL_S)) is None:
-            pass
-        self._consumer.unassign()
+        consumer, fetches = self._take_consumer()
+        try:
+            consumer.poll(0)
+            fetches.first.clear()
+            consumer.assign([TopicPartition(*key, first)])
+            found = None
+            while found is None:
+                self._keep_alive()
+                found = consumer.poll(_POLL_S)
+            consumer.unassign()
+        except BaseException:
+            consumer.close()
+            raise
+        self.close()
+        self._consumer, self._fetches = consumer, fetches
         return found
 
     def close(self) -> None:
         if self._consumer:
             self._consumer.close()
             self._consumer = None
+
+    def _take_consumer(self) -> tuple[Consumer, _Fetches]:
+        """For one fetch alone, since `keep_alive` may lead to another in the middle of it."""
+        consumer, self._consumer = self._consumer, None
+        if consumer is not None:
+            return consumer, self._fetches
+        logger, fetches = logging.Logger(__name__), _Fetches()
+        logger.addHandler(fetches)
+        return Consumer(self._config | {"logger": logger}), fetches
 
     def _count_from(self, key: Key, first: int) -> int:
         self.fetch(key, first)

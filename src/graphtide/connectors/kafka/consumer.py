@@ -3,10 +3,15 @@
 The group only shares out the work. Where to read from, and who may write, is decided by each
 partition's bookmark, so a member that wrongly believes that it still has a partition does no harm.
 Offsets are committed to the group as well, once applied, for the tools that watch groups.
+
+One record may need all its partition to be read again, which can outlast `max.poll.interval.ms`.
+So the group is polled during that too, and the reading is given up if the partition is revoked.
 """
 
 import logging
 import time
+from collections import deque
+from contextlib import suppress
 from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
@@ -24,6 +29,8 @@ from graphtide.protocol.errors import InvalidInput
 
 POLL_S = 0.05
 COMMIT_S = 0.5
+KEEP_ALIVE_S = 1.0
+MOST_POLLED = 10_000  # each poll during a long reading may bring a record, which has to wait
 
 _DEFAULTS = {
     "client.id": "graphtide",
@@ -40,6 +47,10 @@ _REFUSALS = (KafkaError._AUTHENTICATION, KafkaError._SSL)
 logger = logging.getLogger(__name__)
 
 
+class _Revoked(Exception):
+    """The partition that was being read again is no longer this member's."""
+
+
 class KafkaSource:
     """The topics of a mapping. Raises `SourceError` if they cannot be reached."""
 
@@ -53,6 +64,11 @@ class KafkaSource:
         backfill = self._settings.pop(BACKFILL, None)
         self._partitions: dict[tuple[Any, Any], Partition] = {}  # by topic and number
         self._opening: dict[Key, int] = {}  # the group's offsets, until ours are read
+        self._unsettled = deque[Partition]()
+        self._polled = deque[Message]()  # and not yet given to their partitions
+        self._consumer: Consumer | None = None
+        self._current: Partition | None = None  # that is at work. Never one during a poll.
+        self._keep_alive_due_s = 0.0
         self._refusal: KafkaError | None = None
         self._has_logged_in = False
         try:
@@ -64,24 +80,26 @@ class KafkaSource:
             self._settings["group.id"],
             destination,
             self._topics,
-            GapReader(self._config()),
-            MovedKeys(self._topics, self._config()),
+            GapReader(self._config(), self._keep_alive),
+            MovedKeys(self._topics, self._config(), self._keep_alive),
             self._config(),
             starts_at_committed,
             accepts_loss=self._settings["auto.offset.reset"] != "error",
             applies_again=applies_again,
             backfill=backfill,
+            keep_alive=self._keep_alive,
         )
 
     def follow(self) -> None:
         """Join the group. Returns only if the broker has fenced this member."""
         self._refusal = None
-        consumer = Consumer(self._config())
+        self._consumer = consumer = Consumer(self._config())
         try:
             consumer.subscribe(list(self._entries), self._on_assign, self._on_revoke)
             commit_due_s = 0.0
             while True:
-                self._read_some(consumer)
+                with suppress(_Revoked):
+                    self._read_some(consumer)
                 for partition in self._partitions.values():
                     partition.stream.flush()
                 if time.monotonic() >= commit_due_s:
@@ -98,6 +116,8 @@ class KafkaSource:
                 raise SourceError(_described(error)) from error
             logger.warning("joining the group again: %s", _described(error))
         finally:
+            self._unsettled.clear()
+            self._polled.clear()
             while self._partitions:
                 self._partitions.popitem()[1].stream.close()
             for announcements in self._group.announcements.values():
@@ -120,20 +140,48 @@ class KafkaSource:
         return self._settings | {"error_cb": self._on_error}
 
     def _read_some(self, consumer: Consumer) -> None:
-        # Not `consume`, which may return records from before a rebalance that it has since served.
-        timeout_s = POLL_S
-        for _ in range(self._group.destination.sender.batch_rows):
-            if (message := consumer.poll(timeout_s)) is None:
-                break
-            timeout_s = 0
-            if error := message.error():
-                self._on_event(message, error)
-            else:
-                self._partitions[message.topic(), message.partition()].add(message)
+        timeout_s, self._keep_alive_due_s = POLL_S, time.monotonic() + KEEP_ALIVE_S
+        try:
+            for _ in range(self._group.destination.sender.batch_rows):
+                if not self._polled:
+                    self._poll(consumer, timeout_s)
+                while self._unsettled:
+                    self._current = self._unsettled.popleft()
+                    self._current.settle()
+                if not self._polled:
+                    break
+                timeout_s, message = 0, self._polled.popleft()
+                if error := message.error():
+                    self._on_event(message, error)
+                else:
+                    self._current = self._partitions[message.topic(), message.partition()]
+                    self._current.add(message)
+        finally:
+            self._current = None
         self._raise_refusal()
 
+    def _poll(self, consumer: Consumer, timeout_s: float) -> None:
+        # Not `consume`, which may return records from before a rebalance that it has since served.
+        self._current = None
+        if (message := consumer.poll(timeout_s)) is not None:
+            self._polled.append(message)
+
+    def _keep_alive(self) -> None:
+        """Raises `_Revoked`, or whatever a rebalance does."""
+        current, consumer = self._current, self._consumer
+        if current is None or consumer is None or time.monotonic() < self._keep_alive_due_s:
+            return
+        try:
+            if len(self._polled) < MOST_POLLED:
+                self._poll(consumer, 0)
+        except InvalidInput as error:  # which would be blamed on the current record
+            raise SourceError(str(error)) from error
+        if current not in self._partitions.values():
+            raise _Revoked
+        self._current, self._keep_alive_due_s = current, time.monotonic() + KEEP_ALIVE_S
+
     def _on_event(self, message: Message, error: KafkaError) -> None:
-        partition = self._partitions.get((message.topic(), message.partition()))
+        self._current = partition = self._partitions.get((message.topic(), message.partition()))
         if error.code() == KafkaError._PARTITION_EOF:
             if partition:
                 partition.reach_end(message.offset() or 0)
@@ -167,6 +215,7 @@ class KafkaSource:
         }
         starts = [TopicPartition(*key, partition.begin()) for key, partition in opened.items()]
         self._partitions |= opened
+        self._unsettled.extend(opened.values())
         self._opening = {}
         is_cooperative = self._settings.get("group.protocol") == "consumer" or (
             "cooperative" in self._settings.get("partition.assignment.strategy", "")
@@ -175,10 +224,17 @@ class KafkaSource:
 
     def _on_revoke(self, consumer: Consumer, partitions: list[TopicPartition]) -> None:
         """Finish the batches in flight, so that the next owner is not overtaken."""
-        for key in [(each.topic, each.partition) for each in partitions]:
+        keys = [(each.topic, each.partition) for each in partitions]
+        for key in keys:
             if key in self._partitions:
                 self._partitions[key].stream.wait()
                 del self._partitions[key]
+        self._polled = deque(
+            each for each in self._polled if (each.topic(), each.partition()) not in keys
+        )
+        self._unsettled = deque(
+            each for each in self._unsettled if each in self._partitions.values()
+        )
 
     def _watch_announcements(self) -> None:
         for topic, announcements in self._group.announcements.items():

@@ -5,7 +5,7 @@ from typing import Any
 
 from graphtide.connectors.kafka.compacted_history import CompactedHistory, as_insert
 from graphtide.connectors.kafka.compaction import GapReader
-from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.earlier_records import KeepAlive, reread
 from graphtide.connectors.kafka.first_read import Gaps, check_first_read
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.recent_changes import Record
@@ -18,9 +18,15 @@ class HistoryDecoder:
     """For one partition. `total` is as `CompactedHistory.total`."""
 
     def __init__(
-        self, config: dict[str, Any], gaps: GapReader, key: Key, entries: list[Entry], total: int
+        self,
+        config: dict[str, Any],
+        gaps: GapReader,
+        key: Key,
+        entries: list[Entry],
+        total: int,
+        keep_alive: KeepAlive,
     ) -> None:
-        self._config, self._gaps, self._key = config, gaps, key
+        self._config, self._gaps, self._key, self._keep_alive = config, gaps, key, keep_alive
         self._decode, mapper = decoder_for(entries), RowMapper(entries)
         self._has_edges, self._is_debezium = mapper.has_edges, entries[0].format == "debezium"
         self._history = CompactedHistory(mapper.columns, total, self.is_whole, self._earlier)
@@ -48,7 +54,7 @@ class HistoryDecoder:
         return check_first_read(history, gaps, still_there, old_rows, rows)
 
     def _records(self, first: int, end: int) -> Iterator[Record]:
-        records = reread(self._config, self._key, first, end)
+        records = reread(self._config, self._key, first, end, self._keep_alive)
         return ((each.offset() or 0, each.key(), each.value()) for each in records)
 
     def _earlier(self, end: int) -> Iterator[tuple[bytes, bytes | None]]:

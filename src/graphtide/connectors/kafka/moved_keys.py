@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.earlier_records import KeepAlive, reread
 from graphtide.connectors.kafka.envelopes import Change, digest_of, read_change
 from graphtide.connectors.kafka.topics import Key, Topics
 
@@ -21,8 +21,10 @@ _NEVER_MS = 2**63
 class MovedKeys:
     """For all the partitions of a process, which reads each topic only once."""
 
-    def __init__(self, topics: Topics, config: dict[str, Any]) -> None:
-        self._topics, self._config = topics, config
+    def __init__(
+        self, topics: Topics, config: dict[str, Any], keep_alive: KeepAlive = lambda: None
+    ) -> None:
+        self._topics, self._config, self._keep_alive = topics, config, keep_alive
         self._found: dict[tuple[str, int], tuple[array[int], array[int]]] = {}
 
     def began_elsewhere(self, key: Key, partitions: int, change: Change) -> bool:
@@ -50,7 +52,7 @@ class MovedKeys:
     def _rows(self, key: Key, until_ms: int) -> Iterator[tuple[int, int]]:
         if not (oldest := self._topics.oldest(key)) or oldest[1] > until_ms:
             return
-        for record in reread(self._config, key, oldest[0], self._topics.end(key)):
+        for record in reread(self._config, key, oldest[0], self._topics.end(key), self._keep_alive):
             if (time_ms := record.timestamp()[1]) > until_ms:
                 return
             change = read_change(record.key(), record.value())

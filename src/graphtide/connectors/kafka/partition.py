@@ -16,7 +16,7 @@ from graphtide.connectors.kafka.backfill import Backfill, Host
 from graphtide.connectors.kafka.compacted_history import RowUnknown, as_insert
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
-from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.earlier_records import KeepAlive, reread
 from graphtide.connectors.kafka.envelopes import Change
 from graphtide.connectors.kafka.first_read import Gaps
 from graphtide.connectors.kafka.formats import decoder_for
@@ -58,6 +58,7 @@ class Group:
     accepts_loss: bool
     applies_again: bool
     backfill: str | None
+    keep_alive: KeepAlive = lambda: None
     announcements: dict[str, Announcements] = field(default_factory=dict)  # by topic
 
     def writer(self, key: Key) -> str:
@@ -149,7 +150,9 @@ class Partition:
         latest_s = sum((self._memo.oldest or ())[2:])  # or 0, if the bookmark has none
         self._confirmed = self.stream.applied[0], latest_s
         total = self._memo.history_sum or 0
-        self._history = HistoryDecoder(group.config, group.gaps, self._key, entries, total)
+        self._history = HistoryDecoder(
+            group.config, group.gaps, self._key, entries, total, group.keep_alive
+        )
 
     def begin(self) -> int:
         """The offset to read from. It is bookmarked, so that what retention takes is missed."""
@@ -168,8 +171,12 @@ class Partition:
         )
         if self._is_debezium and self._held:
             self._backfill = self._open_backfill(self._held)
-            self._backfill.reach(self._next)
         return self._next
+
+    def settle(self) -> None:
+        """Call this next. It may read the partition again, so it is no part of `begin`."""
+        if self._backfill:
+            self._backfill.reach(self._next)
 
     def add(self, record: Message) -> None:
         offset: Any = record.offset()
@@ -469,7 +476,8 @@ class Partition:
         news = group.announcements_of(topic)
         is_noted = news.ours.get(own) == self.stream.applied[0]
         for number, end in (news.ends if is_noted else group.bookmarked_ends(topic)).items():
-            for each in reread(group.config, (topic, number), 0, end) if number != own else ():
+            records = reread(group.config, (topic, number), 0, end, group.keep_alive)
+            for each in records if number != own else ():
                 yield each.offset() or 0, each.key(), each.value()
 
     def _prepare(self, offset: int, change: Change, value: bytes | None) -> None:
@@ -485,7 +493,9 @@ class Partition:
     def _reread(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
         group, start = self._group, self._group.topics.start(self._key)
         is_whole = start <= first and group.gaps.is_whole(self._key, first, end)
-        records = reread(group.config, self._key, first, end) if start < end else ()
+        records = (
+            reread(group.config, self._key, first, end, group.keep_alive) if start < end else ()
+        )
         return ((each.offset() or 0, each.key(), each.value()) for each in records), is_whole
 
     def _reread_held(self, first: int, end: int) -> tuple[Iterator[Record], bool]:
