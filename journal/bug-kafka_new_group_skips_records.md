@@ -1,4 +1,4 @@
-# A new Kafka group that was set too far on skipped records (partly open)
+# A new Kafka group that was set too far on skipped records
 
 **How it showed.** A connector had applied a partition up to offset 3. A new group was set to offset 5, as resetting it to the latest would do, and given `start = "committed"`.
 It took over, and the two records between were never applied. There was no error.
@@ -15,6 +15,9 @@ Transactions' markers and aborted records do not count. `auto.offset.reset = "ea
 
 **Cost.** A few requests at a takeover.
 
-**Still open.** A group of an earlier release that has not run since the upgrade has no claims, so a new one may still begin beyond it, and skip the records between.
-Nothing records which edges the old one mapped. Stopping would also stop a new group that is meant for other edges of the topic, so it was not built.
-Running the old group once gives it claims. `test_another_group_skips_no_record_that_one_of_an_earlier_release_has_not_applied` is expected to fail.
+**Groups of earlier releases.** One that has not run since the upgrade has no claims, so a new group could still begin beyond it. Nothing records which edges it mapped, so it is now taken
+to have any that no group has claimed, and the same check is made against it. The tests are `test_another_group_skips_no_record_that_one_of_an_earlier_release_has_not_applied`
+and `test_a_group_for_other_edges_may_begin_beyond_one_of_an_earlier_release`.
+
+That also stops a new group that is meant for other edges of the topic, or whose gap a second old group has applied. The message gives two ways on: start the old group once, which gives it
+claims, or give `apply_again`. A new group that begins before the old one's end needed the same already.

@@ -719,7 +719,6 @@ def test_another_group_skips_no_record_that_the_first_has_not_applied(
     assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in range(6)}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-kafka_new_group_skips_records.md")
 def test_another_group_skips_no_record_that_one_of_an_earlier_release_has_not_applied(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -736,6 +735,39 @@ def test_another_group_skips_no_record_that_one_of_an_earlier_release_has_not_ap
         lambda: connector.process.poll() or graph_of(rig, range(src, src + 1)).edges[src, 5, 0]
     )
     assert connector.process.poll(), "it has skipped two records"
+    assert "its offset to 3" in connector.last_words()
+    for offset in 3, 6:  # the second takes over from the first, and owes the old one nothing
+        text = in_another_group(text)
+        set_offset(broker, "new-" * (offset // 3) + topic, topic, offset)
+        produce(broker, topic, *edges_from(src, 7)[6:] if offset == 6 else ())
+        await_end(1, connector := connectors.start(text))
+        connector.kill()
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in range(7)}
+
+
+def test_a_group_for_other_edges_may_begin_beyond_one_of_an_earlier_release(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, src = broker.new_topic(), 8730
+    text = debezium_mapping(broker, topic, 'start = "committed"')
+    changes = [{"op": "c", "after": {"a": src, "b": dst}} for dst in range(3)]
+    produce(broker, topic, changes[0])
+    with as_an_earlier_release(rig):
+        await_end(1, connector := connectors.start(text))
+        connector.kill()
+    produce(broker, topic, *changes[1:])
+
+    def start(kind: int, setting: str = "") -> Connector:
+        set_offset(broker, group := f"{kind}-{topic}", topic, 2)
+        own = text.replace(f'group.id = "{topic}"', f'group.id = "{group}"\n{setting}')
+        return connectors.start(f"{own}kind = {kind}")
+
+    assert f'start it once, or give apply_again = "1-{topic}"' in start(1).last_words()
+    await_end(1, start(1, f'apply_again = "1-{topic}"'))
+    await_end(1, connectors.start(text))
+    await_end(1, start(2))
+    expected = [(src, dst, 0) for dst in range(3)] + [(src, 2, 1), (src, 2, 2)]
+    assert graph_of(rig, range(src, src + 1)).edges == Counter(expected)
 
 
 def test_a_group_that_still_runs_stops_once_another_has_taken_over(

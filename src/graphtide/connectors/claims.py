@@ -80,11 +80,15 @@ class Claims:
     def other_owners(self) -> set[str]:
         return {self._move(name, "", "") for name in self._names} - {"", self._writer}
 
+    def possible_owners(self) -> list[str]:
+        """The streams without a receipt, unless every claim shows who has those edges."""
+        is_claimed = all(self._move(name, "", "") for name in self._names)
+        return [] if is_claimed else self._earlier_streams()
+
     def check_earlier(self, is_excused: Callable[[str], bool], advice: str) -> None:
         """As `check`, of the streams that have no receipt. For one that has applied nothing."""
-        prefix = earlier_streams_list(self._writer)
-        for other in takewhile(bool, (self._move(f"{prefix}{n}", "", "") for n in count())):
-            if self._names and self._is_unknown(other) and not is_excused(other):
+        for other in self._earlier_streams():
+            if not is_excused(other):
                 source = next(iter(self._names.values()))
                 raise SourceError(
                     f"the graph may have edges of {source}, from {other}, which has not run since "
@@ -105,6 +109,11 @@ class Claims:
         source = followed_source(self._writer)
         if source and source not in self._destination.restored:  # or its past is not known
             self._move(receipt_of(source), "", self._writer)
+
+    def _earlier_streams(self) -> list[str]:
+        prefix = earlier_streams_list(self._writer)
+        listed = takewhile(bool, (self._move(f"{prefix}{n}", "", "") for n in count()))
+        return [other for other in listed if self._names and self._is_unknown(other)]
 
     def _is_unknown(self, other: str) -> bool:
         """One that a backup names leaves no receipt, and is judged by `are_restored`."""

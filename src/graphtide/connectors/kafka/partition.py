@@ -40,6 +40,10 @@ from graphtide.connectors.streams import (
 from graphtide.protocol.errors import InvalidInput
 
 _ADVICE_ON_LOSS = 'updates are lost. To go on without them, set auto.offset.reset = "earliest"'
+_ADVICE_ON_EARLIER = (
+    ". That group has not run since the upgrade. If it has other edges, start it once, or give "
+    '{} = "{}"'
+)
 
 logger = logging.getLogger(__name__)
 
@@ -140,6 +144,9 @@ class Partition:
             self._claims.check_earlier(self._may_follow_earlier, self._advice())
             for other in () if group.applies_again else self._claims.other_owners():
                 self._require_no_gap(other)
+            for other in () if group.applies_again else self._claims.possible_owners():
+                if not self._is_unrelated(other):
+                    self._require_no_gap(other, _ADVICE_ON_EARLIER.format(APPLY_AGAIN, group.name))
         if claims and is_handed_over(self.stream) and not group.applies_again:
             raise SourceError(f"another group has taken over {self._name}. {self._advice()}")
         self._memo = self._first_memo()
@@ -254,9 +261,12 @@ class Partition:
         return self.stream.saved is not None and not self.stream.saved.has_begun
 
     def _may_follow_earlier(self, other: str) -> bool:
+        return self._is_unrelated(other) or self._may_follow(other)
+
+    def _is_unrelated(self, other: str) -> bool:
+        """Whether it is known to have applied nothing of this topic."""
         theirs = bookmark_of(self._group.destination, other)
-        is_harmless = theirs and not (theirs.has_begun and self.stream.shares_origin(theirs))
-        return bool(is_harmless) or self._may_follow(other)
+        return bool(theirs and not (theirs.has_begun and self.stream.shares_origin(theirs)))
 
     def _take_claims(self) -> None:
         self._claims.take(partial(self._may_follow, stops_it=True), self._advice())
@@ -282,7 +292,7 @@ class Partition:
         is_remade = _is_remade(memo.oldest, topics.oldest(self._key))
         return is_remade or topics.end(self._key) < end or self._is_replaced(memo, end)
 
-    def _require_no_gap(self, other: str) -> None:
+    def _require_no_gap(self, other: str, more_advice: str = "") -> None:
         """Between what another group has applied, and where this one would take over."""
         destination, first = self._group.destination, self._first_offset()
         theirs = bookmark_of(destination, other)
@@ -291,14 +301,14 @@ class Partition:
         if not is_finished(destination, other, theirs):
             raise SourceError(
                 f"{other} has yet to apply its last batch. Run that group until it has no lag. "
-                f"Or else {_ADVICE_ON_LOSS}"
+                f"Or else {_ADVICE_ON_LOSS}{more_advice}"
             )
         if (end := theirs.end[0]) < first:
             records, is_whole = self._reread(end, first)
             if not is_whole or any(records):  # and not just transactions' markers
                 raise SourceError(
                     f"{other} stopped at offset {end}, and this group would begin at {first}. "
-                    f"Set its offset to {end}. Or else {_ADVICE_ON_LOSS}"
+                    f"Set its offset to {end}. Or else {_ADVICE_ON_LOSS}{more_advice}"
                 )
 
     def _advice(self) -> str:
