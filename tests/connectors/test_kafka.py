@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from graphtide.cli.options import access, connected
 from graphtide.cli.writers import forget
+from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.follow import Options, open_destination
 from graphtide.connectors.kafka.announcements import News
 from graphtide.connectors.kafka.compaction import GapReader
@@ -32,7 +33,7 @@ from graphtide.connectors.kafka.partition import Group, Partition
 from graphtide.connectors.kafka.samples import Sample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Edges, read_mapping
-from graphtide.connectors.streams import BadRecord, Destination, OffsetBookmark
+from graphtide.connectors.streams import BadRecord, Destination, OffsetBookmark, Stream
 from graphtide.gateway import arrow_streams
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.protocol.certificates import host_identity, new_admin_token
@@ -1286,8 +1287,9 @@ def test_an_edge_that_was_taken_from_another_partition_before_a_snapshot_began_s
         assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 2, 0): 1}
 
 
-def apply_as_another_member(broker: Broker, destination: Destination, key: Key) -> None:
-    """All that waits in a partition, as one batch. It joins no group, so nothing is rebalanced."""
+@contextmanager
+def read_by_another_member(broker: Broker, destination: Destination, key: Key) -> Iterator[Stream]:
+    """It has all that waits in a partition. It joins no group, so nothing is rebalanced."""
     topic = key[0]
     config = broker.settings | {"group.id": topic, "enable.partition.eof": True}
     topics = Topics(config, [topic], lambda: None)
@@ -1300,8 +1302,41 @@ def apply_as_another_member(broker: Broker, destination: Destination, key: Key) 
         partition.settle()
         for record in reread(config, key, first, topics.end(key)):
             partition.add(record)
-        partition.stream.flush(even_if_empty=True)
-        partition.stream.wait()
+        yield partition.stream
+
+
+def apply_as_another_member(broker: Broker, destination: Destination, key: Key) -> None:
+    """As one batch."""
+    with read_by_another_member(broker, destination, key) as stream:
+        stream.flush(even_if_empty=True)
+        stream.wait()
+
+
+@pytest.mark.parametrize("owed", [0, 1])
+def test_a_zombie_that_wakes_after_its_successor_has_taken_a_turn_loses_no_row(
+    rig: Rig, broker: Broker, owed: int
+) -> None:
+    """It was paused just after it had heard that no table was being filled."""
+    topic, src = broker.new_topic(2), 8740 + owed
+    connection = connected(access(rig.folder, None, None), Role.WRITE)
+    with open_destination(connection, Options(batch_rows=100)) as destination:
+        if owed:
+            produce(broker, topic, overtaking(src, 3, 3, 1), key="owed", partition=1)
+            apply_as_another_member(broker, destination, (topic, 1))
+        produce(broker, topic, overtaking(src, 2, 2, 2), key="left out", partition=1)
+        with read_by_another_member(broker, destination, (topic, 1)) as zombie:
+            zombie.check_source()
+            zombie.check_source = lambda: None
+            produce(broker, topic, incremental(1, 5, src), key="first")
+            with pytest.raises(News):
+                apply_as_another_member(broker, destination, (topic, 0))
+            with read_by_another_member(broker, destination, (topic, 1)), suppress(Overtaken):
+                zombie.flush(even_if_empty=True)
+                zombie.wait()
+        for number in range(2):
+            apply_as_another_member(broker, destination, (topic, number))
+    expected = {(src, dst, 0): 1 for dst in range(1, 3 + owed)}
+    assert graph_of(rig, range(src, src + 1)).edges == expected
 
 
 def test_an_edge_that_another_member_adds_after_a_snapshot_has_begun_was_not_taken_before_it(

@@ -162,6 +162,18 @@ class Stream:
         self.saved, self.first_memo, self._sequence = bookmark, self.memo, sequence + 1
         self.start_at(offset)
 
+    def fence(self) -> None:
+        """Apply what precedes the last boundary, and shut out all who opened the stream earlier.
+
+        Call it only once the records before `bookmarked` have been added.
+        """
+        self.reach(self.bookmarked)
+        self.flush(even_if_empty=True)
+        self.wait()
+        bookmark = self._at(self._first, self._sequence, self.first_memo)
+        self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
+        self._sequence += 1
+
     def shares_origin(self, other: OffsetBookmark) -> bool:
         return other.origin == self._origin_at(other.end)
 

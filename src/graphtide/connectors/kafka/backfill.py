@@ -125,6 +125,9 @@ class Backfill:
             raise self._stop(offset, _ADVICE)
 
     def _save(self, turn: Turn) -> None:
+        """A former owner may hold a batch from that offset, decoded without the turn."""
+        self._stream.reach((turn.offset, 0))
+        self._stream.fence()
         item = msgspec.json.encode(turn)
         if self._saved.propose(item).result() != item:
             raise Overtaken(f"another process has begun to fill {self._stream.source}")
