@@ -152,6 +152,17 @@ class Proxy(socketserver.ThreadingTCPServer):
         self.withholds: bytes | None = None  # answers that contain it, until that is changed
         self.withheld = 0
 
+    @contextlib.contextmanager
+    def without_leader(self, partition: int) -> Iterator[None]:
+        """In every topic's metadata, where an error's code comes before it, and an epoch after."""
+        led, leaderless = (
+            struct.pack(">hiii", error, partition, leader, -1)
+            for error, leader in [(0, 1), (5, -1)]
+        )
+        self.replacements[led] = leaderless
+        yield
+        del self.replacements[led]
+
     def give_id(self, topic: str, number: int) -> None:
         """The test broker gives every topic the id 0. So clients must go on fetching by name."""
         self.replacements |= {_FETCH_VERSIONS + b"\x0d": _FETCH_VERSIONS + b"\x0c"}

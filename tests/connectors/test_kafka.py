@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -1578,3 +1578,34 @@ def test_a_member_that_is_reading_a_partition_again_takes_part_in_a_rebalance(
         proxy.withholds = None
         eventually(lambda: reading.updates() == 2)
     assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in (0, 1, 4, 5)}
+
+
+@needs_one_broker
+@pytest.mark.parametrize(("src", "strategy"), [(7773, "range"), (7774, "cooperative-sticky")])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_partition_without_a_leader_holds_up_no_other(
+    rig: Rig, broker: Broker, connectors: Connectors, src: int, strategy: str, is_running: bool
+) -> None:
+    """One that is running loses the leader while it checks the topic, before a batch."""
+    topic, src = broker.new_topic(2), src + 2 * is_running
+    settings = f"""{ONLY}partition.assignment.strategy = "{strategy}"
+        topic.metadata.refresh.interval.ms = 200"""
+    first, *later = edges_from(src, 3)
+    with open_proxy(broker.address) as proxy, ExitStack() as outage:
+        text = mapping(proxy.address, topic, settings)
+        if is_running:
+            connector = connectors.start(text)
+            produce(broker, topic, first, partition=1, key="is fetched again")
+            eventually(lambda: connector.updates() == 1)
+            proxy.withholds = b"is fetched again"
+        produce(broker, topic, *[later[0]] if is_running else [first, later[0]], partition=1)
+        eventually(lambda: proxy.withheld or not is_running)
+        outage.enter_context(proxy.without_leader(1))
+        connector = connector if is_running else connectors.start(text)
+        produce(broker, topic, later[1])
+        eventually(lambda: connector.check_running() or committed(broker, topic) == 1)
+        assert f"{topic}[1] has no leader" in connector.output()
+        proxy.withholds = None
+        outage.close()
+        eventually(lambda: connector.check_running() or committed(broker, topic, 1) == 2)
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in range(3)}

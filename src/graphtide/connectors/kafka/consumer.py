@@ -6,6 +6,9 @@ Offsets are committed to the group as well, once applied, for the tools that wat
 
 One record may need all its partition to be read again, which can outlast `max.poll.interval.ms`.
 So the group is polled during that too, and the reading is given up if the partition is revoked.
+
+One thread serves all the partitions, and asks each one's leader before a batch. So if it is waiting
+while one has no leader, it joins again with that one set aside, and once more when it is back.
 """
 
 import logging
@@ -14,9 +17,17 @@ from collections import deque
 from contextlib import suppress
 from typing import Any
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
+from confluent_kafka import (
+    OFFSET_END,
+    Consumer,
+    KafkaError,
+    KafkaException,
+    Message,
+    TopicPartition,
+)
 
 from graphtide.connectors.claims import APPLY_AGAIN
+from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.announcements import News
 from graphtide.connectors.kafka.backfill import BACKFILL
 from graphtide.connectors.kafka.compaction import GapReader
@@ -47,6 +58,10 @@ _REFUSALS = (KafkaError._AUTHENTICATION, KafkaError._SSL)
 logger = logging.getLogger(__name__)
 
 
+class _Leaderless(Overtaken):
+    """A partition has lost its leader, and may be holding up the others."""
+
+
 class _Revoked(Exception):
     """The partition that was being read again is no longer this member's."""
 
@@ -64,11 +79,12 @@ class KafkaSource:
         backfill = self._settings.pop(BACKFILL, None)
         self._partitions: dict[tuple[Any, Any], Partition] = {}  # by topic and number
         self._opening: dict[Key, int] = {}  # the group's offsets, until ours are read
+        self._set_aside: set[Key] = set()  # assigned, but not opened for want of a leader
         self._unsettled = deque[Partition]()
         self._polled = deque[Message]()  # and not yet given to their partitions
         self._consumer: Consumer | None = None
         self._current: Partition | None = None  # that is at work. Never one during a poll.
-        self._keep_alive_due_s = 0.0
+        self._keep_alive_due_s = self._watch_due_s = 0.0
         self._refusal: KafkaError | None = None
         self._has_logged_in = False
         try:
@@ -76,6 +92,7 @@ class KafkaSource:
         except KafkaException as error:
             raise SourceError(_described(error)) from error
         self._has_logged_in = True
+        self._topics.on_wait = self._watch_leaders
         self._group = Group(
             self._settings["group.id"],
             destination,
@@ -91,13 +108,13 @@ class KafkaSource:
         )
 
     def follow(self) -> None:
-        """Join the group. Returns only if the broker has fenced this member."""
+        """Join the group. Returns only if this member is fenced, or a lost leader is back."""
         self._refusal = None
         self._consumer = consumer = Consumer(self._config())
         try:
             consumer.subscribe(list(self._entries), self._on_assign, self._on_revoke)
             commit_due_s = 0.0
-            while True:
+            while self._set_aside <= self._topics.leaderless():
                 with suppress(_Revoked):
                     self._read_some(consumer)
                 for partition in self._partitions.values():
@@ -116,6 +133,7 @@ class KafkaSource:
                 raise SourceError(_described(error)) from error
             logger.warning("joining the group again: %s", _described(error))
         finally:
+            self._set_aside.clear()
             self._unsettled.clear()
             self._polled.clear()
             while self._partitions:
@@ -151,6 +169,8 @@ class KafkaSource:
                 if not self._polled:
                     break
                 timeout_s, message = 0, self._polled.popleft()
+                if self._set_aside and (message.topic(), message.partition()) in self._set_aside:
+                    continue
                 if error := message.error():
                     self._on_event(message, error)
                 else:
@@ -167,7 +187,8 @@ class KafkaSource:
             self._polled.append(message)
 
     def _keep_alive(self) -> None:
-        """Raises `_Revoked`, or whatever a rebalance does."""
+        """Raises `_Revoked` or `_Leaderless`, or whatever a rebalance does."""
+        self._watch_leaders()
         current, consumer = self._current, self._consumer
         if current is None or consumer is None or time.monotonic() < self._keep_alive_due_s:
             return
@@ -179,6 +200,15 @@ class KafkaSource:
         if current not in self._partitions.values():
             raise _Revoked
         self._current, self._keep_alive_due_s = current, time.monotonic() + KEEP_ALIVE_S
+
+    def _watch_leaders(self) -> None:
+        """For a wait. Raises `_Leaderless`."""
+        if time.monotonic() < self._watch_due_s:
+            return
+        self._watch_due_s = time.monotonic() + COMMIT_S
+        self._topics.watch()
+        if lost := self._topics.leaderless() & {*self._partitions, *self._opening}:
+            raise _Leaderless("{}[{}] has lost its leader".format(*min(lost)))
 
     def _on_event(self, message: Message, error: KafkaError) -> None:
         self._current = partition = self._partitions.get((message.topic(), message.partition()))
@@ -205,6 +235,11 @@ class KafkaSource:
             raise SourceError(f"Kafka: {self._refusal.str()}")
 
     def _on_assign(self, consumer: Consumer, partitions: list[TopicPartition]) -> None:
+        aside = self._topics.leaderless() & {(each.topic, each.partition) for each in partitions}
+        for key in aside:
+            logger.warning("%s[%d] has no leader, so the others go on without it", *key)
+        self._set_aside |= aside
+        partitions = [each for each in partitions if (each.topic, each.partition) not in aside]
         # In this order, an offset that was committed without a bookmark cannot be one of ours.
         committed = consumer.committed(partitions) if partitions else []
         # Opening waits for the cluster, and an outage is when lag matters most.
@@ -214,6 +249,7 @@ class KafkaSource:
             for each in committed
         }
         starts = [TopicPartition(*key, partition.begin()) for key, partition in opened.items()]
+        starts += [TopicPartition(*key, OFFSET_END) for key in aside]
         self._partitions |= opened
         self._unsettled.extend(opened.values())
         self._opening = {}
@@ -229,6 +265,7 @@ class KafkaSource:
             if key in self._partitions:
                 self._partitions[key].stream.wait()
                 del self._partitions[key]
+        self._set_aside.difference_update(keys)
         self._polled = deque(
             each for each in self._polled if (each.topic(), each.partition()) not in keys
         )

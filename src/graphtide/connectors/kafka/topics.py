@@ -26,6 +26,7 @@ T = TypeVar("T")
 Key = tuple[str, int]  # a topic and a partition
 
 REQUEST_S = 10.0
+ELECTION_S = 5.0  # a partition that has no leader for less than this is simply waited for
 
 _POLL_S = 0.05
 _RETRY_PAUSE_S = 0.5
@@ -41,6 +42,8 @@ class Topics:
     def __init__(
         self, config: dict[str, Any], names: list[str], raise_refusal: Callable[[], None]
     ) -> None:
+        self.on_wait: Callable[[], None] = lambda: None  # it may raise to end a wait for an offset
+        self._leaderless_since_s: dict[Key, float] = {}
         self._admin = AdminClient(config | {"log_level": 3})
         self._raise_refusal = raise_refusal
         self._watched = self._describe(names)
@@ -74,7 +77,13 @@ class Topics:
             for topic, answer in self._watched.items():
                 if not answer.exception():
                     self._require_same(topic, answer.result())
+                    self._note_leaders(topic, answer.result())
             self._watched = self._describe(list(self._ids))
+
+    def leaderless(self) -> set[Key]:
+        """Those for which `watch` has found no leader for some time."""
+        long_ago_s = time.monotonic() - ELECTION_S
+        return {key for key, since_s in self._leaderless_since_s.items() if since_s < long_ago_s}
 
     def start(self, key: Key) -> int:
         return int(self._offset(key, OffsetSpec.earliest()).offset)  # type: ignore[no-untyped-call]
@@ -116,8 +125,16 @@ class Topics:
         if str(description.topic_id) != self._ids[topic]:
             raise another_source(topic)
 
+    def _note_leaders(self, topic: str, description: Any) -> None:
+        for each in description.partitions:
+            if each.leader is None or each.leader.id < 0:
+                self._leaderless_since_s.setdefault((topic, each.id), time.monotonic())
+            else:
+                self._leaderless_since_s.pop((topic, each.id), None)
+
     def _offset(self, key: Key, which: OffsetSpec) -> Any:
         def ask() -> Future[Any]:
+            self.on_wait()
             asked = {TopicPartition(*key): which}
             [answer] = self._admin.list_offsets(asked, request_timeout=REQUEST_S).values()
             return answer
