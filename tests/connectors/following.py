@@ -26,6 +26,7 @@ from graphtide.cluster.local.ports import reserve_ports
 from graphtide.log.named_writers import CLAIM_PREFIX, list_writers
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
+from tests.connectors import zombie
 from tests.e2e.rig import PATIENCE_S, Rig
 
 
@@ -96,11 +97,13 @@ def as_an_earlier_release(rig: Rig) -> Iterator[None]:
 class Connector:
     """`graphtide ingest --follow`, with no more than the write token."""
 
-    def __init__(self, rig: Rig, stem: Path, mapping: str, *words: object) -> None:
+    def __init__(
+        self, rig: Rig, stem: Path, mapping: str, *words: object, program: list[str]
+    ) -> None:
         stem.with_suffix(".toml").write_text(mapping)
         self._log = stem.with_suffix(".log")
         cluster = access(rig.folder, None, None)
-        command = [sys.executable, "-m", "graphtide", "ingest", *map(str, words)]
+        command = [sys.executable, *program, "ingest", *map(str, words)]
         command += ["--follow", str(stem.with_suffix(".toml")), "--metrics", "127.0.0.1:0"]
         command += ["--log", ",".join(cluster.urls), "--token", narrow(cluster.token, Role.WRITE)]
         with self._log.open("wb") as output:
@@ -140,9 +143,11 @@ class Connectors:
         self._rig, self._folder = rig, folder
         self.started: list[Connector] = []
 
-    def start(self, mapping: str, *words: object) -> Connector:
+    def start(self, mapping: str, *words: object, can_pause: bool = False) -> Connector:
+        """One that `can_pause` does so as `zombie.py` says."""
+        program = [zombie.__file__] if can_pause else ["-m", "graphtide"]
         stem = self._folder / f"connector-{len(self.started)}"
-        self.started.append(Connector(self._rig, stem, mapping, *words))
+        self.started.append(Connector(self._rig, stem, mapping, *words, program=program))
         return self.started[-1]
 
 

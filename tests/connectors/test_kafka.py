@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import random
 import signal
 import threading
@@ -14,6 +15,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import msgspec
+import psutil
 import pyarrow as pa
 import pytest
 from confluent_kafka import Consumer, Message, Producer, TopicPartition
@@ -123,13 +125,20 @@ def lag(connector: Connector) -> dict[str, float]:
 
 
 def await_end(partitions: int, *running: Connector, within: int = 0) -> None:
-    """In the middle of a rebalance, some partitions have no owner and so no lag."""
+    """For as long as they get closer. In a rebalance, some partitions have no owner, and no lag."""
+    least = math.inf
 
-    def is_at_end() -> bool:
+    def is_closer() -> bool:
+        nonlocal least
         lags = {name: behind for each in running for name, behind in lag(each).items()}
-        return len(lags) == partitions and max(lags.values()) <= within
+        excess = sum(max(0, behind - within) for behind in lags.values())
+        if len(lags) != partitions or excess >= least:
+            return False
+        least = excess
+        return True
 
-    eventually(is_at_end)
+    while least:
+        eventually(is_closer)
 
 
 def random_update(choices: random.Random, ids: range, graph: Graph | None) -> dict:
@@ -144,11 +153,14 @@ def random_update(choices: random.Random, ids: range, graph: Graph | None) -> di
 
 
 @contextmanager
-def streaming(broker: Broker, topic: str, ids: range) -> Iterator[Graph]:
+def streaming(
+    broker: Broker, topic: str, ids: range, rest: threading.Event | None = None
+) -> Iterator[Graph]:
     """In transactions, of which a fifth are aborted. Yields the graph that the others make.
 
     The aborted ones have their own producer. The test broker lists them in every later fetch, so
-    that any client would drop all that their producer commits afterwards.
+    that any client would drop all that their producer commits afterwards. It sends nothing while
+    `rest` is set.
     """
     graph, choices, stop = Graph(), random.Random(1), threading.Event()
 
@@ -157,6 +169,8 @@ def streaming(broker: Broker, topic: str, ids: range) -> Iterator[Graph]:
         for producer in producers:
             producer.init_transactions()
         while not stop.wait(0.01):
+            if rest and rest.is_set():
+                continue
             is_kept = choices.random() < 0.8
             producer = producers[is_kept]
             producer.begin_transaction()
@@ -176,7 +190,7 @@ def streaming(broker: Broker, topic: str, ids: range) -> Iterator[Graph]:
 
 
 def leave_behind(slow: Connector, broker: Broker, topic: str) -> None:
-    """With removals of no edge. On a starved machine, `streaming` is slower than any connector."""
+    """With removals of no edge. On a starved machine, `streaming` may be slower than it."""
     for partition in range(PARTITIONS):
         produce(broker, topic, *[{"op": 1, "src": 999, "dst": 999}] * 3000, partition=partition)
     before = slow.updates()
@@ -193,7 +207,7 @@ def test_kills_rebalances_a_zombie_and_an_outage_lose_and_double_nothing(
         text = mapping(broker.address, topic, f'group.instance.id = "{name}"\nclient.id = "{name}"')
         return connectors.start(text, "--batch-rows", choices.randint(50, 500))
 
-    with streaming(broker, topic, ids) as expected:
+    with streaming(broker, topic, ids, rest := threading.Event()) as expected:
         first = start("first")
         for _ in range(KILLS):
             await_progress(first)
@@ -201,21 +215,26 @@ def test_kills_rebalances_a_zombie_and_an_outage_lose_and_double_nothing(
             first.kill()
             first = start("first")
         zombie = connectors.start(
-            mapping(broker.address, topic, 'client.id = "zombie"'), "--rate", 300
+            mapping(broker.address, topic, 'client.id = "zombie"'), "--rate", 300, can_pause=True
         )
         await_progress(zombie)
         leave_behind(zombie, broker, topic)  # so that it holds records when it is paused
-        zombie.process.send_signal(signal.SIGSTOP)
+        zombie.process.send_signal(signal.SIGUSR1)
+        eventually(lambda: psutil.Process(zombie.process.pid).status() == psutil.STATUS_STOPPED)
         time.sleep(SESSION_S)
         broker.expire(topic, "zombie")
         second = start("second")
         eventually(lambda: len(lag(first)) == len(lag(second)) == PARTITIONS // 2)
+        rest.set()  # on a starved machine, the stream can be faster than they are
         await_end(PARTITIONS, first, second, within=999)
+        rest.clear()
         zombie.process.send_signal(signal.SIGCONT)
         eventually(lambda: "going back to the bookmarks" in zombie.output())
         await_progress(zombie)
         zombie.kill()
         broker.expire(topic, "zombie")
+        # In the middle of that rebalance, the outage could leave the first without a lag.
+        eventually(lambda: len(lag(first)) == len(lag(second)) == PARTITIONS // 2)
         await_progress(first)
         await_progress(second)
 
