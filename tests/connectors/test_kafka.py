@@ -354,6 +354,20 @@ def test_a_group_that_has_read_into_another_cluster_is_refused_unless_that_is_me
     assert connector.updates() == 1
 
 
+def test_a_partition_with_records_needs_an_offset_if_the_group_is_to_start_at_its_offsets(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    """The graph has the first record already. The other partition is empty, and needs none."""
+    topic, src = broker.new_topic(2), 8750
+    text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    rig.client.add_edges([src], [0])
+    produce(broker, topic, *edges_from(src, 2))
+    assert f"has no offset for {topic}[0]" in await_stop(connectors.start(text), broker, topic, 2)
+    set_offset(broker, topic, topic, 1)
+    await_end(2, connectors.start(text))
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 0, 0): 1, (src, 1, 0): 1}
+
+
 @needs_one_broker
 def test_sasl_over_tls(
     broker: Broker, connectors: Connectors, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
@@ -659,6 +673,7 @@ def test_another_group_begins_only_where_the_first_stopped(
 ) -> None:
     topic = broker.new_topic()
     text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    set_offset(broker, topic, topic, 0)
     produce(broker, topic, *edges_from(181, 3))
     await_end(1, connector := connectors.start(text))
     connector.kill()
@@ -681,6 +696,7 @@ def test_another_group_begins_only_where_one_of_an_earlier_release_stopped(
 ) -> None:
     topic = broker.new_topic()
     text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    set_offset(broker, topic, topic, 0)
     produce(broker, topic, *edges_from(183, 3))
     with as_an_earlier_release(rig):
         await_end(1, connector := connectors.start(text))
@@ -720,6 +736,7 @@ def test_another_group_skips_no_record_that_the_first_has_not_applied(
 ) -> None:
     topic, src = broker.new_topic(), 8720 + is_bookmarked
     text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    set_offset(broker, topic, topic, 0)
     produce(broker, topic, *(edges := edges_from(src, 6))[:3])
     await_end(1, connector := connectors.start(text))
     connector.kill()
@@ -744,6 +761,7 @@ def test_another_group_skips_no_record_that_one_of_an_earlier_release_has_not_ap
 ) -> None:
     topic, src = broker.new_topic(), 8729
     text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    set_offset(broker, topic, topic, 0)
     produce(broker, topic, *(edges := edges_from(src, 6))[:3])
     with as_an_earlier_release(rig):
         await_end(1, connector := connectors.start(text))
@@ -770,6 +788,7 @@ def test_a_group_for_other_edges_may_begin_beyond_one_of_an_earlier_release(
 ) -> None:
     topic, src = broker.new_topic(), 8730
     text = debezium_mapping(broker, topic, 'start = "committed"')
+    set_offset(broker, topic, topic, 0)
     changes = [{"op": "c", "after": {"a": src, "b": dst}} for dst in range(3)]
     produce(broker, topic, changes[0])
     with as_an_earlier_release(rig):
@@ -795,6 +814,7 @@ def test_a_group_that_still_runs_stops_once_another_has_taken_over(
 ) -> None:
     topic = broker.new_topic()
     text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    set_offset(broker, topic, topic, 0)
     produce(broker, topic, *edges_from(182, 3))
     old = connectors.start(text.replace(f"= {SESSION_S * 1000}", "= 600000"))
     eventually(lambda: committed(broker, topic) == 3)
@@ -815,6 +835,7 @@ def test_a_restored_cluster_needs_offsets_that_were_set_by_hand(
 ) -> None:
     topic = broker.new_topic()
     text = mapping(broker.address, topic, ONLY + 'start = "committed"')
+    set_offset(broker, topic, topic, 0)
     connector = connectors.start(text)
 
     def apply_one(offset: int) -> None:

@@ -149,6 +149,8 @@ class Partition:
                     self._require_no_gap(other, _ADVICE_ON_EARLIER.format(APPLY_AGAIN, group.name))
         if claims and is_handed_over(self.stream) and not group.applies_again:
             raise SourceError(f"another group has taken over {self._name}. {self._advice()}")
+        if claims and group.starts_at_committed and self._start and committed.offset < 0:
+            self._require_no_history()
         self._memo = self._first_memo()
         self.has_others = self._memo.partitions > 1  # not counting those that were added
         self._next = self._whole_until = 0
@@ -247,6 +249,15 @@ class Partition:
                 'but not into this cluster. Give a new group.id, or start = "committed"'
             )
         return (committed, 0), 0
+
+    def _require_no_history(self) -> None:
+        """For want of the offset that was to say how much of it the graph has."""
+        first = self._first_offset()
+        if first < self._group.topics.end(self._key) and not self._was_added():
+            raise SourceError(
+                f'start = "committed", but the group {self._group.name} has no offset for '
+                f"{self._name}. Set it to what the graph holds, or to {first} to apply everything"
+            )
 
     def _is_restored(self) -> bool:
         def is_of_topic(source: str) -> bool:

@@ -1,0 +1,14 @@
+# `start = "committed"` read a partition from its beginning if the group had no offset
+
+**How it showed.** A graph was loaded with the first 10 edges of a topic, and its connector was given `start = "committed"`. But the group's offset had not been set, as after a mistyped name or a dry run.
+The graph got 20 edges for 10, and there was no error.
+
+**Found by.** A tester of the clients and connectors.
+
+**Cause.** A missing offset meant the partition's beginning, whatever `start` was.
+
+**Fix.** The connector stops, and asks for the offset. It needs none if the partition is empty, was added after the connector began, or sets only features, which may be set again.
+
+**Test.** `test_a_partition_with_records_needs_an_offset_if_the_group_is_to_start_at_its_offsets` in `tests/connectors/test_kafka.py`.
+
+**Cost.** Whoever gave that setting to a new group, and did mean the beginning, must now set that offset or leave the setting out. Partitions that have begun go on as before.
