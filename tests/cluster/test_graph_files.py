@@ -125,6 +125,16 @@ def test_what_is_not_parquet_is_refused(tmp_path, damage):
         read(tmp_path)
 
 
+@pytest.mark.parametrize(
+    "name", ["b.parquet.gzip", "b.PARQUET", "b.parq", "b.pq", "000000_0", "part-00001"]
+)
+def test_parquet_under_another_name_is_not_passed_over(name):
+    others = ["a.parquet", "a.parquet.sha256", "a.csv", "README"]
+    assert data_files("edges", others, SCHEMA) == ["a.parquet"]
+    with pytest.raises(InvalidInput, match=f"{name}: only .parquet files"):
+        data_files("edges", [*others, name], SCHEMA)
+
+
 def test_a_folder_that_would_silently_load_nothing_is_refused(tmp_path):
     with pytest.raises(InvalidInput, match="no such folder"):
         read(tmp_path / "typo")

@@ -13,11 +13,13 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
+from graphtide.cluster.graph_files import write_batch
 from graphtide.connectors import files
 from graphtide.connectors.files import bounded_memory, open_input
+from graphtide.protocol.conventions import DIRECTED, EDGES, TABLES, UNDIRECTED
 from graphtide.protocol.parquet import MAX_READ_BYTES, open_parquet, read_rows
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
-from graphtide.protocol.updates import Batch
+from graphtide.protocol.updates import Batch, Op, encode
 from tests.protocol.schemas import RATES, TYPED
 
 PLAIN = Schema(2)
@@ -70,6 +72,56 @@ def test_a_folder_gives_its_type_only_to_rows_that_name_none(tmp_path: Path, for
     named = write(tmp_path / f"edges/monday/0.{form}", edge | {"kind": "rates"})
     assert read(bare, TYPED).kind.tolist() == read(named, TYPED).kind.tolist() == [1]
     assert len(read(write(tmp_path / f"edges/monday/1.{form}", {"src": 1, "dst": 2})).op) == 1
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_folder_that_the_path_leaves_again_gives_no_type(tmp_path: Path, form: str) -> None:
+    write(tmp_path / f"edges/user__rates__movie/0.{form}", {"src": 1, "dst": 2, "attributes": 1.0})
+    (tmp_path / "edges/movie__rev_rates__user").mkdir()
+    path = tmp_path / f"edges/movie__rev_rates__user/../user__rates__movie/0.{form}"
+    assert read(path, TYPED).kind.tolist() == [1]
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize(
+    ("folder", "own", "op", "kind"),
+    [
+        ("op=remove_edge/day=1/kind=3", {}, Op.REMOVE_EDGE, 3),
+        ("op=1/kind=3", {"op": "add_edge", "kind": 4}, Op.ADD_EDGE, 4),
+        ("op=remove_edge/kind=__HIVE_DEFAULT_PARTITION__", {"kind": 4}, Op.REMOVE_EDGE, 4),
+        ("kind=3/backlog/type=clicks/id=7", {}, Op.ADD_EDGE, 0),
+    ],
+)
+def test_the_folders_of_a_partitioned_dataset_are_its_columns(
+    tmp_path: Path, form: str, folder: str, own: dict, op: Op, kind: int
+) -> None:
+    batch = read(write(tmp_path / folder / f"0.{form}", {"src": 1, "dst": 2} | own))
+    assert (batch.op.tolist(), batch.src.tolist(), batch.kind.tolist()) == ([op], [1], [kind])
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_partition_may_name_the_type_of_vertices(tmp_path: Path, form: str) -> None:
+    by_folder = write(tmp_path / f"op=remove_vertex/type=m%6Fvie/0.{form}", {"src": 1})
+    named = write(tmp_path / f"0.{form}", {"op": "remove_vertex", "src": 1, "type": "movie"})
+    assert encode(read(by_folder, ONE_TYPE)) == encode(read(named, ONE_TYPE))
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("folder", ["op=other", "kind=other", "kind=256", "edge_type=3"])
+def test_a_partition_that_cannot_be_used_is_refused(tmp_path: Path, form: str, folder: str) -> None:
+    path = write(tmp_path / folder / f"0.{form}", {"src": 1, "dst": 2})
+    with pytest.raises(InvalidInput, match=rf"0\.{form}: .*{folder.partition('=')[0]}"):
+        read(path)
+
+
+def test_a_graph_that_was_saved_for_another_model_is_refused(tmp_path: Path) -> None:
+    saved = PLAIN._replace(conventions=((EDGES, UNDIRECTED), (TABLES, "trained again")))
+    write_batch(tmp_path, "0", read(write(tmp_path / "0.jsonl", {"src": 1, "dst": 2})), saved)
+    path = tmp_path / "edges" / "0.parquet"
+    for conventions in (), ((EDGES, UNDIRECTED), (TABLES, "as first trained")):
+        assert len(read(path, PLAIN._replace(conventions=conventions)).op) == 1
+    with pytest.raises(InvalidInput, match="takes the edges as directed"):
+        read(path, PLAIN._replace(conventions=((EDGES, DIRECTED),)))
 
 
 @pytest.mark.parametrize("form", FORMS)

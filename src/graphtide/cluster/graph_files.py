@@ -9,6 +9,7 @@ Whatever else is wrong raises `InvalidInput` naming the file, the reason, and th
 """
 
 import dataclasses
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import accumulate
@@ -53,6 +54,9 @@ _REMEDY = (
     "Export the model with the whole graph as its example, and save that graph with the same "
     "model= and options"
 )
+_OTHERWISE_NAMED = re.compile(  # what other tools call their Parquet files
+    r".*\.(parquet|parq|pqt?)(\.(gz|gzip|snappy|zstd?|br|brotli|lz4))?|(part-)?\d[\d_-]*", re.I
+)
 _PIECE_ROWS = 500_000
 _FINGERPRINTED_BYTES = 1 << 20  # at each end of a file
 _BATCH_NUMBERS = 1 << 22  # so that wide features take no more memory than narrow ones
@@ -93,6 +97,11 @@ def conventions_of(pieces: list[Piece]) -> Conventions:
         with _open(path) as file:
             recorded.append(_recorded_in(file.schema_arrow))
     return merged(*recorded)
+
+
+def require_conventions(model: Conventions, columns: pa.Schema) -> None:
+    """Raises `InvalidInput` if a file with these columns was saved to be read in another way."""
+    require_agreement(model, _recorded_in(columns), _REMEDY)
 
 
 def data_files(folder: str, names: Iterable[str], schema: Schema) -> list[str]:
@@ -212,7 +221,8 @@ def _parquet_files(folder: str, names: Iterable[str]) -> list[str]:
     visible = sorted(filter(_is_visible, names))
     files = [name for name in visible if name.endswith(".parquet")]
     for name in visible:
-        if "/" in name or not files:
+        is_misnamed = _OTHERWISE_NAMED.fullmatch(name) and not name.endswith(".parquet")
+        if "/" in name or is_misnamed or not files:
             reason = f"only .parquet files directly in {Path(folder).name}/ are read"
             raise InvalidInput(f"{folder}/{name.rstrip('/')}: {reason}")
     return files
@@ -255,7 +265,7 @@ def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
     number = type_folders(table, schema).index(path.parent.name) if schema.is_typed else 0
     try:
         _check_columns(table, _width(table, number, schema), columns, schema)
-        require_agreement(schema.conventions, _recorded_in(columns), _REMEDY)
+        require_conventions(schema.conventions, columns)
     except InvalidInput as error:
         raise InvalidInput(f"{path}: {error}") from None
     first_group = first_row = rows = 0

@@ -11,15 +11,26 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from itertools import takewhile
 from pathlib import Path
 from typing import IO, Any, NamedTuple, Protocol
+from urllib.parse import unquote
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
-from graphtide.protocol.arrow import COLUMNS, NOTICED_COLUMNS, updates_from_table
+from graphtide.cluster.graph_files import require_conventions
+from graphtide.protocol.arrow import (
+    COLUMNS,
+    NOTICED_COLUMNS,
+    OPTIONAL_COLUMNS,
+    refuse_unused,
+    updates_from_table,
+)
+from graphtide.protocol.conventions import lasting
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.json_updates import Update, updates_from_objects
+from graphtide.protocol.json_updates import OPS, Update, updates_from_objects
 from graphtide.protocol.parquet import (
     MAGIC,
     MAX_GROWTH_BYTES,
@@ -30,12 +41,13 @@ from graphtide.protocol.parquet import (
 from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
-from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Updates, check
+from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op, Updates, check
 
 STANDARD_INPUT = Path("-")
 FILL_S = 0.05  # how long a slow pipe's rows wait for company
 
 _PIPE_NAME = "standard input"
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _READ_BYTES = 1 << 18
 _HELD_BYTES = 2 * MAX_BATCH_BYTES  # of JSON, which takes many times as much once it is parsed
 
@@ -99,6 +111,29 @@ def _reading(name: str) -> Iterator[None]:
         raise InvalidInput(f"cannot read {name}: {error}") from error
 
 
+def _folders(name: str) -> list[Path]:
+    """Those that an input is in, from its own upwards. Links are followed only to undo a `..`."""
+    if name == _PIPE_NAME:
+        return []
+    path = Path(name).absolute()
+    if last_up := next((each for each in path.parents if each.name == ".."), None):
+        path = last_up.resolve() / path.relative_to(last_up)
+    return list(path.parents)
+
+
+def _partition(name: str) -> dict[str, int | str | None]:
+    """The columns that a partitioned dataset keeps in its folders' names, such as `kind=3`."""
+    names = takewhile(lambda each: "=" in each, (folder.name for folder in _folders(name)))
+    pairs = [each.split("=", 1) for each in names][::-1]
+    return {column: _cell(column, text) for column, text in pairs if column in OPTIONAL_COLUMNS}
+
+
+def _cell(column: str, text: str) -> int | str | None:
+    if column != "type" and text.isdecimal() and int(text) <= np.iinfo(np.uint8).max:
+        return int(text)
+    return None if text == _NULL_PARTITION else unquote(text)
+
+
 class _TypeFolder(NamedTuple):
     """A folder of a graph's, which names the type of those rows that name none themselves."""
 
@@ -114,8 +149,7 @@ class _TypeFolder(NamedTuple):
 
 def _type_folder(name: str, schema: Schema) -> _TypeFolder | None:
     """Further up than the file's own folder, a name must look like a type's to be taken for one."""
-    folders = () if name == _PIPE_NAME else Path(name).absolute().parents
-    for depth, folder in enumerate(folders):
+    for depth, folder in enumerate(_folders(name)):
         if (table := folder.parent.name) not in ("vertices", "edges"):
             continue
         known = type_folders(table, schema) if schema.is_typed else []
@@ -146,6 +180,7 @@ class _Parquet:
             raise InvalidInput(f"{name} has none of the columns {', '.join(COLUMNS)}")
         if len(set(columns)) < len(columns):
             raise InvalidInput(f"{name} has two columns of one name, among {columns}")
+        self._recorded = parquet.schema_arrow
         self._total = parquet.metadata.num_rows
         self._unread = read_rows(parquet, columns, range(parquet.num_row_groups))
         self._held = parquet.schema_arrow.empty_table().select(columns)
@@ -163,9 +198,14 @@ class _Parquet:
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         with _reading(self.name), _naming(self.name):
+            require_conventions(lasting(schema.conventions), self._recorded)
+            table = self._held[:rows]
+            for column, cell in _partition(self.name).items():
+                if column not in table.column_names:
+                    table = table.append_column(column, pa.repeat(pa.scalar(cell), len(table)))
             try:
-                updates = updates_from_table(self._held[:rows], schema)
-                return check(self._typed_by_folder(updates, schema), schema)
+                updates = updates_from_table(table, schema)
+                return check(self._typed_by_folder(updates, table.column_names, schema), schema)
             except InvalidRow as bad:
                 raise InvalidRow(self._removed + bad.row, bad.reason) from bad
 
@@ -176,9 +216,9 @@ class _Parquet:
     def fraction(self) -> float:
         return float(self._removed / max(self._total, 1))
 
-    def _typed_by_folder(self, updates: Updates, schema: Schema) -> Updates:
+    def _typed_by_folder(self, updates: Updates, columns: list[str], schema: Schema) -> Updates:
         folder = _type_folder(self.name, schema)
-        if not folder or folder.column in self._held.column_names:
+        if not folder or folder.column in columns:
             return updates
         named: dict[str, Any] = {folder.column: folder.type_number()}
         return dataclasses.replace(updates, **named)
@@ -209,8 +249,10 @@ class _JsonLines:
     def peek(self, rows: int, schema: Schema) -> Batch:
         filled = [row for row, line in enumerate(self._held[:rows]) if line.strip()]
         objects = [self._decode(row) for row in filled]
-        if folder := _type_folder(self.name, schema):
-            with _naming(self.name):
+        with _naming(self.name):
+            if partition := _partition(self.name):
+                _fill_in_partition(objects, partition, schema)
+            if folder := _type_folder(self.name, schema):
                 _fill_in_type(objects, folder)
         try:
             return check(updates_from_objects(objects, schema), schema)
@@ -247,6 +289,20 @@ class _JsonLines:
 
     def _complaint(self, row: int, reason: str) -> InvalidInput:
         return InvalidInput(f"{self.name}: line {self._removed + row + 1}: {reason}")
+
+
+def _fill_in_partition(objects: list[Update], partition: dict[str, Any], schema: Schema) -> None:
+    """As in a table, a column is used only for the rows that it is about."""
+    for each in objects:
+        if each.op is msgspec.UNSET and "op" in partition:
+            if partition["op"] not in OPS:
+                raise InvalidInput(f"its folder gives the op {partition['op']}, which is unknown")
+            each.op = partition["op"]
+        column = "kind" if OPS[each.op] <= Op.REMOVE_EDGE else "type"
+        if getattr(each, column) is None:
+            setattr(each, column, partition.get(column))
+    if any(OPS[each.op] <= Op.REMOVE_EDGE for each in objects):
+        refuse_unused(list(partition), schema)
 
 
 def _fill_in_type(objects: list[Update], folder: _TypeFolder) -> None:

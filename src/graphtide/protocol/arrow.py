@@ -29,6 +29,7 @@ _MISNAMED = {
 }
 COLUMNS = ("op", "src", "id", "dst", "kind", "features", "attributes", "type")
 NOTICED_COLUMNS = (*COLUMNS, *_MISNAMED)
+OPTIONAL_COLUMNS = ("op", "kind", "type", *_MISNAMED)  # whose absence may raise no error
 
 _TEXT = (pa.string(), pa.large_string(), pa.string_view())
 _LISTS = pa.ListType | pa.LargeListType | pa.FixedSizeListType
