@@ -5,13 +5,19 @@ import sys
 from collections.abc import Callable
 
 
-def is_interrupted(call: Callable[[], object], moment: int) -> bool:
+def _interrupt() -> None:
+    raise KeyboardInterrupt
+
+
+def is_interrupted(
+    call: Callable[[], object], moment: int, handler: Callable[[], None] = _interrupt
+) -> bool:
     """Python heeds a signal as a function begins, and after a builtin."""
     moments = itertools.count()
 
     def strike(_frame, event, _argument):
         if event in ("call", "c_return") and next(moments) == moment:
-            raise KeyboardInterrupt
+            handler()
 
     try:
         sys.setprofile(strike)

@@ -33,6 +33,31 @@ def test_the_blocking_clients_loop_survives_an_interrupt_at_any_moment():
     thread.stop()
 
 
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_signals_handler_may_call_and_close_the_blocking_client_at_any_moment():
+    def was_handled(moment):
+        thread, handled, answers = _LoopThread(), [], []
+
+        def handle():
+            handled.append(thread.run(asyncio.sleep(0, True)))
+            thread.stop()
+
+        def call():
+            with suppress(graphtide.Unavailable):
+                assert thread.run(asyncio.sleep(0, True))
+
+        caller = threading.Thread(
+            target=lambda: answers.append(is_interrupted(call, moment, handle)), daemon=True
+        )
+        caller.start()
+        caller.join(20)
+        assert answers == [False]
+        thread.stop()
+        return handled
+
+    assert len(list(itertools.takewhile(was_handled, itertools.count()))) > 3
+
+
 @on_loop
 async def test_a_client_that_stalls_just_as_it_has_connected_tries_again(monkeypatch):
     """Its time then runs out as the connection is made, and uvloop never says that it was lost."""

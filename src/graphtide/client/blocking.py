@@ -123,17 +123,22 @@ class _LoopThread:
         self._stopping = asyncio.Event()
         self._accepting = True
         self._calls: set[asyncio.Task[Any]] = set()  # the loop does not keep its tasks alive
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # a signal's handler may call while its thread holds it
         self._thread = threading.Thread(target=self._run_loop, name="graphtide", daemon=True)
         self._thread.start()
         _running[self] = this_process()
 
     def run(self, call: Call[Result]) -> Result:
+        outcome = None
         with self._lock:
-            if not self._accepting:
-                call.close()
-                raise Unavailable(CLOSED)
-            outcome = self._submit(call)
+            try:
+                outcome = self._submit(call) if self._accepting else None
+            except RuntimeError:  # a handler may have stopped the loop since the check
+                if not self._loop.is_closed():
+                    raise
+        if outcome is None:
+            call.close()
+            raise Unavailable(CLOSED)
         return outcome.wait()
 
     def stop(

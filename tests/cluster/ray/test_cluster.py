@@ -157,6 +157,37 @@ def pids(folder: Path) -> dict[str, list[int]]:
     return {node.name: node.pids[:1] for node in local.status(folder).nodes if node.name != PLACER}
 
 
+FORGETFUL = """
+import sys
+from types import SimpleNamespace
+import ray
+from ray.experimental.internal_kv import _internal_kv_del
+from graphtide.cluster.ray import actors
+from graphtide.cluster.settings import NodeRole, NodeSettings
+
+class Idle:
+    def __init__(self, *_): pass
+    def stop(self): return "it ran"
+
+actors.NodeActor = Idle
+with actors.joined(sys.argv[1], SimpleNamespace(path=""), "forgetful") as cluster:
+    classes = b"ActorClass:" + ray.get_runtime_context().get_job_id().encode()
+    machine = cluster.machines()[0]
+    for name in "first", "second":
+        cluster.start(NodeSettings(role=NodeRole.RELAY, name=name, access=None), machine)
+        print(ray.get(actors._actor(name, machine.ray_id).stop.remote(), timeout=120))
+        cluster.kill(name, machine.ray_id)
+        print(_internal_kv_del(classes, del_by_prefix=True, namespace=b"fun"))
+"""
+
+
+def test_a_node_starts_though_ray_has_dropped_the_placers_classes(ray: Ray) -> None:
+    """As it does with those of a job that it takes for dead, once its last actor has gone."""
+    command = [sys.executable, "-c", FORGETFUL, ray.address]
+    said = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert [each for each in said.splitlines() if each in ("it ran", "1")] == ["it ran", "1"] * 2
+
+
 def test_copies_and_replicas_are_on_different_machines(folder: Path, expected: Expected) -> None:
     status = json.loads(succeed(start("status", "--dir", folder, "--json")))
     hosts = [node["host"] for node in status["nodes"] if node["name"] not in (PLACER, GATEWAY)]

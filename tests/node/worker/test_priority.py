@@ -1,12 +1,15 @@
+import asyncio
 import os
 import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from graphtide.node.worker import process
 from graphtide.node.worker.priority import DataflowThread, Usage, is_starved
 
 PATIENCE_S = 60
@@ -28,6 +31,31 @@ def test_only_other_programs_starve_a_dataflow_that_has_work(ran, waited, reads,
 
 def niceness():
     return os.getpriority(os.PRIO_PROCESS, threading.get_native_id())
+
+
+@pytest.mark.skipif(niceness() > 9, reason="takes room to be nicer")
+def test_urgent_work_runs_at_normal_priority_but_in_its_turn():
+    thread, normal, seen = DataflowThread(), niceness(), []
+    is_begun = threading.Event()
+    thread.submit(lambda: is_begun.wait() and seen.append(niceness()))
+    urgent = thread.insist_on(lambda: seen.append(niceness()))
+    is_begun.set()
+    urgent.result()
+    assert seen == [normal + 10, normal]
+
+
+@pytest.mark.skipif(niceness() > 9, reason="takes room to be nicer")
+def test_a_worker_loads_its_kernels_at_normal_priority(monkeypatch):
+    """Or beside one busy program a restart would take ten times as long."""
+    normal, seen = niceness(), []
+    monkeypatch.setattr(process, "fetch_start", AsyncMock())
+    monkeypatch.setattr(process, "Worker", Mock())
+    monkeypatch.setattr(process.tuning, "exempt_from_collection", Mock())
+    worker = Mock(_thread=DataflowThread())
+    worker._kernels.load_all = lambda *_: seen.append(niceness())
+    asyncio.run(process.WorkerProcess._load(worker, Mock(), b"", Mock(), 0))
+    asyncio.run(process.WorkerProcess._load_common_kernels(worker))
+    assert seen == [normal, normal]
 
 
 @pytest.mark.skipif(

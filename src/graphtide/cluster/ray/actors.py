@@ -82,7 +82,6 @@ class RayCluster:
     def __init__(self, folder: ClusterFolder, name: str) -> None:
         self._folder = folder
         self._name = name
-        self._actor_class = ray.remote(NodeActor)
 
     def machines(self) -> list[Machine]:
         """Those that have a CPU and can be reached now, one for each host."""
@@ -101,7 +100,8 @@ class RayCluster:
 
     def start(self, node: NodeSettings, machine: Machine) -> None:
         """Does not wait. Ray restarts the actor if it dies, but never moves it."""
-        self._actor_class.options(
+        # Ray takes a job for dead once its machine's Ray restarts, and may then drop its classes.
+        ray.remote(NodeActor).options(
             name=f"{actor_name(node)}@{machine.ray_id}",
             lifetime="detached",
             num_cpus=0 if node.role is NodeRole.RELAY or node.is_store_only else node.cores,
@@ -157,7 +157,7 @@ def _machine(node: dict[str, Any]) -> Machine:
 def _actor(name: str, ray_id: str) -> Any:
     try:
         return ray.get_actor(f"{name}@{ray_id}")
-    except ValueError:  # it has died for good
+    except (ValueError, AssertionError):  # it has died for good, or lost its class unstarted
         return None
 
 

@@ -68,6 +68,10 @@ class DataflowThread:
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self._niced.submit(work)
 
+    def insist_on(self, work: Callable[[], T]) -> Future[T]:
+        """As `submit`, at normal priority: for short work that cannot be done in steps."""
+        return self.submit(lambda: self._normal.submit(work).result())
+
     def step(self, work: Callable[[], T]) -> T:
         """From inside submitted work: do a piece of it, at the priority that is now called for."""
         now_s = time.monotonic()

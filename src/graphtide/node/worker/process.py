@@ -13,9 +13,8 @@ import math
 import os
 import secrets
 import time
-from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import uvloop
 
@@ -79,8 +78,6 @@ from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import Storage
 
-T = TypeVar("T")
-
 logger = logging.getLogger(__name__)
 
 
@@ -115,7 +112,7 @@ class WorkerProcess:
             answering_heartbeats(self._log, self._config.node),
         ):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._on_thread(self._kernels.load_all))
+                tasks.create_task(self._load_common_kernels())
                 tasks.create_task(self._rendezvous.listen())
                 with answering_as_spare(self._log, (self._config.host, self._rendezvous.port)):
                     assignment, seen = await find_assignment(
@@ -265,7 +262,7 @@ class WorkerProcess:
 
     async def _load(self, model: Model, file: bytes, replica: Replica, partition: int) -> Worker:
         # This goes on while the snapshot comes.
-        compiling = self._thread.submit(partial(self._kernels.load_all, model, file))
+        compiling = self._thread.insist_on(partial(self._kernels.load_all, model, file))
         partitioner = self._description.partitioner
         start = await fetch_start(
             self._registry, self._storage, replica.layout, partition, partitioner, self._loading
@@ -273,12 +270,13 @@ class WorkerProcess:
         await asyncio.wrap_future(compiling)
         unmeasured = Tuning(budget=Budget(size_bytes=0))  # a batch at a time, until it is measured
         build = partial(Worker, tuning=unmeasured, partitioner=partitioner, pool=self._thread.pool)
-        worker = await self._on_thread(partial(build, model, partition, replica.workers, start))
+        building = self._thread.submit(partial(build, model, partition, replica.workers, start))
+        worker = await asyncio.wrap_future(building)
         tuning.exempt_from_collection()
         return worker
 
-    async def _on_thread(self, work: Callable[[], T]) -> T:
-        return await asyncio.wrap_future(self._thread.submit(work))
+    async def _load_common_kernels(self) -> None:
+        await asyncio.wrap_future(self._thread.insist_on(self._kernels.load_all))
 
     def _encoded_status(self) -> bytes:
         status = WorkerStatus(

@@ -89,6 +89,7 @@ class KernelLoader:
 def _compile_for_parent() -> None:
     parent, feature_limit = sys.argv[1:]
     die_with(int(parent))
+    tuning.lower_thread_priority()  # for a minute or more, perhaps beside workers that serve
     with suppress(OSError):  # it may be read-only
         (PROC / "self/oom_score_adj").write_text(_KILLED_FIRST)
     tuning.do_without_scipy()

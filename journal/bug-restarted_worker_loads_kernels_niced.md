@@ -1,0 +1,13 @@
+# On busy cores, a restarted worker took over 10 s to be fresh
+
+**How it showed.** With one busy program on each core, rows were fresh 17.8 and 12.4 s after a worker was killed. Without them it took 2.1 s.
+
+**Found by.** The check against the promises (P46).
+
+**Cause.** Its kernels were loaded at niceness 10, which gets a tenth of such a core. A starved dataflow moves to normal priority only between steps, and loading has none.
+
+**Fix.** Kernels are loaded at normal priority, as Python's modules are. The child that compiles them stays niced, since it may run for minutes beside workers that serve. So does the building of the graph.
+
+**Test.** `test_a_worker_loads_its_kernels_at_normal_priority` in `tests/node/worker/test_priority.py`.
+
+**Cost.** For about a second of CPU time, a starting worker goes before others' dataflows on its cores. If the cache of kernels cannot be written, so does its compiling.
