@@ -39,10 +39,11 @@ logger = logging.getLogger(__name__)
 class Topics:
     """Once it is made, its methods wait for brokers that have gone away, unless they say not."""
 
+    on_wait: Callable[[], None] = staticmethod(lambda: None)  # may raise, to give up an offset
+
     def __init__(
         self, config: dict[str, Any], names: list[str], raise_refusal: Callable[[], None]
     ) -> None:
-        self.on_wait: Callable[[], None] = lambda: None  # it may raise to end a wait for an offset
         self._leaderless_since_s: dict[Key, float] = {}
         self._admin = AdminClient(config | {"log_level": 3})
         self._raise_refusal = raise_refusal
