@@ -205,6 +205,7 @@ class Count:
     row_numbers: int = 1  # if it is a whole count times the numbers in each row, as `numel` is
     owner: object = None  # the type of vertex that a whole count is of, since two may be as large
     is_of_pieces: bool = False  # Python may read it, as it must to keep the pieces in a list
+    is_cut: bool = False  # by a slice or a division, which may first show on a larger graph
 
     __class__ = int  # type: ignore[assignment]  # for PyG's checks
 
@@ -250,7 +251,9 @@ class Count:
         if is_divided and self._has_rows(*others):
             return result
         is_of_pieces = all(each.is_of_pieces for each in counts_in([self, others]))
-        return Count(result, self.uses, is_of_pieces=is_of_pieces)
+        is_cut = any(each.is_cut for each in counts_in([self, others])) or function is operator.mod
+        is_cut |= function is operator.floordiv and result * operands[1] != self.value
+        return Count(result, self.uses, is_of_pieces=is_of_pieces, is_cut=bool(is_cut))
 
     def _has_rows(self, rows: Any) -> bool:
         """Whether it is the `numel` of so many rows at any size, and not just equal to them."""
@@ -411,7 +414,8 @@ class Shape(tuple[Any, ...]):
             return product
         others = math.prod(each for each in self if type(each) is int) if len(counts) == 1 else 1
         is_whole = all(each.is_whole for each in counts)
-        return Count(product, counts[0].uses, is_whole, others, counts[0].owner)
+        is_cut = any(each.is_cut for each in counts)
+        return Count(product, counts[0].uses, is_whole, others, counts[0].owner, is_cut=is_cut)
 
     def __getitem__(self, key: Any) -> Any:
         part = super().__getitem__(key)

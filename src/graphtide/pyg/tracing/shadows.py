@@ -202,7 +202,8 @@ def _computed(function: Function, *numbers: Any) -> Any:
     if counts and not isinstance(result, int | float | np.number):
         counts[0].uses.note_a_read()
         return result
-    return Count(result, counts[0].uses) if counts else result
+    is_cut = any(each.is_cut for each in counts)
+    return Count(result, counts[0].uses, is_cut=is_cut) if counts else result
 
 
 def _printed(function: Function, obj: Any, *args: Any, **kwargs: Any) -> Any:

@@ -68,6 +68,10 @@ OF_SIZE = (
 _UP_TO_AN_EDGE = (
     "it adds self loops only up to the last vertex that has an edge; pass num_nodes=x.size(0)"
 )
+_UP_TO_A_CUT = (
+    "it adds self loops for a number of vertices that a slice or a division may cut short on a "
+    "larger graph; pass num_nodes=x.size(0)"
+)
 
 
 class Step(NamedTuple):
@@ -101,6 +105,7 @@ class Sizes:
         self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
         self._vague: Any = WeakIdKeyDictionary()  # of which any length may grow
+        self.cut: Any = WeakIdKeyDictionary()  # that come from a slice such as x[:1000]
         self._whole = set(uses.vertices)  # and the numbers of arcs that have been seen
         self._given = set(uses.vertices)  # and the numbers of arcs that the model is given
 
@@ -113,8 +118,9 @@ class Sizes:
         if is_lazy(tensor):
             return Shape()
         axis, growing = self._axis_of(tensor), self._lengths.get(tensor, ())
+        is_cut = bool(self.cut) and tensor in self.cut
         return Shape(
-            Count(length, self.uses, n == axis, owner=self._owner(tensor, length))
+            Count(length, self.uses, n == axis, owner=self._owner(tensor, length), is_cut=is_cut)
             if n == axis or (axis is None and length in growing)
             else length
             for n, length in enumerate(tensor.shape)
@@ -154,14 +160,22 @@ class Sizes:
             return step._replace(args=(args[0], rows, *args[2:]))
         return step
 
-    def after(self, step: Step, result: object, is_pygs: bool) -> Iterator[tuple[Tensor, str]]:
-        """Notes the lengths of a function's results. Gives those to be refused, with the reason."""
+    def after(
+        self, step: Step, result: object, is_pygs: bool, has_cut_receivers: bool
+    ) -> Iterator[tuple[Tensor, str]]:
+        """Notes the lengths of a function's results. Gives those to be refused, with the reason.
+
+        A convolution that `has_cut_receivers` gives no rows for the vertices beyond the cut.
+        """
         changed = step.args[0] if step.name == "setitem" else result
         self.uses.has_cut_rows |= _cuts_rows(step)
+        is_cut = _cuts_rows(step) or any(x.is_cut for x in counts_in([step.counts, step.shapes]))
         if step.name == "squeeze" and asking_site():
             self.has_squeezed |= any(each.owner is None for each in counts_in(step.shapes))
         is_vague = self._is_vague(step)
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
+            if is_cut and step.name not in _ADDING_LOOPS and not _is_given(step, {tensor}):
+                self.cut[tensor] = True
             if is_vague and self._axis_of(tensor) is None:
                 self._lengths[tensor], self._vague[tensor] = {*tensor.shape}, True
                 yield tensor, OF_SIZE
@@ -169,7 +183,7 @@ class Sizes:
                 self._lengths[tensor] = _growing_lengths(step, tensor)
                 if tensor is result and self._axis_of(tensor) is None:
                     self._lengths[tensor] |= _hidden_lengths(step, tensor, is_pygs)
-                if step.name in _ADDING_LOOPS and (reason := self._wrong_with_loops(step)):
+                if reason := self._wrong_with_loops(step, has_cut_receivers):
                     yield tensor, reason
                 elif self._takes_first_rows_of_a_constant(step):
                     yield tensor, KEPT_INSIDE
@@ -305,12 +319,16 @@ class Sizes:
             return is_plain and result.dtype in (torch.int32, torch.int64)  # others would overflow
         return name in _LOOKING_UP and (args[0] in self._numberings) == (name == "embedding")
 
-    def _wrong_with_loops(self, step: Step) -> str:
+    def _wrong_with_loops(self, step: Step, has_cut_receivers: bool) -> str:
+        if step.name not in _ADDING_LOOPS:
+            return ""
         names = ("edge_index", "edge_attr", "fill_value", "num_nodes")
         given = dict(zip(names, step.args, strict=False)) | step.kwargs
         edges, count = self._symbol_of(given["edge_index"]), given.get("num_nodes")
         if not isinstance(edges, Index):
             return OTHER_EDGES
+        if type(count) is Count and count.is_cut and not has_cut_receivers:
+            return _UP_TO_A_CUT
         is_known = type(count) is Count and count.is_whole
         is_guessed = count is None or (self.has_counted_by_edges and not is_known)
         return _UP_TO_AN_EDGE if is_guessed and not edges.arcs.is_matrix else ""
@@ -367,7 +385,12 @@ def _takes_all_that_grows(key: object, shape: Shape) -> bool:
         gap = parts.index(...)
         parts[gap : gap + 1] = [slice(None)] * (len(shape) - len(parts) + 1)
     given = zip(parts, shape, strict=False)
-    return all(part == slice(None) for part, length in given if type(length) is Count)
+    return all(_is_everything(part) for part, length in given if type(length) is Count)
+
+
+def _is_everything(part: Any) -> bool:
+    is_from_zero = type(part) is slice and type(part.start) is int and part.start == 0
+    return bool(part == slice(0 if is_from_zero else None, None))
 
 
 def _keeps_what_grows(step: Step, result: Tensor) -> bool:

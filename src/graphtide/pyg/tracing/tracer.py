@@ -170,6 +170,7 @@ class Tracer(TorchFunctionMode):
         }
         self._modules = [model]  # that have been called and have not returned
         self._running = [model]  # nor raised
+        self._given_cut_rows: dict[torch.nn.Module, bool] = {}  # by convolution, in its last call
         self._pairings = pairings
         self._is_inside = False  # of a function, whose own calls are not followed
         self._has_rounded = False  # that function, had it not been kept in float64
@@ -364,7 +365,7 @@ class Tracer(TorchFunctionMode):
         are_numbers = not any(isinstance(each, Tensor | None) for each in leaves(result))
         if step.is_of_constants and are_numbers and not _is_harmless(name):
             self.sizes.uses.note_a_read()
-        for tensor, reason in self.sizes.after(step, result, is_pygs):
+        for tensor, reason in self.sizes.after(step, result, is_pygs, self._has_cut_receivers()):
             self._refuse(tensor, reason)
         if isinstance(result, Tensor) and self._watched and counts_in(self.sizes.shape_of(result)):
             self._watch(result)
@@ -649,6 +650,9 @@ class Tracer(TorchFunctionMode):
     def _is_in_convolution(self) -> bool:
         return any(isinstance(x, nn.MessagePassing) for x in self._running)
 
+    def _has_cut_receivers(self) -> bool:
+        return any(map(self._given_cut_rows.get, self._running))
+
     @contextmanager
     def _hooked(self) -> Iterator[None]:
         with ExitStack() as hooks:
@@ -661,6 +665,9 @@ class Tracer(TorchFunctionMode):
     def _enter(self, module: torch.nn.Module, args: Any, kwargs: dict[str, Any]) -> Any:
         self._modules.append(module)
         self._running.append(module)
+        if isinstance(module, nn.MessagePassing):  # whose x may be a pair, with the receivers last
+            rows = [x for x in leaves(args[:1] or kwargs.get("x")) if isinstance(x, Tensor)]
+            self._given_cut_rows[module] = bool(rows) and rows[-1] in self.sizes.cut
         matrices = [id(x) for x in (*args, *kwargs.values()) if id(x) in self.weights_of_matrices]
         if matrices and isinstance(module, nn.MessagePassing):  # an adj_t brings its own weights
             bound = (signature := inspect.signature(module.forward)).bind(*args, **kwargs)

@@ -1,0 +1,14 @@
+# Export took the length of a long slice for the number of vertices
+
+**How it showed.** `add_self_loops(edge_index, num_nodes=x[:200].size(0))` was served as if every vertex had a loop, if the example had fewer than 200. With 400, embeddings were off by 1.9.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Such a slice keeps every row of a trial, so its length passed for the graph's. Where that length shapes a tensor, the model raises on a larger graph. As the number of self loops, it only gives fewer.
+
+**Fix.** A length is marked if it comes from a slice of the rows, from what is computed from such a slice, or from a remainder or an inexact `//`. Self loops for such a number are refused.
+Within a convolution whose receivers are themselves cut, as in `conv(x[:200], edge_index)`, they are still served: it gives no rows beyond the cut.
+
+**Test.** `tests/pyg/test_cuts.py`.
+
+**Cost.** A model that cuts its rows, adds the loops for those itself, outside a convolution, and then uses only those rows, is refused too, though it was right. Leave the slice out, since it keeps all of the example.
