@@ -98,8 +98,10 @@ class Connector:
     """`graphtide ingest --follow`, with no more than the write token."""
 
     def __init__(
-        self, rig: Rig, stem: Path, mapping: str, *words: object, program: list[str]
+        self, rig: Rig, stem: Path, mapping: str, *words: object, can_pause: bool = False
     ) -> None:
+        """One that `can_pause` does so as `zombie.py` says."""
+        program = [zombie.__file__] if can_pause else ["-m", "graphtide"]
         stem.with_suffix(".toml").write_text(mapping)
         self._log = stem.with_suffix(".log")
         cluster = access(rig.folder, None, None)
@@ -144,10 +146,8 @@ class Connectors:
         self.started: list[Connector] = []
 
     def start(self, mapping: str, *words: object, can_pause: bool = False) -> Connector:
-        """One that `can_pause` does so as `zombie.py` says."""
-        program = [zombie.__file__] if can_pause else ["-m", "graphtide"]
         stem = self._folder / f"connector-{len(self.started)}"
-        self.started.append(Connector(self._rig, stem, mapping, *words, program=program))
+        self.started.append(Connector(self._rig, stem, mapping, *words, can_pause=can_pause))
         return self.started[-1]
 
 
