@@ -17,4 +17,4 @@ changes in the slot (`postgres/survey.py`). The lookup also fails where a policy
 **Test.** `test_a_connector_that_lags_removes_just_the_vertices_that_had_no_row` in `tests/connectors/postgres/test_migrations.py`, and the three after it.
 
 **Cost.** Each survey pauses the connector for 0.5 s, and decodes what the slot holds twice. One covers the backlog, up to 100,000 vertices that lose
-a row. A table with a unique index on the id needs none. Row-level security on another table of vertices now stops the connector at its next delete.
+a row. A type's only table needs none if it has [a unique index on the id](bug-postgres_key_is_trusted_too_far.md). Row-level security on another table of vertices now stops the connector at its next delete.

@@ -6,7 +6,7 @@
 
 **Cause.** The server sends such an update as a delete and an insert, and each was applied by itself.
 
-**Fix.** Unless a unique index on the id rules this out, the rows of each vertex are netted over the transaction, in `postgres/net_rows.py`. A vertex
+**Fix.** Unless a unique index on the id [rules this out](bug-postgres_key_is_trusted_too_far.md), the rows of each vertex are netted over the transaction, in `postgres/net_rows.py`. A vertex
 is deleted only if it has no row left.
 
 **Test.** `test_a_row_that_moves_to_another_partition_is_not_deleted` in `tests/connectors/postgres/test_migrations.py`.

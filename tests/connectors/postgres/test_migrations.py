@@ -9,7 +9,7 @@ import pytest
 from tests.cluster.waiting import eventually
 from tests.connectors.following import dead_letters
 from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, partition, views
-from tests.e2e.rig import PATIENCE_S
+from tests.e2e.rig import PATIENCE_S, WIDTH
 
 LOOSE = "CREATE TABLE loose (LIKE views INCLUDING ALL); ALTER TABLE loose REPLICA IDENTITY FULL;"
 ATTACH = "ALTER TABLE views ATTACH PARTITION loose FOR VALUES IN (3);"
@@ -393,6 +393,62 @@ def test_a_vertex_may_move_to_another_table_and_back(shop: Shop) -> None:
     shop.run(move.format("users", 2, "former") + move.format("former", 1, "users"))
     assert shop.catches_up(connector)
     assert shop.graph() == expected
+
+
+def keyed_table(name: str, id_type: str = "bigint") -> str:
+    create = f"CREATE TABLE {name} (region int, id {id_type} PRIMARY KEY, x real[])"
+    return f"{create}; ALTER TABLE {name} REPLICA IDENTITY FULL;"
+
+
+@pytest.mark.parametrize("vertices", [VERTICES, REMOVING], ids=["zeroing", "removing"])
+def test_a_vertex_is_not_deleted_while_another_table_has_its_row(shop: Shop, vertices: str) -> None:
+    shop.run(f"DROP TABLE users; {keyed_table('users')} {keyed_table('former', 'int')}")
+    shop.run("INSERT INTO users SELECT 1, v(g), x(g) FROM generate_series(1, 5) g")
+    entry = vertices.partition("[")[2].removesuffix("]\n")
+    entries = f"{EDGES}vertices = [{entry}, {entry.replace('users', 'former')}]\n"
+    expected = shop.tables()
+    shop.kill(shop.follow(entries=entries))
+    insert, delete = (
+        "INSERT INTO former VALUES (1, v({0}), x(9));",
+        "DELETE FROM users WHERE id = v({0});",
+    )
+    shop.run((delete + insert).format(1))
+    shop.run((insert + delete).format(2))
+    shop.run(insert.format(3))
+    shop.run(delete.format(3))
+    connector = shop.follow(entries=entries)
+    shop.run("INSERT INTO users VALUES (1, 1e10, x(1)); DELETE FROM users WHERE id = 1e10")
+    assert shop.catches_up(connector), connector.output()  # though no `int` can be that id
+    for number in 1, 2, 3:
+        expected.set_features(shop.ids[number], [9] * WIDTH)
+    assert shop.graph() == expected
+
+
+def test_a_keyed_row_that_is_replaced_keeps_its_edges(shop: Shop) -> None:
+    shop.run(f"DROP TABLE users; {keyed_table('users')}")
+    insert = "INSERT INTO users SELECT 1, v(g), x(g) FROM generate_series(1, 5) g;"
+    shop.run(insert)
+    connector = shop.follow(entries=EDGES + REMOVING)
+    shop.run(f"DELETE FROM users; {insert} UPDATE users SET x = x(9) WHERE id = v(1)")
+    shop.assert_in_step(connector)
+    shop.kill(connector)
+    shop.run(f"DELETE FROM users; {insert} DELETE FROM users WHERE id = v(3)")
+    shop.run("INSERT INTO users VALUES (1, v(3), x(7))")
+    connector, expected = shop.follow(entries=EDGES + REMOVING), shop.tables()
+    del expected.edges[shop.ids[1], shop.ids[3], 0], expected.edges[shop.ids[2], shop.ids[3], 0]
+    assert shop.graph() == expected
+    assert "only the slot can tell" not in connector.output()  # since the key can
+
+
+def test_a_key_is_not_trusted_for_what_was_committed_during_its_migration(shop: Shop) -> None:
+    shop.run("""DROP TABLE users; CREATE TABLE users AS SELECT 1 AS region, v(1) AS id, x(1);
+        ALTER TABLE users REPLICA IDENTITY FULL""")
+    shop.kill(shop.follow())
+    with shop.server.connect() as migration, migration.transaction():
+        migration.execute("SELECT txid_current()")
+        shop.run("INSERT INTO users VALUES (2, v(1), x(2)); DELETE FROM users WHERE region = 1")
+        migration.execute("CREATE UNIQUE INDEX ON users (id)")
+    shop.assert_in_step(shop.start())
 
 
 def test_a_table_may_be_named_in_two_ways_and_its_entries_may_not_exchange_values(

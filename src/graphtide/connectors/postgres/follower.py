@@ -2,22 +2,24 @@
 
 import logging
 import math
+from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain
 
 from msgspec import convert
 from msgspec.structs import replace
 
-from graphtide.connectors.mapping import Vertices
 from graphtide.connectors.postgres.bounds import is_outside
 from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
 from graphtide.connectors.postgres.memo import Memo, memo_of
-from graphtide.connectors.postgres.net_rows import NetRows
-from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, lsn_text
+from graphtide.connectors.postgres.net_rows import NetRows, other_rows
+from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, Transaction, lsn_text
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.sums import added
 from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
 from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
 from graphtide.protocol.errors import Error, InvalidInput
@@ -37,9 +39,15 @@ class Follower:
     """For one connection. Any call may raise `ShapeChanged`, before the bookmark passes that."""
 
     def __init__(
-        self, catalogue: Catalogue, stream: Stream, shape: Shape, compared_lsn: int
+        self,
+        catalogue: Catalogue,
+        stream: Stream,
+        shape: Shape,
+        compared_lsn: int,
+        oldest_xid: int | None,
     ) -> None:
         """If the tables have just been compared, that was at `compared_lsn`, and else it is 0."""
+        self.vertex_tables = vertex_tables(catalogue.tables, stream.out.schema)
         self.survey = Survey(0, {})  # for a connection that follows a `SurveyNeeded`
         self.asked_lsn = 0  # of the last `PartitionUnknown`. Up to there, none is raised again.
         self._catalogue = catalogue
@@ -53,7 +61,12 @@ class Follower:
         self._decoder = Decoder(catalogue.tables)
         self._mappers: dict[tuple[int, ...], RowMapper] = {}  # by table, and the entries kept
         self._keyed_since = {(key.table, key.column): key.since_xid for key in shape.keys}
-        self._net_rows: dict[tuple[int, int], NetRows] = {}  # by table and entry
+        self._keyed_lsn = current_snapshot(catalogue.database).lsn  # by which they all were made
+        self._oldest_xid = oldest_xid  # of the slot
+        self._by_type = defaultdict[int, list[VertexTable]](list)
+        for source in self.vertex_tables.values():
+            self._by_type[source.type].append(source)
+        self._net_rows: dict[VertexTable, NetRows] = {}
         self._warning = ""
         stream.check_source = self.check_shape
         stream.finish_memo = self._name_waiting_commit
@@ -128,19 +141,32 @@ class Follower:
 
     def _take_net_rows(self, commit: Commit) -> None:
         """They are numbered on from the changes. Gains come last, as a row may change tables."""
-        nets, self._net_rows = self._net_rows.values(), {}
-        database, transaction = self._catalogue.database, commit.transaction
+        nets, self._net_rows = list(self._net_rows.values()), {}
+        transaction = commit.transaction
         changes = chain(
-            (
-                (net, rows)
-                for net in nets
-                for rows in net.losses(database, transaction, self.survey)
-            ),
-            ((net, rows) for net in nets for rows in net.gains()),
+            (change for net in nets for change in self._losses(net, nets, transaction)),
+            ((net.source, None, row) for net in nets for row in net.gains()),
         )
-        for number, (net, (old, new)) in enumerate(changes, commit.changes):
+        for number, (source, old, new) in enumerate(changes, commit.changes):
             if self._stream.reach(offset := (transaction.commit_lsn, number), is_boundary=False):
-                self._map(offset, net.table, net.mapper, old, new)
+                self._map(offset, source.table, source.mapper, old, new)
+
+    def _losses(
+        self, net: NetRows, nets: list[NetRows], transaction: Transaction
+    ) -> Iterator[tuple[VertexTable, Row | None, Row | None]]:
+        """One change for each, so that their numbers do not depend on what the tables hold now."""
+        loser, lost = net.source, net.losses()
+        takers = [each for each in nets if each is not net and each.source.type == loser.type]
+        moved = {vertex for each in takers for vertex in lost if each.has_gained(vertex)}
+        ids, others = [vertex for vertex in lost if vertex not in moved], {}
+        if ids and not self._has_no_other_row(loser, transaction):
+            database, sources = self._catalogue.database, self._by_type[loser.type]
+            others = other_rows(database, transaction, self.survey, sources, loser, ids)
+        for vertex, row in lost.items():
+            if vertex in others:
+                yield others[vertex][0], None, others[vertex][1]
+            else:
+                yield loser, None if vertex in moved else row, None
 
     def _arrive_at(self, lsn: int) -> None:
         """All that was committed before it has been taken."""
@@ -197,27 +223,49 @@ class Follower:
         Without its old row, an edge cannot be replaced. A vertex's features can.
         """
         table, kept = change.table, []
-        for number, entry in enumerate(table.mapper.entries):
-            if isinstance(entry, Vertices) and self._must_net(change, entry):
-                if (table.oid, number) not in self._net_rows:
-                    self._net_rows[table.oid, number] = NetRows(table, entry)
-                self._net_rows[table.oid, number].count(change)
-            elif isinstance(entry, Vertices) or not change.lacks_old_row:
+        for number in range(len(table.mapper.entries)):
+            source = self.vertex_tables.get((table.oid, number))
+            if source and self._must_net(change, source):
+                if source not in self._net_rows:
+                    is_keyed = self._is_keyed(source, change.transaction)
+                    self._net_rows[source] = NetRows(source, is_keyed)
+                self._net_rows[source].count(change)
+            elif source or not change.lacks_old_row:
                 kept.append(number)
         if (key := (table.oid, *kept)) not in self._mappers:
             self._mappers[key] = RowMapper([table.mapper.entries[number] for number in kept])
         return self._mappers[key]
 
-    def _must_net(self, change: Change, entry: Vertices) -> bool:
-        since_xid = self._keyed_since.get((change.table.oid, entry.id))
-        is_keyed = since_xid is not None and is_older(since_xid, change.transaction.xid)
-        # Nor may it overtake a row of another table that has been set aside.
-        if is_keyed and all(net.entry.type != entry.type for net in self._net_rows.values()):
-            return False
+    def _must_net(self, change: Change, source: VertexTable) -> bool:
+        entry = source.entry
+        # No change may overtake one of its type that has been set aside.
+        is_first = all(other.type != source.type for other in self._net_rows)
+        if is_first and self._is_keyed(source, change.transaction):
+            old_id = (change.old or {}).get(entry.id)
+            if old_id is None or old_id == (change.new or {}).get(entry.id):
+                return False
+            is_undone_by_insert = entry.on_delete != "remove_vertex"
+            if is_undone_by_insert and self._has_no_other_row(source, change.transaction):
+                return False
         # A row that lacks a column is a bad record as it stands.
         if change.new is None:
             return entry.id in (change.old or ())
         return all(name in change.new for name in entry.columns)
+
+    def _is_keyed(self, source: VertexTable, transaction: Transaction) -> bool:
+        """Whether the index's transaction began first. It may yet have committed later."""
+        since_xid = self._keyed_since.get((source.table.oid, source.entry.id))
+        return since_xid is not None and is_older(since_xid, transaction.xid)
+
+    def _has_no_other_row(self, source: VertexTable, transaction: Transaction) -> bool:
+        """Whether it is certain that a vertex which loses its row here has none elsewhere."""
+        if len(self._by_type[source.type]) > 1 or not self._is_keyed(source, transaction):
+            return False
+        if (transaction.commit_lsn, 0) < self._stream.bookmarked:
+            return False  # an earlier connection may have been unsure, and set some of it aside
+        since_xid = self._keyed_since[source.table.oid, source.entry.id]
+        is_settled = self._oldest_xid is not None and is_older(since_xid, self._oldest_xid)
+        return is_settled or transaction.commit_lsn >= self._keyed_lsn
 
     def _map(
         self, offset: Offset, table: Table, mapper: RowMapper, old: Row | None, new: Row | None

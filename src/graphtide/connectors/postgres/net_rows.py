@@ -1,82 +1,96 @@
 """What a transaction leaves of the rows of vertices.
 
-A vertex can lose a row and yet not be deleted: the row moves to another partition, or another row
-has taken its id. So unless a unique index rules that out, the rows of each vertex are netted, and
-it is deleted only if it has none left.
+A vertex can lose a row and yet not be deleted: the row moves to another partition or table, or
+another row takes its id. So the rows of each vertex are netted, and it is deleted only if it has
+none left.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from contextlib import nullcontext
 
-from graphtide.connectors.mapping import Vertices
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.snapshots import await_visibility
-from graphtide.connectors.postgres.survey import Survey, SurveyNeeded, Vertex
-from graphtide.connectors.postgres.tables import Table, find_rows
-from graphtide.connectors.rows import Row, RowMapper
+from graphtide.connectors.postgres.survey import FoundRow, Survey, SurveyNeeded, Vertex
+from graphtide.connectors.postgres.tables import find_rows, reading
+from graphtide.connectors.postgres.vertex_tables import VertexTable
+from graphtide.connectors.rows import Row, is_unchanged
 
 _Cells = tuple[bytes | None, ...]
 
 
 class NetRows:
-    """For one transaction, and one entry of the mapping."""
+    """For one transaction, and one entry of the mapping.
 
-    def __init__(self, table: Table, entry: Vertices) -> None:
-        self.table = table
-        self.mapper = RowMapper([entry])
-        self.entry = entry
+    With a key, only a vertex's last change counts. So it does no harm if some were applied already.
+    """
+
+    def __init__(self, source: VertexTable, is_keyed: bool) -> None:
+        self.source = source
+        self._is_keyed = is_keyed
         self._counts: dict[bytes | None, dict[_Cells, int]] = {}  # by id, and newest last
 
     def count(self, change: Change) -> None:
+        entry, old, new = self.source.entry, change.old, change.new
+        if self._is_keyed and old and new and is_unchanged(entry, old, new):
+            return
         if change.lacks_old_row:  # so it is taken to replace whatever row the vertex had
-            self._counts.pop((change.old or change.new or {}).get(self.entry.id), None)
-        for row, step in (change.old, -1), (change.new, 1):
-            if row and self.entry.id in row:
-                cells = tuple(row.get(name) for name in self.mapper.columns)
-                counts = self._counts.setdefault(row[self.entry.id], {})
+            self._counts.pop((old or new or {}).get(entry.id), None)
+        for row, step in (old, -1), (new, 1):
+            if row and entry.id in row:
+                cells = tuple(row.get(name) for name in self.source.mapper.columns)
+                counts = self._counts.setdefault(row[entry.id], {})
+                if self._is_keyed:
+                    counts.clear()
                 if count := counts.pop(cells, 0) + step:
                     counts[cells] = count
 
-    def losses(
-        self, database: Database, transaction: Transaction, survey: Survey
-    ) -> Iterator[tuple[Row | None, Row | None]]:
-        """For each vertex that has only lost rows, a delete, or an insert of one that is left.
-
-        Raises `SurveyNeeded`.
-        """
-        lost = {
-            vertex: next(iter(counts))
+    def losses(self) -> dict[bytes, Row]:
+        """For each vertex that has only lost rows, one of those."""
+        return {
+            vertex: self._row(next(iter(counts)))
             for vertex, counts in self._counts.items()
             if vertex and counts and max(counts.values()) < 0
         }
-        others = self._other_rows(database, transaction, survey, list(lost)) if lost else {}
-        for vertex, cells in lost.items():
-            yield (None, others[vertex]) if vertex in others else (self._row(cells), None)
 
-    def gains(self) -> Iterator[tuple[Row | None, Row | None]]:
-        """For each other vertex whose rows differ, an insert of the newest."""
+    def gains(self) -> Iterator[Row]:
+        """For each other vertex whose rows differ, the newest."""
         for counts in self._counts.values():
             if gained := [cells for cells, count in counts.items() if count > 0]:
-                yield None, self._row(gained[-1])
+                yield self._row(gained[-1])
 
-    def _other_rows(
-        self, database: Database, transaction: Transaction, survey: Survey, ids: list[bytes]
-    ) -> dict[bytes | None, Row]:
-        """An earlier transaction may have inserted a vertex's new row.
-
-        The table may also give a later row. Its features are then merely set early, but edges that
-        were due to be removed would stay.
-        """
-        column, xid = self.entry.id, transaction.xid
-        if transaction.commit_lsn < survey.end_lsn:
-            keys = {each: (xid, Vertex(self.table.oid, column, each)) for each in ids}
-            left = survey.rows_left
-            return {vertex: left[key] for vertex, key in keys.items() if key in left}
-        if await_visibility(database, xid):
-            rows = find_rows(database, self.table, column, ids)
-            if not rows or self.entry.on_delete != "remove_vertex":
-                return {row[column]: row for row in rows}
-        raise SurveyNeeded(transaction.commit_lsn)
+    def has_gained(self, vertex: bytes) -> bool:
+        return any(count > 0 for count in self._counts.get(vertex, {}).values())
 
     def _row(self, cells: _Cells) -> Row:
-        return dict(zip(self.mapper.columns, cells, strict=True))
+        return dict(zip(self.source.mapper.columns, cells, strict=True))
+
+
+def other_rows(
+    database: Database,
+    transaction: Transaction,
+    survey: Survey,
+    sources: Collection[VertexTable],
+    loser: VertexTable,
+    ids: list[bytes],
+) -> dict[bytes, FoundRow]:
+    """Those that were inserted earlier, in any of the `sources`, for ids that `loser` has lost.
+
+    The tables may also give a later row. Its features are then merely set early, but edges that
+    were due to be removed would stay. Raises `SurveyNeeded`.
+    """
+    if transaction.commit_lsn < survey.end_lsn:
+        keys = {each: (transaction.xid, Vertex(loser.type, each)) for each in ids}
+        left = survey.rows_left
+        return {vertex: left[key] for vertex, key in keys.items() if key in left}
+    if await_visibility(database, transaction.xid):
+        tables = [each.table for each in sources]
+        with reading(database, tables) if len(tables) > 1 else nullcontext():  # rows may move
+            rows = {
+                row[each.entry.id]: (each, row)
+                for each in sources
+                for row in find_rows(database, each.table, each.entry.id, ids)
+            }
+        if not rows or loser.entry.on_delete != "remove_vertex":
+            return rows
+    raise SurveyNeeded(transaction.commit_lsn)

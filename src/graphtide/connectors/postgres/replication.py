@@ -113,7 +113,8 @@ class PostgresSource:
             follower = self._check_shape(catalogue, slot, stream)
             follower.asked_lsn = self._asked_lsn
             if self._survey_lsn >= stream.applied[0]:
-                follower.survey = take_survey(catalogue, slot, stream.applied[0], self._survey_lsn)
+                sources, first_lsn = follower.vertex_tables.values(), stream.applied[0]
+                follower.survey = take_survey(catalogue, sources, slot, first_lsn, self._survey_lsn)
             slot.start(stream.applied[0])
             self._has_streamed = True
             self._receive(slot, follower, stream)
@@ -156,12 +157,12 @@ class PostgresSource:
         check_published(catalogue.database, self._slot, catalogue.tables)
         causes = known.differences(shape.checksums()) if known else ["the bookmark has no sum"]
         if not (cause := self._doubt or "; ".join(causes)):
-            return Follower(catalogue, stream, shape, 0)
+            return Follower(catalogue, stream, shape, 0, slot.oldest_xid())
         found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
         if found.shape.publication != shape.publication:  # which is the one that was checked
             raise ShapeChanged(shape.difference(found.shape))
         self._doubt = ""
-        return Follower(catalogue, stream, found.shape, found.lsn)
+        return Follower(catalogue, stream, found.shape, found.lsn, slot.oldest_xid())
 
     def _receive(self, slot: Slot, follower: Follower, stream: Stream) -> None:
         confirm_due_s = 0.0

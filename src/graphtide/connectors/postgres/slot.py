@@ -43,6 +43,14 @@ class Slot:
         found = self._database.execute(query, [self.name]).fetchone()
         return lsn_number(found[0] or "0/0") if found else None
 
+    def oldest_xid(self) -> int | None:
+        """Older transactions ended before any that it will send. None if the slot is lost."""
+        query = (
+            "SELECT max(catalog_xmin::text::int8) FROM pg_replication_slots WHERE slot_name = %s"
+        )
+        [(xid,)] = self._database.execute(query, [self.name])
+        return None if xid is None else int(xid)
+
     def require_changes_from(self, lsn: int) -> int:
         """Returns where it has them from. Raises `SourceError`."""
         confirmed_lsn = self.confirmed_lsn()

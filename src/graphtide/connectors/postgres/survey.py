@@ -1,38 +1,39 @@
-"""Whether a vertex had a row left after some transaction, when its table alone cannot tell.
+"""Whether a vertex had a row left after some transaction, when the tables alone cannot tell.
 
-The table shows the present. A row in it may have been there all along, or have been inserted since,
+They show the present. A row in one may have been there all along, or have been inserted since,
 and a commit that waits for a standby does not show at all. So the rows are read at one moment, and
 wound to that transaction by the changes in the slot. The slot must be idle for that.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
-from graphtide.connectors.mapping import Vertices
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.pgoutput import Change
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import Snapshot, await_flush, current_snapshot
-from graphtide.connectors.postgres.tables import Table, find_rows, reading
+from graphtide.connectors.postgres.tables import find_rows, reading
+from graphtide.connectors.postgres.vertex_tables import VertexTable
 from graphtide.connectors.rows import Row
 from graphtide.protocol.errors import Error
 
 MOST_VERTICES = 100_000  # beyond those that are needed at once
 
-_Cells = tuple[tuple[str, bytes | None], ...]
+FoundRow = tuple[VertexTable, Row]
+
+_Cells = tuple[VertexTable, tuple[tuple[str, bytes | None], ...]]
 _Step = tuple[int, _Cells, int]  # a transaction, a row, and 1 if that came or -1 if it went
 
 
 class Vertex(NamedTuple):
-    table: int
-    column: str
+    type: int
     id: bytes
 
 
 class Survey(NamedTuple):
     end_lsn: int  # it covers the transactions from the bookmark that were committed before this
-    rows_left: dict[tuple[int, Vertex], Row]  # by transaction, for vertices that it changed
+    rows_left: dict[tuple[int, Vertex], FoundRow]  # by transaction, for vertices that it changed
 
 
 class SurveyNeeded(Error):
@@ -41,16 +42,22 @@ class SurveyNeeded(Error):
         self.commit_lsn = commit_lsn
 
 
-def take_survey(catalogue: Catalogue, slot: Slot, first_lsn: int, needed_lsn: int) -> Survey:
+def take_survey(
+    catalogue: Catalogue,
+    sources: Collection[VertexTable],
+    slot: Slot,
+    first_lsn: int,
+    needed_lsn: int,
+) -> Survey:
     """Of the commits from `first_lsn` to at least `needed_lsn`. Raises `ShapeChanged`."""
-    end_lsn, vertices = _losers(catalogue, slot, first_lsn, needed_lsn)
-    snapshot, rows = _present_rows(catalogue, vertices)
+    end_lsn, vertices = _losers(catalogue, sources, slot, first_lsn, needed_lsn)
+    snapshot, rows = _present_rows(catalogue, sources, vertices)
     await_flush(catalogue.database, snapshot.lsn)
     histories: dict[Vertex, list[_Step]] = defaultdict(list)
     for change in slot.peek(catalogue.tables, snapshot.lsn):
-        for vertex, row, step in _steps(change):
+        for vertex, found, step in _steps(change, sources):
             if vertex in vertices:
-                histories[vertex].append((change.transaction.xid, _cells(change.table, row), step))
+                histories[vertex].append((change.transaction.xid, _cells(*found), step))
     rows_left = {
         (xid, vertex): row
         for vertex, history in histories.items()
@@ -60,7 +67,11 @@ def take_survey(catalogue: Catalogue, slot: Slot, first_lsn: int, needed_lsn: in
 
 
 def _losers(
-    catalogue: Catalogue, slot: Slot, first_lsn: int, needed_lsn: int
+    catalogue: Catalogue,
+    sources: Collection[VertexTable],
+    slot: Slot,
+    first_lsn: int,
+    needed_lsn: int,
 ) -> tuple[int, set[Vertex]]:
     """The vertices that lose a row before some LSN, and that LSN."""
     end_lsn, vertices = needed_lsn + 1, set[Vertex]()
@@ -68,53 +79,54 @@ def _losers(
         lsn = change.transaction.commit_lsn
         if lsn >= first_lsn and (lsn < end_lsn or len(vertices) < MOST_VERTICES):
             end_lsn = max(end_lsn, lsn + 1)
-            steps = {(vertex, step) for vertex, _, step in _steps(change)}
-            vertices.update(vertex for vertex, _ in steps if (vertex, 1) not in steps)
+            steps = {(vertex, found[0], step) for vertex, found, step in _steps(change, sources)}
+            vertices.update(vertex for vertex, at, _ in steps if (vertex, at, 1) not in steps)
     return end_lsn, vertices
 
 
 def _present_rows(
-    catalogue: Catalogue, vertices: set[Vertex]
+    catalogue: Catalogue, sources: Collection[VertexTable], vertices: set[Vertex]
 ) -> tuple[Snapshot, dict[Vertex, Counter[_Cells]]]:
     database, rows = catalogue.database, defaultdict[Vertex, Counter[_Cells]](Counter)
     with reading(database, catalogue.tables):
         snapshot, shape = current_snapshot(database), catalogue.shape()
-        for table in catalogue.tables:
-            for column in _id_columns(table):
-                ids = [each.id for each in vertices if each[:2] == (table.oid, column)]
-                for row in find_rows(database, table, column, ids):
-                    rows[Vertex(table.oid, column, row[column])][_cells(table, row)] += 1
+        for source in sources:
+            ids = [each.id for each in vertices if each.type == source.type]
+            for row in find_rows(database, source.table, source.entry.id, ids):
+                rows[Vertex(source.type, row[source.entry.id])][_cells(source, row)] += 1
     if difference := shape.difference(catalogue.shape()):  # they may not have been of one moment
         raise ShapeChanged(difference)
     return snapshot, rows
 
 
-def _rows_left(rows: Counter[_Cells], history: list[_Step], snapshot: Snapshot) -> dict[int, Row]:
+def _rows_left(
+    rows: Counter[_Cells], history: list[_Step], snapshot: Snapshot
+) -> dict[int, FoundRow]:
     """By transaction, the newest that one vertex had after it. `rows` are those of the snapshot."""
     for xid, cells, step in history:
         rows[cells] -= step * snapshot.sees(xid)
-    left: dict[int, Row] = {}
+    left: dict[int, FoundRow] = {}
     for xid, cells, step in history:
         if count := rows.pop(cells, 0) + step:
             rows[cells] = count
         left.pop(xid, None)
         if rows.total() > 0:
-            left[xid] = dict([*+rows][-1])
+            source, newest = [*+rows][-1]
+            left[xid] = source, dict(newest)
     return left
 
 
-def _steps(change: Change) -> Iterator[tuple[Vertex, Row, int]]:
+def _steps(
+    change: Change, sources: Collection[VertexTable]
+) -> Iterator[tuple[Vertex, FoundRow, int]]:
     """An update whose old row lacks the id is taken to have kept it."""
-    for column in _id_columns(change.table):
-        if change.old is None or column in change.old:
+    for source in sources:
+        column = source.entry.id
+        if source.table is change.table and (change.old is None or column in change.old):
             for row, step in (change.old, -1), (change.new, 1):
                 if row and row.get(column):
-                    yield Vertex(change.table.oid, column, row[column]), row, step
+                    yield Vertex(source.type, row[column]), (source, row), step
 
 
-def _id_columns(table: Table) -> set[str]:
-    return {entry.id for entry in table.mapper.entries if isinstance(entry, Vertices)}
-
-
-def _cells(table: Table, row: Row) -> _Cells:
-    return tuple((name, row.get(name)) for name in table.mapper.columns)
+def _cells(source: VertexTable, row: Row) -> _Cells:
+    return source, tuple((name, row.get(name)) for name in source.mapper.columns)

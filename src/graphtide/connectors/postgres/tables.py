@@ -22,7 +22,10 @@ from graphtide.protocol.errors import InvalidInput
 _TABLE = """
     SELECT c.oid, n.nspname, c.relname, c.relkind = 'p',
         ARRAY(SELECT attname::text FROM pg_attribute
-              WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '' AND NOT attisdropped)
+              WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '' AND NOT attisdropped),
+        (SELECT coalesce(json_object_agg(attname, 8 * attlen - 1), '{}')
+         FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+         WHERE attrelid = c.oid AND typoutput::text IN ('int2out', 'int4out', 'int8out'))
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.oid = to_regclass(%s) AND c.relkind IN ('r', 'p')
 """
@@ -45,6 +48,7 @@ class Table:
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
     full_name: tuple[str, str]  # with its schema
+    bits: dict[str, int]  # for each column of integers, the most that one has
     lane: int = 0  # of the sums, for its rows
 
     def checksum(self, row: Row | None) -> int:
@@ -86,7 +90,7 @@ def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Tab
     for name, entries in sources.items():
         if not (found := database.execute(_TABLE, [name]).fetchone()):
             raise SourceError(f"there is no table {name}")
-        oid, schema, own_name, is_partitioned, columns = found
+        oid, schema, own_name, is_partitioned, columns, bits = found
         mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
         if missing := [column for column in mapper.columns if column not in columns]:
             raise SourceError(
@@ -101,6 +105,7 @@ def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Tab
             mapper,
             unmapped,
             (schema, own_name),
+            bits,
         )
     lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
     return [replace(table, lane=lanes[oid]) for oid, table in tables.items()]
@@ -157,8 +162,10 @@ def read_rows(database: Database, table: Table, count: int) -> Iterator[list[Row
 
 
 def find_rows(database: Database, table: Table, column: str, ids: list[bytes]) -> list[Row]:
-    """Those that have one of these ids."""
-    listed = b",".join(each for each in ids if each.isdigit()).decode()
+    """Those that have one of these ids. Another table's may be too large for the column."""
+    bits = table.bits.get(column, 63)
+    digits = (each for each in ids if each.isdigit() and len(each) < 20)
+    listed = b",".join(each for each in digits if not int(each) >> bits).decode()
     query = sql.SQL(YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
     cursor = database.execute(query.format(_select(table), sql.Identifier(column), f"{{{listed}}}"))
     cursor.nextset()

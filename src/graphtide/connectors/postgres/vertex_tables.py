@@ -1,0 +1,31 @@
+"""Where the rows of vertices are. A vertex may have one in any table that is mapped to its type."""
+
+from dataclasses import dataclass
+
+from graphtide.connectors.mapping import Vertices
+from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.rows import RowMapper
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.type_names import vertex_type_number
+
+
+@dataclass(frozen=True, eq=False)
+class VertexTable:
+    """A table, as one entry of the mapping reads it."""
+
+    table: Table
+    entry: Vertices
+    type: int
+    mapper: RowMapper  # of that entry alone
+
+
+def vertex_tables(tables: list[Table], schema: Schema) -> dict[tuple[int, int], VertexTable]:
+    """By the table's oid, and the entry's place among that table's."""
+    return {
+        (table.oid, number): VertexTable(
+            table, entry, vertex_type_number(entry.type, schema), RowMapper([entry])
+        )
+        for table in tables
+        for number, entry in enumerate(table.mapper.entries)
+        if isinstance(entry, Vertices)
+    }
