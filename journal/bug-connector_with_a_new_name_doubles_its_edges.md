@@ -9,12 +9,12 @@ for 10 rows. Any cluster that had the tables did the same, and so did a new `gro
 
 **Fix.** Before its first update, a stream takes a claim on each kind of edge that it maps: a writer's name that is made from the source and the mapping.
 Backups record those. A stream that finds another's claim stops, unless it is a group that begins where the other stopped, or is given `apply_again`.
-A table has two claims, so that it is known after a renaming, and on a new server.
+A table has [several claims](bug-connector_claims_miss_other_names.md), so that it is known after a renaming, and on a new server.
 
 **Test.** `test_another_slot_does_not_copy_the_same_edges` and its neighbours in `tests/connectors/postgres/test_slots.py`, and
 `test_another_group_begins_only_where_the_first_stopped` and the next in `tests/connectors/test_kafka.py`.
 
-**Cost.** Each entry of edges takes two of the 100,000 names for a table, and one for a partition. A new shard whose database and tables have the names of
+**Cost.** Each entry of edges takes three of the 100,000 names for a table, and one for a partition. A new shard whose database and tables have the names of
 another's needs `apply_again`.
 
 **Streams of earlier releases.** One takes its claims when it next starts, even if its slot is lost. One that was never started again had none, so a new name doubled its

@@ -144,6 +144,35 @@ def test_another_slot_does_not_copy_the_same_edges(shop: Shop, migration: str, t
     assert not shop.run("SELECT FROM pg_replication_slots WHERE slot_name = 'SLOT_b'")
 
 
+@pytest.mark.parametrize(
+    ("first", "migration", "second"),
+    [
+        (EDGES, "ALTER TABLE views RENAME a TO fan", EDGES.replace('"a"', '"fan"')),
+        (EDGES, "SELECT", EDGES.replace("views", "month_1")),
+        (EDGES.replace("views", "month_1"), "SELECT", EDGES),
+    ],
+    ids=["renamed column", "partition", "parent"],
+)
+def test_another_slot_does_not_copy_the_same_edges_under_other_names(
+    shop: Shop, first: str, migration: str, second: str
+) -> None:
+    shop.kill(shop.follow(entries=first))
+    shop.drop_slot()
+    before, old = shop.graph(), shop.slot
+    shop.run(migration)
+    shop.slot += "_b"
+    words = shop.refusal(shop.connectors.start(shop.mapping(second)))
+    assert "already has edges of" in words and f"from postgres/{old}," in words
+    assert shop.graph() == before
+
+
+def test_each_partition_may_have_a_slot_of_its_own(shop: Shop) -> None:
+    shop.kill(shop.follow(entries=EDGES.replace("views", "month_1")))
+    shop.drop_slot()
+    shop.slot += "_b"
+    shop.assert_in_step(shop.follow(entries=EDGES.replace("views", "month_2") + VERTICES))
+
+
 def test_another_slot_does_not_copy_the_edges_that_only_an_earlier_release_followed(
     shop: Shop,
 ) -> None:

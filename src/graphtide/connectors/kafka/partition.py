@@ -134,9 +134,13 @@ class Partition:
         self.stream.check_source, self.stream.finish_memo = self._check_batch, self._finished
         self.stream.shorten_memo = _shortened
         self._backfill: Backfill | None = None
-        names = claim_names("kafka", [group.topics.origin(topic), topic], entries)
-        claims = {f"{name}/{number}": self._name for name in names}
-        self._claims = Claims(group.destination, self.stream.writer, claims)
+        source, schema = [group.topics.origin(topic), topic], group.destination.schema
+        aliases = {
+            f"{name}/{number}": [f"{each}/{number}" for each in others]
+            for name, others in claim_names("kafka", source, entries, schema).items()
+        }
+        claims = dict.fromkeys(aliases, self._name)
+        self._claims = Claims(group.destination, self.stream.writer, claims, aliases)
         self._has_claims = False
         self._start = self._choose_start()
         self._claims.check(self._may_follow, self._advice())

@@ -106,7 +106,7 @@ class PostgresSource:
         [(system, _, log_end, name)] = replication.execute("IDENTIFY_SYSTEM")
         with closing(self._open_stream(msgspec.json.encode([system, name]), tables)) as stream:
             claims = TableClaims(
-                self._destination, stream, (system, name), tables, self._applies_again
+                self._destination, stream, (system, name), catalogue, self._applies_again
             )
             FirstCopy(catalogue, slot, stream, self._destination).complete(claims)
             require_same_history(slot, tables, stream, lsn_number(log_end))

@@ -47,7 +47,6 @@ class Table:
     rows: sql.Composed  # to select from or publish: with its partitions, but not what inherits it
     mapper: RowMapper
     unmapped: frozenset[str]  # its other columns
-    full_name: tuple[str, str]  # with its schema
     bits: dict[str, int]  # for each column of integers, the most that one has
     lane: int = 0  # of the sums, for its rows
 
@@ -104,7 +103,6 @@ def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Tab
             rows.format(sql.Identifier(schema, own_name)),
             mapper,
             unmapped,
-            (schema, own_name),
             bits,
         )
     lanes = {oid: rank % LANES for rank, oid in enumerate(sorted(tables))}
