@@ -166,6 +166,34 @@ def test_another_slot_does_not_copy_the_same_edges_under_other_names(
     assert shop.graph() == before
 
 
+PARENT = """DROP TABLE views; CREATE TABLE views AS SELECT v(1)::int8 AS a, v(2) AS b;
+    ALTER TABLE views REPLICA IDENTITY FULL;"""
+CHILD = """CREATE TABLE {0} () INHERITS ({1}); ALTER TABLE {0} REPLICA IDENTITY FULL;
+    INSERT INTO {0} VALUES (v(3), v(4));"""
+
+
+def test_rows_of_a_table_that_inherits_are_left_out_only_if_the_mapping_says_so(shop: Shop) -> None:
+    shop.run(PARENT + CHILD.format("recent", "views"))
+    assert "recent inherits from views" in shop.refusal()
+    assert not shop.has_slot()
+    both = EDGES.replace("}", '}, {table = "recent", src = "a", dst = "b"}') + VERTICES
+    shop.assert_in_step(connector := shop.follow(entries=both))
+    expected = shop.tables()
+    shop.run(CHILD.format("latest", "recent"))
+    assert "latest inherits from recent" in shop.refusal(connector)
+    assert "latest inherits" in shop.refusal(shop.connectors.start(shop.mapping(both)))
+    shop.follow(entries=both.replace("recent", "ONLY recent"))
+    assert shop.graph() == expected
+
+
+def test_a_slot_of_an_earlier_release_goes_on_without_what_inherits_and_says_so(shop: Shop) -> None:
+    shop.run(PARENT)
+    with as_an_earlier_release(shop.rig):
+        shop.kill(shop.follow())
+    shop.run(CHILD.format("recent", "views"))
+    assert shop.follow().output().count("recent inherits from views") == 1
+
+
 def test_each_partition_may_have_a_slot_of_its_own(shop: Shop) -> None:
     shop.kill(shop.follow(entries=EDGES.replace("views", "month_1")))
     shop.drop_slot()

@@ -6,13 +6,14 @@ transaction that made it so, and therefore differs even if it has been changed a
 The query takes no lock on the tables, so it neither waits for a migration nor holds one up.
 """
 
+import logging
 from typing import NamedTuple
 
 import msgspec
 from psycopg import sql
 
 from graphtide.connectors.postgres.connection import Database
-from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.postgres.tables import Table, bare_name
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
 from graphtide.protocol.errors import Error
@@ -45,13 +46,19 @@ _SHAPE = """
                 AND indpred IS NULL ORDER BY indexrelid),
         ARRAY(SELECT concat_ws(' ', p.oid, p.xmin, ARRAY(SELECT objid FROM pg_depend
             WHERE refclassid = 'pg_publication'::regclass AND refobjid = p.oid ORDER BY 1))
-            FROM pg_publication p WHERE pubname = {publication})
+            FROM pg_publication p WHERE pubname = {publication}),
+        ARRAY(SELECT json_build_array(inhparent::regclass, inhrelid::regclass)
+            FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
+            WHERE inhparent = ANY({parents}::oid[]) AND inhrelid <> ALL({oids}::oid[])
+                AND NOT relispartition AND relpersistence <> 't' ORDER BY inhparent, inhrelid)
     )::text
 """
 _NEVER_HAD_A_ROW = """
     SELECT count(*) FROM pg_class
     WHERE oid = ANY(%s::oid[]) AND relfilenode IN (0, oid) AND pg_relation_size(oid) = 0
 """
+
+logger = logging.getLogger(__name__)
 
 
 class ShapeChanged(Error):
@@ -97,6 +104,7 @@ class Shape(NamedTuple):
     columns: list[str]
     keys: list[Key]
     publication: list[str]
+    left_out: list[tuple[str, str]]  # a mapped table, and an unmapped one that inherits from it
 
     def checksums(self) -> Checksums:
         facts = sorted(self._versions().items()), (self.columns, self.keys), self.publication
@@ -126,15 +134,22 @@ class Catalogue:
     def __init__(self, database: Database, publication: str, tables: list[Table]) -> None:
         self.database = database
         self.tables = tables
-        self._oids = {
-            entry.table: table.oid for table in tables for entry in table.mapper.entries
-        }  # by each name
+        named = {entry.table or "": table.oid for table in tables for entry in table.mapper.entries}
+        self._oids = {bare_name(name): oid for name, oid in named.items()}
+        self._needs_children: bool | None = None  # until it is known
+        self._warning = ""
         self._query = sql.SQL(_SHAPE).format(
             oids=[table.oid for table in tables],
             names=list(self._oids),
+            parents=[oid for name, oid in named.items() if name == bare_name(name)],
             columns=[name for table in tables for name in table.mapper.columns],
             publication=publication,
         )
+
+    def watch_children(self, are_needed: bool) -> None:
+        """Unless they are needed, a table that inherits and is not mapped gets only a warning."""
+        self._needs_children = are_needed
+        self.shape()
 
     def shape(self) -> Shape:
         """Raises `SourceError` if some changes would never be sent."""
@@ -151,6 +166,8 @@ class Catalogue:
                 f"{unlogged[0]} is unlogged or foreign, so its changes are not sent. Detach it, "
                 f"or run: ALTER TABLE {unlogged[0]} SET LOGGED"
             )
+        if shape.left_out and self._needs_children is not None:
+            self._report_left_out(*shape.left_out[0])
         return shape
 
     def require_unchanged(self, old: Shape) -> Shape:
@@ -162,6 +179,18 @@ class Catalogue:
         if old.difference(new._replace(parts=kept)) or not self._never_had_a_row(added):
             raise ShapeChanged(old.difference(new))
         return new
+
+    def _report_left_out(self, parent: str, child: str) -> None:
+        problem = (
+            f"{child} inherits from {parent}, and its rows would be left out. Before the first "
+            f"copy, map it too. Or give table = 'ONLY {parent}', and if you need those rows, "
+            "follow them by another slot"
+        )
+        if self._needs_children:
+            raise SourceError(problem)
+        if problem != self._warning:
+            logger.warning("%s", problem)
+        self._warning = problem
 
     def _never_had_a_row(self, oids: list[int]) -> bool:
         return self.database.execute(_NEVER_HAD_A_ROW, [oids]).fetchone() == (len(oids),)

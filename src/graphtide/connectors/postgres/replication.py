@@ -108,6 +108,7 @@ class PostgresSource:
             claims = TableClaims(
                 self._destination, stream, (system, name), catalogue, self._applies_again
             )
+            catalogue.watch_children(claims.covers_children())
             FirstCopy(catalogue, slot, stream, self._destination).complete(claims)
             require_same_history(slot, tables, stream, lsn_number(log_end))
             follower = self._check_shape(catalogue, slot, stream)

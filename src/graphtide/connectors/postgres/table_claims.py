@@ -9,6 +9,7 @@ from graphtide.connectors.postgres.catalogue import Catalogue
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.tables import Table
 from graphtide.connectors.streams import Destination, SourceError, Stream, bookmark_of
+from graphtide.log.named_writers import move_bookmark, receipt_of
 from graphtide.protocol.schema import Schema
 
 # A table, and then all that it is a partition of, and all its partitions. It takes no locks.
@@ -54,7 +55,7 @@ class TableClaims:
             for related in () if is_excused or has_begun else found:
                 for claim, (name, others) in zip(own, related.items(), strict=True):
                     aliases[claim] += [name, *others]
-        self._destination = destination
+        self._destination, self._writer, self._has_begun = destination, stream.writer, has_begun
         self._claims = Claims(destination, stream.writer, names, aliases)
         self._is_excused = is_excused or has_begun
         self._advice = (
@@ -78,6 +79,17 @@ class TableClaims:
         """Raises `SourceError`."""
         self._claims.take(lambda _: self._is_excused, self._advice)
         self._claims.leave_receipt()
+
+    def covers_children(self) -> bool:
+        """Whether its tables' names stand for what inherits from them too, as in a query.
+
+        For a slot that an earlier release began they do not, so a new one leaves a mark.
+        """
+        mark, writer = receipt_of(f"{self._writer}/children"), self._writer.encode()
+        move = move_bookmark(
+            self._destination.sender.log, mark, b"", b"" if self._has_begun else writer
+        )
+        return bool(self._destination.submit(move).result())
 
     def _has_sent_nothing(self, other: str) -> bool:
         theirs = bookmark_of(self._destination, other)

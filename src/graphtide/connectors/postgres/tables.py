@@ -37,6 +37,7 @@ _PUBLISHED_WHOLE = """
         AND to_jsonb(t) ->> 'rowfilter' IS NULL
 """
 YIELD_TO_MIGRATIONS = "SET LOCAL lock_timeout = '500ms'"  # so that a deadlock ends only this
+_ONLY = re.compile(r"\A\s*only\s+", re.IGNORECASE)
 _NUMBER = re.compile(rb"\d+(\.\d+)?(e[-+]?\d+)?")
 
 
@@ -83,11 +84,16 @@ class Table:
         return sorted(keys), sorted({name for entry in entries for name in entry.number_columns})
 
 
+def bare_name(name: str) -> str:
+    """Without the ONLY by which a mapping leaves out the tables that inherit from that one."""
+    return _ONLY.sub("", name)
+
+
 def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Table]:
     """Each once, however many ways the mapping names it. Raises `SourceError`."""
     tables: dict[int, Table] = {}
     for name, entries in sources.items():
-        if not (found := database.execute(_TABLE, [name]).fetchone()):
+        if not (found := database.execute(_TABLE, [bare_name(name)]).fetchone()):
             raise SourceError(f"there is no table {name}")
         oid, schema, own_name, is_partitioned, columns, bits = found
         mapper = RowMapper((tables[oid].mapper.entries if oid in tables else []) + entries)
