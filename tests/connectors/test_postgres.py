@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 
@@ -151,8 +152,9 @@ def test_kills_of_the_connector_the_database_and_the_cluster_lose_and_double_not
     server.run(SHOP)
     text, choices = mapping(server, "shop", SHOP_ENTRIES), random.Random(2)
 
-    def start(*words: object) -> Connector:
-        return connectors.start(text, "--batch-rows", choices.randint(50, 300), *words)
+    def start(*words: object, can_pause: bool = False) -> Connector:
+        rows = choices.randint(50, 300)
+        return connectors.start(text, "--batch-rows", rows, *words, can_pause=can_pause)
 
     with changing(server):
         with server.connect() as blocker, blocker.transaction():
@@ -171,8 +173,10 @@ def test_kills_of_the_connector_the_database_and_the_cluster_lose_and_double_not
             time.sleep(choices.uniform(0, 0.05))
             connector.kill()
 
-        await_progress(zombie := start("--rate", 100))  # it cannot keep up, so it holds changes
-        zombie.process.send_signal(signal.SIGSTOP)
+        zombie = start("--rate", 100, can_pause=True)  # it cannot keep up, so it holds changes
+        await_progress(zombie)
+        zombie.process.send_signal(signal.SIGUSR1)
+        eventually(lambda: psutil.Process(zombie.process.pid).status() == psutil.STATUS_STOPPED)
         connector = start()
         eventually(lambda: "standing by" in connector.output())
         server.crash()
