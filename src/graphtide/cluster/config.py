@@ -1,7 +1,7 @@
 """What a cluster that `up` starts is made of: its nodes, where they listen, and their token.
 
-Only new replicas, tokens, certificates or memory limits change it. It holds credentials, so only
-its owner can read it.
+Only new replicas, tokens, certificates or memory limits change it, and the first `up` of a copy.
+It holds credentials, so only its owner can read it.
 """
 
 import hashlib
@@ -115,6 +115,11 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     @property
     def names(self) -> list[str]:
         return [node.name for node in self.nodes]
+
+    @property
+    def ports(self) -> set[int]:
+        """The first of each node's."""
+        return {node.port for node in self.nodes}
 
     @property
     def urls(self) -> list[str]:

@@ -23,6 +23,7 @@ from graphtide.cluster.bootstrap import Report, report_nothing
 from graphtide.cluster.config import ClusterConfig, Node, load_config, save_config
 from graphtide.cluster.layout import FORMER_WATCHDOG, PLACER, WATCHDOG, ClusterFolder
 from graphtide.cluster.local import processes
+from graphtide.cluster.local.copies import leave_original_its_address
 from graphtide.cluster.local.nodes import LocalNodes, remove_strays
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.ports import (
@@ -202,8 +203,9 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
             options = options.over(_existing_options(folder, origin))
         origin = _create(folder, options)
 
+    leave_original_its_address(folder)
     config = load_config(folder.config_file)
-    keep_ports(folder.config_file, {node.port for node in config.nodes})
+    keep_ports(folder.config_file, config.ports)
     if _shares_a_bucket(folder, config, origin):
         _stop_all(folder)
     missing = [name for name in _names(config) if not processes.is_running(folder.run(name))]

@@ -59,7 +59,7 @@ class LocalNodes:
             new = replace(old, shape=shape, worker_nodes=wanted + added, fitted=topology.progress)
             save_config(new, folder.config_file)
             remove_strays(folder, new)
-            keep_ports(folder.config_file, {node.port for node in new.nodes})
+            keep_ports(folder.config_file, new.ports)
             processes.launch(folder, new, [node.name for node in added])
 
     def _new_nodes(self, config: ClusterConfig, topology: Topology) -> list[Node]:
