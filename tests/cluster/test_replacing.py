@@ -9,9 +9,11 @@ from threading import Event
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import graphtide
 from graphtide.client.target import resolve
+from graphtide.cluster.config import Placement, load_config, save_config
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.log.nats.connection import connected
@@ -33,6 +35,8 @@ from tests.cluster.test_commands import (
 from tests.cluster.waiting import eventually, processes_naming
 from tests.programs import sage
 from tests.snapshots.stores.servers import export_keys, objects_of, s3_server
+
+NOWHERE = Placement(prefix=("sh", "-c", "echo no room; exit 1"))
 
 
 @pytest.fixture
@@ -140,6 +144,29 @@ def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path)
     assert not [warning for warning in local.status(folder).warnings if "replica" in warning]
     with graphtide.connect(folder) as client:
         assert client.read(IDS, timeout=60).model == model_name(stand_in())
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_up_withdraws_new_workers_that_cannot_run(folder: Path, has_crashed: bool):
+    def stop_once_joining(*_: object) -> None:
+        if (folder / "cluster.run" / "worker-1-1").exists():
+            local.down(folder)
+
+    expected, graph = Expected(), write_graph(folder.with_name("graph"))
+    local.up(folder, local.Options(workers=1, graph=graph))
+    expected.check_and_write(folder)
+    with pytest.raises(ClusterError, match="has been stopped"):
+        local.replace(folder, Wish(workers=2), stop_once_joining, timeout_s=60)
+    config = load_config(folder / "cluster.json")
+    config.worker_nodes.append(replace(config.worker_nodes.pop(), placement=NOWHERE))
+    save_config(config, folder / "cluster.json")
+    if has_crashed:  # then the first `up` tries to carry on
+        (folder / "stopped").unlink()
+        with pytest.raises(ClusterError, match="worker-1-1 did not start"):
+            local.up(folder)
+    local.up(folder)
+    assert workers(folder) == {"worker-0"}
+    expected.check_and_write(folder)
 
 
 def test_rotating_the_tokens_ends_a_resize_as_down_and_up_do(folder: Path):

@@ -24,7 +24,7 @@ from graphtide.cluster.config import ClusterConfig, Node, load_config, save_conf
 from graphtide.cluster.layout import FORMER_WATCHDOG, PLACER, WATCHDOG, ClusterFolder
 from graphtide.cluster.local import processes
 from graphtide.cluster.local.copies import leave_original_its_address
-from graphtide.cluster.local.nodes import LocalNodes, remove_strays
+from graphtide.cluster.local.nodes import LocalNodes, StartingNodes, remove_strays
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.ports import (
     PORTS,
@@ -217,15 +217,16 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         save_config(msgspec.structs.replace(config, format=FOLDER_FORMAT), folder.config_file)
     patience = bootstrap.Patience(timeout_s, report)
     try:
-        _start(
-            folder, config, _settle_in(folder, config, origin, patience), expected_model, patience
-        )
+        origin = _settle_in(folder, config, origin, patience)
+        if folder.stop_mark.exists():
+            config = _withdraw_joining(folder, config, patience)
+        _start(folder, config, origin, expected_model, patience)
         if is_cold:
             nodes = len(config.worker_nodes) or None
             bootstrap.require_room(config.access, patience, nodes, is_new=not origin.loaded)
     except BaseException:
         if is_cold:
-            _stop_all(folder)
+            _shut_down(folder)  # as `down` does, so that the next `up` withdraws new replicas
         else:
             _stop(folder, missing)
         raise
@@ -264,6 +265,26 @@ def _refuse_older_nodes(folder: ClusterFolder) -> None:
             f"an older release of Graphtide is running in {folder.path}. To upgrade the cluster, "
             "which cannot be undone, run `graphtide down` and then `graphtide up`"
         )
+
+
+def _withdraw_joining(
+    folder: ClusterFolder, config: ClusterConfig, patience: bootstrap.Patience
+) -> ClusterConfig:
+    """Before the workers start, since the new ones may not fit beside the old.
+
+    Only nodes with a store run meanwhile: snapshots may have to be moved from one to another.
+    """
+    assigned = [node for node in config.worker_nodes if node.assignment]
+    if len(assigned) <= config.shape.workers * config.shape.replicas:
+        return config
+    with_stores = [node.name for node in assigned if config.settings_of(node).has_store]
+    start_log = partial(processes.ensure_running, folder, config, config.shape.log_names())
+    patience = patience.checking(start_log)
+    bootstrap.await_upgrade(config.access, patience)
+    if bootstrap.ask_topology(config.access, patience).in_state("joining"):
+        processes.launch(folder, config, with_stores)
+        replace_replicas(config.access, Wish(), StartingNodes(folder), patience)
+    return load_config(folder.config_file)
 
 
 def _end_replacement(folder: ClusterFolder, report: Report, timeout_s: float) -> None:

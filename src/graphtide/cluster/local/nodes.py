@@ -40,27 +40,30 @@ class LocalNodes:
         return {node.name for node in nodes if node.assignment and node.assignment[0] in replicas}
 
     def fit(self, topology: Topology) -> None:
-        folder = self._folder
-        with taking_turns(folder.lock, self._timeout_s):
+        with taking_turns(self._folder.lock, self._timeout_s):
             self.require_up()
-            old = load_config(folder.config_file)
-            if topology.progress < old.fitted:  # another command has overtaken this one
-                return
-            wanted = [
-                node
-                for node in old.worker_nodes
-                if not node.assignment or topology.replica(node.assignment[0])
-            ]
-            added = [] if old.ray else self._new_nodes(old, topology)
-            serving = Design.of(topology.serving)
-            shape = replace(
-                old.shape, workers=serving.workers, cores=serving.cores, replicas=serving.replicas
-            )
-            new = replace(old, shape=shape, worker_nodes=wanted + added, fitted=topology.progress)
-            save_config(new, folder.config_file)
-            remove_strays(folder, new)
-            keep_ports(folder.config_file, new.ports)
-            processes.launch(folder, new, [node.name for node in added])
+            self._fit(topology)
+
+    def _fit(self, topology: Topology) -> None:
+        folder = self._folder
+        old = load_config(folder.config_file)
+        if topology.progress < old.fitted:  # another command has overtaken this one
+            return
+        wanted = [
+            node
+            for node in old.worker_nodes
+            if not node.assignment or topology.replica(node.assignment[0])
+        ]
+        added = [] if old.ray else self._new_nodes(old, topology)
+        serving = Design.of(topology.serving)
+        shape = replace(
+            old.shape, workers=serving.workers, cores=serving.cores, replicas=serving.replicas
+        )
+        new = replace(old, shape=shape, worker_nodes=wanted + added, fitted=topology.progress)
+        save_config(new, folder.config_file)
+        remove_strays(folder, new)
+        keep_ports(folder.config_file, new.ports)
+        processes.launch(folder, new, [node.name for node in added])
 
     def _new_nodes(self, config: ClusterConfig, topology: Topology) -> list[Node]:
         """One for each assignment that has none, placed as the existing ones are."""
@@ -85,6 +88,13 @@ class LocalNodes:
                 )
                 for assignment, port in zip(assignments, ports, strict=True)
             ]
+
+
+class StartingNodes(LocalNodes):
+    """For an `up` that holds the folder's lock already, and has not finished starting."""
+
+    def fit(self, topology: Topology) -> None:
+        self._fit(topology)
 
 
 def remove_strays(folder: ClusterFolder, config: ClusterConfig) -> None:
