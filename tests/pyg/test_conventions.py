@@ -203,3 +203,51 @@ def test_a_cluster_is_founded_on_a_directed_graph_with_the_untrained_model(monke
     bootstrap.initialise(Mock(), Options(graph=GRAPH), stand_in(), None, patience)
     [load] = loads
     assert ("edges", "directed") in load.description.schema.conventions
+
+
+class WithIntegers(torch.nn.Module):
+    def __init__(self, features):
+        super().__init__()
+        self.features, self.table, self.conv = (
+            features,
+            torch.nn.Embedding(9, 16),
+            nn.SAGEConv(-1, 2),
+        )
+
+    def forward(self, data):
+        return self.conv(self.features(self, data), data.edge_index)
+
+
+def with_integers():
+    x, group = torch.randint(8, (3, 16)), torch.arange(3)
+    return Data(x, torch.tensor(PAIRS).T, y=group.clone(), group=group)
+
+
+def saved_features():
+    return pq.read_table(GRAPH / "vertices")["features"].to_pylist()
+
+
+def test_an_integer_x_that_is_only_cast_is_saved_as_it_is_now():
+    exported(WithIntegers(lambda _, data: data.x.float()), data := with_integers())
+    data.x += 1
+    graphtide.save_graph(data, GRAPH)
+    assert saved_features() == data.x.tolist()
+    up()
+
+
+@pytest.mark.parametrize(
+    ("name", "features"),
+    [
+        ("x", lambda _, data: torch.nn.functional.one_hot(data.x, 16).float().flatten(1)),
+        ("group", lambda model, data: model.table(data.group)),
+    ],
+)
+def test_features_that_were_made_of_integers_are_not_saved_once_those_have_changed(name, features):
+    exported(model := WithIntegers(features), data := with_integers())
+    data.y += 1
+    graphtide.save_graph(data, GRAPH)
+    data[name] += 1
+    with pytest.raises(graphtide.InvalidInput, match=f"example's {name} has changed"):
+        graphtide.save_graph(data, GRAPH)
+    graphtide.save_graph(data, GRAPH, model)
+    assert saved_features() == features(model, data).tolist()

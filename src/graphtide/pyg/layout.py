@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 from torch import Tensor
 
 from graphtide.protocol.arrays import Float32s, Float64s, Int64s
@@ -28,6 +29,7 @@ class Choices(NamedTuple):
     kinds: int = 0  # that an R-GCN tells apart
     tables: Mapping[Owner, Mapping[str, Float64s]] = {}  # by type and name
     without_x: Collection[Owner] = ()  # the types of which the model looks only at tables
+    sources: Mapping[Slot, int] = {}  # digests of the integers that the tables were made of
 
 
 class Layout:
@@ -45,6 +47,21 @@ class Layout:
                         "export the model with this example"
                     )
                 self.example.counts[type] = len(table)
+
+    def refresh_tables(self) -> None:
+        """The example's integers may have been changed in place since they were chosen."""
+        tables = dict(self.choices.tables)
+        for slot, digest in self.choices.sources.items():
+            now = self.example.tensors.get(slot)
+            if now is None or digest_of(now) == digest:
+                continue
+            if slot.name != "x" or any(digest_of(x) != digest for x in tables[slot.owner].values()):
+                raise InvalidInput(
+                    f"the example's {slot.name} has changed since the model made features of it: "
+                    "export the model again, and then save the graph"
+                )
+            tables[slot.owner] = dict.fromkeys(tables[slot.owner], _as_table(now))
+        self.choices = self.choices._replace(tables=tables)
 
     def widths(self, type: Owner) -> dict[str, int]:
         """Of the parts of a type's features, by name."""
@@ -117,6 +134,16 @@ def remember(example: object, choices: Choices) -> None:
 def remembered(example: object) -> Choices:
     """What the last export with this example decided, if there was one."""
     return _remembered.get(tuple(map(id, tensors_in(example))), Choices())
+
+
+def digest_of(rows: Tensor | Float64s) -> int:
+    """It is the same for integers, and for the table that they are cast to."""
+    table = _as_table(rows) if isinstance(rows, Tensor) else rows
+    return xxhash.xxh3_64_intdigest(np.ascontiguousarray(table, np.float64).data)
+
+
+def _as_table(rows: Tensor) -> Float64s:
+    return rows.to_dense().reshape(len(rows), rows.shape[1:].numel()).double().numpy()
 
 
 def _pieces(rows: Int64s, width: int) -> list[Int64s]:

@@ -53,6 +53,7 @@ def _layout(example: object, options: Options) -> Layout:
     if choices.direction == "inverse" and not choices.kinds:
         raise InvalidInput('the direction "inverse" depends on the model: pass model= too')
     layout = Layout(example, choices)
+    layout.refresh_tables()
     for type in layout.example.counts:
         if not layout.widths(type) and not choices.names:
             raise InvalidInput(

@@ -18,7 +18,7 @@ from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, VertexType
 from graphtide.pyg import calling, conventions, reference, trials
 from graphtide.pyg.borrowing import forget_graph, one_at_a_time
 from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
-from graphtide.pyg.layout import Layout
+from graphtide.pyg.layout import Layout, digest_of
 from graphtide.pyg.own_output import Place
 from graphtide.pyg.tracing.builder import Arcs, Attributes, Input
 from graphtide.pyg.tracing.counts import Count
@@ -314,7 +314,11 @@ class Subject:
             if (type, name) in needed:
                 tables.setdefault(types[type], {})[name] = table
         without_x = {type for type in tables if (types.index(type), "x") not in needed}
-        self.layout.choices = self.layout.choices._replace(tables=tables, without_x=without_x)
+        slots = [Slot(types[type], name) for type, name in sorted(run.tracer.used_ids)]
+        sources = {x: digest_of(self.example.tensors[x]) for x in slots if x.owner in tables}
+        self.layout.choices = self.layout.choices._replace(
+            tables=tables, without_x=without_x, sources=sources
+        )
 
     def program(self, run: Run) -> Program:
         builder, example, types = run.tracer.builder, self.example, list(self.example.counts)

@@ -159,6 +159,7 @@ class Tracer(TorchFunctionMode):
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
+        self.used_ids: set[tuple[int, str]] = set()  # likewise. Tables may be made of these.
         self.weights_of_matrices: dict[int, Tensor] = {}  # by the id of an adj_t's edge_index
         self._model, self._counts, self._order = model, counts, order
         self._notes: Any = WeakIdKeyDictionary()
@@ -520,6 +521,7 @@ class Tracer(TorchFunctionMode):
         ids, tables = ([s for s in symbols if isinstance(s, kind)] for kind in (Ids, Table))
         if len(ids) + len(tables) < len(symbols) or not isinstance(result, Tensor):
             return None
+        self.used_ids.update((each.type, each.name) for each in ids if isinstance(each, Ids))
         names = " and ".join(each.name for each in tables if isinstance(each, Table))
         if ids and isinstance(first := ids[0], Ids) and result.shape[:1] == self._shape(first.type):
             if not result.is_floating_point():
@@ -539,6 +541,7 @@ class Tracer(TorchFunctionMode):
 
     def _as_floats(self, ids: Ids, tensor: Tensor) -> Symbol:
         """An integer x as features. What is made of it is written in its place, as with one_hot."""
+        self.used_ids.add((ids.type, ids.name))
         if not ids.is_changed:
             return self._features(ids.type, "x as floats", tensor)
         if tensor.shape[1:].numel() == self._integer_widths[ids.type]:  # so x itself would be taken
