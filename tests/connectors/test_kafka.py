@@ -935,6 +935,55 @@ def test_unchanged_features_are_set_only_once_and_bad_ones_stop_nothing(
     assert connector.updates() == 2
 
 
+def from_postgres(op: str, before: dict | None, after: dict | None, lsn: int) -> dict:
+    """All such changes are of one transaction."""
+    source = {"connector": "postgresql", "table": "users", "sequence": f'["1","{lsn}"]', "txId": 7}
+    return {"op": op, "before": before, "after": after, "source": source}
+
+
+def test_a_delete_that_has_a_placeholder_for_its_id_leaves_vertex_0_alone(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, ones = broker.new_topic(), [1] * WIDTH
+    for pk, vertex in (1, 0), (2, 8790):
+        insert = from_postgres("c", None, {"pk": pk, "v": vertex, "x": ones}, pk)
+        produce(broker, topic, insert, key=json.dumps({"pk": pk}))
+    produce(broker, topic, from_postgres("d", {"pk": 2, "v": 0, "x": []}, None, 3), key='{"pk": 2}')
+    connector = connectors.start(vertices_mapping(broker, topic))
+    eventually(lambda: connector.process.poll() or committed(broker, topic) == 3)
+    assert graph_of(rig, range(1)).features == {0: ones}
+    assert "REPLICA IDENTITY FULL" in connector.last_words()
+
+
+@pytest.mark.xfail(reason="journal/bug-debezium_deletes_a_vertex_that_has_a_row.md", strict=True)
+def test_a_vertex_whose_id_another_row_has_taken_keeps_that_rows_features(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, rows = broker.new_topic(), [{"v": 8791 + n, "x": [1 + n] * WIDTH} for n in range(2)]
+    moved = [row | {"v": row["v"] + 1} for row in rows]
+    changes = [("c", None, row) for row in rows]
+    for old, new in zip(rows, moved, strict=True):
+        changes += ("d", old, None), ("c", None, new)
+    for lsn, (op, old, new) in enumerate(changes, 1):
+        key = json.dumps({"v": (old or new)["v"]})
+        produce(broker, topic, from_postgres(op, old, new, lsn), key=key)
+    await_end(1, connectors.start(vertices_mapping(broker, topic)))
+    assert graph_of(rig, range(8791, 8794)).features == {row["v"]: row["x"] for row in moved}
+
+
+@pytest.mark.xfail(reason="journal/bug-debezium_deletes_a_vertex_that_has_a_row.md", strict=True)
+def test_a_vertex_whose_row_moves_to_another_partition_of_its_table_keeps_its_edges(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, row = broker.new_topic(), {"v": 8794, "x": [1] * WIDTH, "region": 1}
+    rig.client.add_edges([8794], [8795])
+    move = from_postgres("d", row, None, 1), from_postgres("c", None, row | {"region": 2}, 2)
+    produce(broker, topic, *move, key='{"v": 8794}')
+    text = vertices_mapping(broker, topic, entry='on_delete = "remove_vertex"')
+    await_end(1, connectors.start(text))
+    assert graph_of(rig, range(8794, 8795)).edges == {(8794, 8795, 0): 1}
+
+
 def configure(broker: Broker, topic: str, name: str, value: str) -> None:
     setting = ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET)
     resource = ConfigResource("topic", topic, incremental_configs=[setting])

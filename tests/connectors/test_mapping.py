@@ -8,6 +8,7 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.placeholders import refuse_placeholders
 from graphtide.connectors.mapping import Edges, Entry, Vertices, check_mapping, read_mapping
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
@@ -115,6 +116,44 @@ def test_a_delete_removes_the_vertex_only_if_the_mapping_says_so() -> None:
     assert decoded([entry], {"op": "d", "before": {"id": 1}}) == [(3, 1, 0, 0)]
     change = {"op": "u", "before": {"id": 1}, "after": {"id": 1, "tags": FEATURES}}
     assert decoded([entry], change) == [(2, 1, FEATURES)]
+
+
+USERS: list[Entry] = [Vertices(id="id", features=["age", "tags"], format="debezium")]
+BLANK, SURROGATE = {"pk": 7, "id": 0, "age": 0, "tags": []}, b'{"pk": 7}'
+
+
+def is_refused(key: bytes | None, old: dict, new: dict | None = None, source="postgresql") -> bool:
+    value = {"op": "u" if new else "d", "before": old, "after": new}
+    value, out = value | {"source": {"connector": source}}, BatchBuilder(SCHEMA)
+    try:
+        refuse_placeholders(USERS, key, json.dumps(value).encode(), out)
+    except InvalidInput:
+        assert decode(out.take(out.length()), SCHEMA).src.tolist() == ([new["id"]] if new else [])
+        return True
+    assert out.length() == (0, 0)
+    return False
+
+
+def test_an_old_row_that_has_only_its_key_does_not_name_vertex_0() -> None:
+    assert is_refused(SURROGATE, BLANK)
+    assert is_refused(b'{"schema": {}, "payload": {"pk": 7}}', BLANK | {"age": 18, "tags": None})
+    assert is_refused(SURROGATE, BLANK | {"tags": False})
+    assert is_refused(SURROGATE, BLANK, BLANK | {"id": 5, "tags": [1, 2]})
+
+
+def test_vertex_0_is_deleted_by_its_key_or_by_a_whole_row() -> None:
+    assert not is_refused(b'{"id": 0}', BLANK)
+    assert not is_refused(b'{"schema": {}, "payload": {"id": 0}}', BLANK)
+    assert not is_refused(b"Struct{id=0}", BLANK)
+    assert not is_refused(None, BLANK)
+    assert not is_refused(SURROGATE, BLANK | {"tags": [0, 0]})
+    assert not is_refused(SURROGATE, BLANK | {"id": 5})
+    assert not is_refused(SURROGATE, BLANK, source="mysql")
+
+
+@pytest.mark.xfail(reason="journal/bug-debezium_placeholder_deletes_vertex_0.md", strict=True)
+def test_an_old_row_that_has_only_its_key_may_have_defaults_for_features() -> None:
+    assert is_refused(SURROGATE, BLANK | {"age": 18, "tags": [1, 1]})
 
 
 def test_a_row_that_is_spoilt_leaves_the_graph_and_one_that_is_mended_enters_it() -> None:

@@ -24,6 +24,7 @@ from graphtide.connectors.kafka.handover import hand_over, is_finished, is_hande
 from graphtide.connectors.kafka.held_rows import HeldRows
 from graphtide.connectors.kafka.history_decoder import HistoryDecoder
 from graphtide.connectors.kafka.moved_keys import MovedKeys
+from graphtide.connectors.kafka.placeholders import refuse_placeholders
 from graphtide.connectors.kafka.recent_changes import Record
 from graphtide.connectors.kafka.samples import SHORT_OFFSETS, Sample
 from graphtide.connectors.kafka.topics import Key, Topics
@@ -557,6 +558,8 @@ class Partition:
     def _apply(self, record: Message, offset: int) -> None:
         """Raises `InvalidInput`."""
         key, value, out = record.key(), record.value(), self.stream.out
+        if self._is_debezium and not self._held:
+            refuse_placeholders(self._entries, key, value, out)
         if self._lacks_old_row:
             value = self._without_old_row(value)
         if key is None or not self._may_be_thinned(offset):
