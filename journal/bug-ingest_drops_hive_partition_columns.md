@@ -7,7 +7,8 @@
 **Cause.** Only the file's own columns were read, and `op` and `kind` have defaults.
 
 **Fix.** The folders named `COLUMN=VALUE` just above a file now count as its columns, in Parquet and in JSON lines, unless a row has its own. That holds for each column whose absence may pass unnoticed. One such as `edge_type=3` is refused, as that column is.
+So are edges that are partitioned by `src` and have an `id`, which was taken for their source.
 
-**Test.** `test_the_folders_of_a_partitioned_dataset_are_its_columns` and the two after it, in `tests/connectors/test_files.py`.
+**Test.** `test_the_folders_of_a_partitioned_dataset_are_its_columns` and the three after it, in `tests/connectors/test_files.py`.
 
 **Cost.** A file in a folder such as `kind=raw` is refused, though that name may mean something else. A file that was ingested wrongly before now differs from what was applied, and says so.

@@ -114,6 +114,14 @@ def test_a_partition_that_cannot_be_used_is_refused(tmp_path: Path, form: str, f
         read(path)
 
 
+def test_an_edges_id_is_not_taken_for_the_src_that_its_folder_names(tmp_path: Path) -> None:
+    path, edge = tmp_path / "src=1/0.parquet", {"id": 7, "dst": 2}
+    assert read(write(path, edge | {"src": 1})).src.tolist() == [1]
+    assert read(write(path, {"id": 7, "features": [1.0, 2.0]})).src.tolist() == [7]
+    with pytest.raises(InvalidInput, match="partitioned by src"):
+        read(write(path, edge))
+
+
 def test_a_graph_that_was_saved_for_another_model_is_refused(tmp_path: Path) -> None:
     saved = PLAIN._replace(conventions=((EDGES, UNDIRECTED), (TABLES, "trained again")))
     write_batch(tmp_path, "0", read(write(tmp_path / "0.jsonl", {"src": 1, "dst": 2})), saved)

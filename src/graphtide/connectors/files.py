@@ -121,11 +121,13 @@ def _folders(name: str) -> list[Path]:
     return list(path.parents)
 
 
-def _partition(name: str) -> dict[str, int | str | None]:
+def _partition(
+    name: str, wanted: tuple[str, ...] = OPTIONAL_COLUMNS
+) -> dict[str, int | str | None]:
     """The columns that a partitioned dataset keeps in its folders' names, such as `kind=3`."""
     names = takewhile(lambda each: "=" in each, (folder.name for folder in _folders(name)))
     pairs = [each.split("=", 1) for each in names][::-1]
-    return {column: _cell(column, text) for column, text in pairs if column in OPTIONAL_COLUMNS}
+    return {column: _cell(column, text) for column, text in pairs if column in wanted}
 
 
 def _cell(column: str, text: str) -> int | str | None:
@@ -180,6 +182,8 @@ class _Parquet:
             raise InvalidInput(f"{name} has none of the columns {', '.join(COLUMNS)}")
         if len(set(columns)) < len(columns):
             raise InvalidInput(f"{name} has two columns of one name, among {columns}")
+        if {"src", "id", "dst"} & set(columns) == {"id", "dst"} and _partition(name, ("src",)):
+            raise InvalidInput(f"{name} is partitioned by src: keep that column in the file")
         self._recorded = parquet.schema_arrow
         self._total = parquet.metadata.num_rows
         self._unread = read_rows(parquet, columns, range(parquet.num_row_groups))
