@@ -11,4 +11,4 @@ So are edges that are partitioned by `src` and have an `id`, which was taken for
 
 **Test.** `test_the_folders_of_a_partitioned_dataset_are_its_columns` and the three after it, in `tests/connectors/test_files.py`.
 
-**Cost.** A file in a folder such as `kind=raw` is refused, though that name may mean something else. A file that was ingested wrongly before now differs from what was applied, and says so.
+**Cost.** A file in a folder such as `kind=raw`, or of vertices in `type=daily` for a graph without types, is refused, though that name may mean something else. A file that was ingested wrongly before now differs from what was applied, and says so.

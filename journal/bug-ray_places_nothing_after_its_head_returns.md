@@ -10,4 +10,4 @@
 
 **Test.** `test_a_node_starts_though_ray_has_dropped_the_placers_classes` in `tests/cluster/ray/test_cluster.py`.
 
-**Cost.** Each start leaves one small key in Ray's store.
+**Cost.** Each start leaves one small key in Ray's store. By reading, a log node or relay that lost its class in that same instant would keep its name, and wait for `down` and `up`. We have not seen that.
