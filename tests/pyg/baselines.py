@@ -12,6 +12,10 @@ from torch_geometric.utils import add_self_loops, degree, remove_self_loops, sof
 from tests.pyg.graphs import COUNTS, RATES, VERTICES, WIDTH, WIDTHS, Form
 from tests.pyg.zoo import Relational
 
+# PyG generates a class's `propagate` once, for the first instance in the process. If that has
+# several aggregators, none takes an adj_t. So make the first before any test runs.
+nn.SAGEConv(1, 1)
+
 
 class Citations(Module):
     """Two convolutions with dropout, and a log-softmax head."""
