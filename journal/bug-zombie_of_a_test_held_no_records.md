@@ -20,7 +20,7 @@ That failure left no traceback. On crowded cores it then failed three times in t
 
 | cause | now |
 |---|---|
-| It raced them against the producer. On one core, that sent about 1,000 records a second and one successor applied 300, with over 25,000 waiting in one partition. | The producer rests until they have caught up. `await_end` gives up after 60 s without getting closer, and not after 60 s in all. |
+| It raced them against the producer. On one core, that sent about 1,000 records a second and one successor applied 300, with over 25,000 waiting in one partition. | The producer rests until they have caught up. They have 60 s for that, as before. |
 | A pause from outside can still find the zombie with no batch that it will send. This was found by reading. | It pauses itself, just before it moves a bookmark. |
 | The outage could begin in the rebalance after the zombie's death, when a member may have no partitions, and so no lag to rise. This too was found by reading. | It waits for that rebalance to end. |
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import math
 import random
 import signal
 import threading
@@ -125,20 +124,13 @@ def lag(connector: Connector) -> dict[str, float]:
 
 
 def await_end(partitions: int, *running: Connector, within: int = 0) -> None:
-    """For as long as they get closer. In a rebalance, some partitions have no owner, and no lag."""
-    least = math.inf
+    """In the middle of a rebalance, some partitions have no owner and so no lag."""
 
-    def is_closer() -> bool:
-        nonlocal least
+    def is_at_end() -> bool:
         lags = {name: behind for each in running for name, behind in lag(each).items()}
-        excess = sum(max(0, behind - within) for behind in lags.values())
-        if len(lags) != partitions or excess >= least:
-            return False
-        least = excess
-        return True
+        return len(lags) == partitions and max(lags.values()) <= within
 
-    while least:
-        eventually(is_closer)
+    eventually(is_at_end)
 
 
 def random_update(choices: random.Random, ids: range, graph: Graph | None) -> dict:
