@@ -134,11 +134,13 @@ def stores_take_only_an_admin(c):
 @trial
 def no_port_answers_a_stranger(c):
     """Each is asked in every protocol. The read token is the planted error."""
-    blob = newest_snapshot()
+    blob, key = newest_snapshot(), c._client.partitioner
 
     def answers(token, address):
         asked = f"GET /v1/log HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n"
-        heard = [say(address, encode_greeting(token, 0, part), 1) for part in (0, 1, 2**32 - 1)]
+        heard = [
+            say(address, encode_greeting(token, 0, part, key), 1) for part in (0, 1, 2**32 - 1)
+        ]
         return (
             any(each and not len(each) % ANSWER.size and each[0] == Answer.STATUS for each in heard)
             or b"PONG" in hostile.overhear(address, "read", token)
@@ -160,7 +162,8 @@ def junk_harms_no_port(c):
     ids, blob = np.arange(300), newest_snapshot()
     right = c.read(ids, at_least=c.add_edges(ids, ids // 3)).embeddings
     openings = [
-        (encode_greeting(secret("read"), 0, p), encode_read(0 * ids)) for p in (0, 1, 2**32 - 1)
+        (encode_greeting(secret("read"), 0, p, c._client.partitioner), encode_read(0 * ids))
+        for p in (0, 1, 2**32 - 1)
     ]
     openings += [(b"", to_store(secret("admin"), "get", blob)), (b"", bytes(12_000))]
     for _ in range(20_000):

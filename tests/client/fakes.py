@@ -126,7 +126,15 @@ class FakeWorker(Proxied):
         self.calls = []
         self.seconds_per_id = 0.0
         assignment = replica, partition
-        server = ReadServer(lambda: self.published, token, assignment, workers, PARTITIONER, WIDTH)
+        server = ReadServer(
+            lambda: self.published,
+            token,
+            assignment,
+            workers,
+            PARTITIONER,
+            WIDTH,
+            has_earlier_clients=True,
+        )
         super().__init__(server)
         function = SOURCE(self._answer)
         function.address = ctypes.cast(function, ctypes.c_void_p).value
@@ -168,7 +176,7 @@ class FakeCluster(dict):
         ).start()
 
     async def start_relay(self):
-        relay = Proxied(RelayServer(TOKEN))
+        relay = Proxied(RelayServer(TOKEN, has_earlier_clients=True))
         relay.server.set_workers([self.replica_set], self.addresses)
         return await relay.start()
 

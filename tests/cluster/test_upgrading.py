@@ -5,6 +5,8 @@ These tests only imitate that release. `benchmarks/upgrade.py` runs a real one.
 
 import asyncio
 import json
+import socket
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -13,6 +15,7 @@ from typer.testing import CliRunner
 
 import graphtide
 from graphtide.cli.main import app
+from graphtide.cluster import bootstrap
 from graphtide.cluster.config import load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
@@ -21,8 +24,11 @@ from graphtide.cluster.local.options import Options
 from graphtide.log.messages import Enquiry
 from graphtide.log.nats.connection import NoAnswer, connected
 from graphtide.log.registry import Registry
+from graphtide.protocol import reads
 from graphtide.protocol.access import Access
 from graphtide.protocol.formats import FOLDER_FORMAT, LOG_FORMAT, NotUpgraded, format_of
+from graphtide.protocol.partition import UNKEYED, Partitioner
+from tests.cluster.waiting import eventually
 
 
 async def set_log_format(access: Access, number: int) -> None:
@@ -72,3 +78,21 @@ def test_an_older_cluster_is_refused_until_it_is_restarted_and_that_raises_its_f
             asyncio.run(enquire_as_formats_1_and_2_did(config.access))
         with graphtide.connect(tmp_path) as client:
             assert (client.read([1, 2], at_least=position).embeddings == before).all()
+
+
+@pytest.mark.parametrize("identity", ["", "0123456789abcdef"], ids=["old", "new"])
+def test_a_reader_that_names_no_cluster_is_served_only_by_one_that_is_as_old(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, identity: str
+) -> None:
+    def is_served(node: str, partition: int, partitioner: Partitioner) -> bool:
+        with socket.create_connection(("127.0.0.1", config.node(node).port), 60) as connection:
+            connection.sendall(reads.encode_greeting(config.token, 0, partition, partitioner))
+            return connection.recv(1)[0] == reads.Answer.STATUS
+
+    monkeypatch.setattr(bootstrap, "new_identity", lambda: identity)
+    key = Partitioner.seeded(1)
+    with local.running(tmp_path, Options(workers=1, cores=1, relays=1, partitioner=key)):
+        config = load_config(ClusterFolder.at(tmp_path).config_file)
+        for server in ("worker-0", 0), ("relay-0", reads.ANY_PARTITION):
+            eventually(partial(is_served, *server, key))
+            assert is_served(*server, UNKEYED) == (identity == "")

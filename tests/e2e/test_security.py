@@ -20,6 +20,7 @@ from graphtide.gateway.messages import ARROW
 from graphtide.protocol import reads, tls
 from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.formats import PEER_FORMAT
+from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.tokens import Role, password
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
@@ -84,13 +85,16 @@ def test_every_port_is_on_loopback_and_speaks_only_tls(folder: Path) -> None:
         assert eventually(lambda: shakes_hands(address))  # noqa: B023
 
 
-def openings(shown: str, role: Role) -> list[bytes]:
+def openings(shown: str, role: Role, partitioner: Partitioner) -> list[bytes]:
     """How each of the protocols begins, for the holder of a token."""
     put = msgspec.msgpack.encode(wire.Request(shown, "put", Blob(0, 0, 99, 1, 0)))
     return [
         intruders.login(shown, role),
         struct.pack("<HH", len(put), PEER_FORMAT) + put,
-        *(reads.encode_greeting(shown, 0, each) for each in (0, 1, reads.ANY_PARTITION)),
+        *(
+            reads.encode_greeting(shown, 0, each, partitioner)
+            for each in (0, 1, reads.ANY_PARTITION)
+        ),
         f"POST /v1/write HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {shown}\r\n"
         f"Content-Type: {ARROW}\r\nContent-Length: 8\r\n\r\n".encode(),
     ]
@@ -114,11 +118,13 @@ def test_no_port_socket_or_datagram_lets_a_guest_or_a_stranger_do_harm(folder: P
             found = client.read(SRC, at_least=client.add_edges([], [], timeout=60), timeout=60)
         return found.embeddings.tolist(), [node.pids for node in local.status(folder).nodes]
 
+    with graphtide.connect(folder) as client:
+        partitioner = client._client.partitioner
     before, tails = rows(), [bytes(99), b"\xff" * 99, random.Random(0).randbytes(60_000)]
     guests = {role: token(folder, role.label) for role in (Role.READ, Role.WRITE)}
     attacks = [(tail, "") for tail in tails] + [(tail, guests[Role.READ]) for tail in tails]
     for (role, shown), tail in itertools.product(guests.items(), tails):
-        attacks += [(opening + tail, shown) for opening in openings(shown, role)]
+        attacks += [(opening + tail, shown) for opening in openings(shown, role, partitioner)]
     sockets = [each for one in processes_naming(folder) for each in one.net_connections("all")]
     local_names = {each.laddr for each in sockets if str(each.laddr).startswith("@graphtide")}
     datagram_ports = [each.laddr for each in sockets if each.type == socket.SOCK_DGRAM]

@@ -80,9 +80,15 @@ def token_digest(token: str, partitioner: Partitioner = UNKEYED) -> bytes:
     return hashlib.sha256(secret.encode()).digest()
 
 
-def accepted_digests(token: str, partitioner: Partitioner) -> list[bytes]:
-    """A client of an earlier release, which may outlive an upgrade, names no partitioner."""
-    return [token_digest(token, partitioner), token_digest(token)]
+def accepted_digests(
+    token: str, partitioner: Partitioner, has_earlier_clients: bool
+) -> list[bytes]:
+    """A client of an earlier release, which may outlive an upgrade, names no partitioner.
+
+    In a cluster that no such release made, it can only have come from another cluster.
+    """
+    own = token_digest(token, partitioner)
+    return [own, token_digest(token)] if has_earlier_clients else [own]
 
 
 def encode_greeting(

@@ -85,10 +85,11 @@ class ReadServer:
         partitioner: Partitioner,
         width: int,
         cores: int = 1,
+        has_earlier_clients: bool = False,
     ) -> None:
         self.pause_ms = 0
         self._published = published
-        self._digests = reads.accepted_digests(token, partitioner)
+        self._digests = reads.accepted_digests(token, partitioner, has_earlier_clients)
         self._tls_context = openssl.server_context(token) if is_encrypted(token) else 0
         self._replica, self._partition = assignment
         self._costs = worker_costs(cores)

@@ -34,8 +34,9 @@ async def _run(config: RelayConfig) -> None:
     crash_on_failed_callbacks()
     log = await connect(config.log_urls, config.token)
     registry, name = Registry(log), relay_name(config.node, config.number)
-    partitioner = (await wait_for_description(registry)).partitioner
-    directory, server = Directory(registry, partitioner), RelayServer(config.token)
+    description = await wait_for_description(registry)
+    directory = Directory(registry, description.partitioner)
+    server = RelayServer(config.token, description.has_earlier_clients)
     await _follow_once(directory, server)
     port = await server.start(config.host, config.port)
     await set_relay(registry, name, (config.host, port))
