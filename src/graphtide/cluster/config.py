@@ -151,6 +151,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
             cores=cores,
             assignment=node.assignment,
             is_spare=node.assignment is None,
+            goes_with_its_replicas=node.assignment is not None and self.ray is None,
             has_store=self.bucket is None and node.has_store,
             is_compact=self.compact,
             snapshot_interval_s=self.snapshot_interval_s,

@@ -176,6 +176,7 @@ def _worker(node: NodeSettings) -> WorkerConfig:
         assignment=Assignment(*node.assignment) if node.assignment else None,
         replica=node.replica,
         is_spare=node.is_spare,
+        goes_with_its_replicas=node.goes_with_its_replicas,
         lost_nodes=node.lost_nodes,
         host=node.host,
         read_port=node.port,

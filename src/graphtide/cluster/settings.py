@@ -46,6 +46,7 @@ class NodeSettings:
     assignment: tuple[int, int] | None = None  # a worker's first (replica, partition)
     replica: int | None = None  # the only one in which a worker without an assignment may take one
     is_spare: bool = False  # every assignment is meant for some other node
+    goes_with_its_replicas: bool = False  # it is deleted once `assignment`'s replica has gone
     lost_nodes: tuple[str, ...] = ()  # workers that were given up on before this one started
     relays: int = 1  # how many processes a relay node runs
     has_store: bool = True

@@ -27,6 +27,8 @@ class WorkerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # it leaves free assignments for a while to the nodes that they are meant for
     is_spare: bool = False
     replica: int | None = None  # the only one in which it may take an assignment, if given
+    # it is deleted with the replicas that were added with `assignment`'s, so serves in no other
+    goes_with_its_replicas: bool = False
     lost_nodes: tuple[str, ...] = ()  # that whoever started it has given up on, for their silence
     host: str = "127.0.0.1"  # bound, and advertised to peers and clients
     read_port: int = 0  # 0: any free port, which is then advertised in the registry

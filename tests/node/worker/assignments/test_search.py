@@ -10,6 +10,9 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
+from graphtide.cluster import programs
+from graphtide.cluster.layout import RunFolder
+from graphtide.cluster.local.options import Options
 from graphtide.log.nats.connection import Log
 from graphtide.log.nats.link import Message
 from graphtide.log.registry import Registry
@@ -351,3 +354,32 @@ def test_a_worker_whose_answers_the_log_delays_is_not_taken_for_silent(tmp_path:
             assert {"a0"} in [await poller.poll(["a0"]) for _ in range(3)]
 
     with_two_replicas(tmp_path, 1, test)
+
+
+@pytest.mark.parametrize(("name", "replicas"), [("worker-0", {0, 1}), ("spare-0", {0, 1, 2})])
+def test_an_idle_node_takes_over_only_in_the_replicas_that_it_is_deleted_with(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str, replicas: set[int]
+) -> None:
+    async def note_called(_: object, nodes: list[str]) -> None:
+        called.update(nodes)
+        raise EOFError
+
+    cluster, run = Options(replicas=2, spares=1).lay_out(range(1, 9)), RunFolder(tmp_path / "run")
+    programs.prepare(cluster.settings_of(cluster.node(name)), run, tmp_path / "data")
+    config = msgspec.json.decode((run.path / "worker.json").read_bytes(), type=WorkerConfig)
+    called: set[str] = set()
+    monkeypatch.setattr(search.HeartbeatPoller, "poll", note_called)
+
+    async def test(log: Log) -> None:
+        await change_topology(
+            Registry(log), lambda old: old.with_successors(Design(1, 1, "new", 4))
+        )
+        for replica in range(3):
+            await assign(log, f"x{replica}", Assignment(replica, 0))
+        with pytest.RaisesGroup(EOFError):
+            await find_assignment(Registry(log), config)
+
+    with_two_replicas(tmp_path / "log", 1, test)
+    assert called == {
+        f"x{replica}" for replica in replicas
+    }  # it replaces none that it did not call

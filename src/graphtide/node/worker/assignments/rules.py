@@ -32,6 +32,16 @@ def own_assignment(config: WorkerConfig, membership: Membership) -> Assignment |
     return None
 
 
+def allowed_assignments(config: WorkerConfig, topology: Topology) -> list[tuple[int, int]]:
+    """Those that this node may take. Replicas that come and go together are in the same state."""
+    replicas = list(topology.replicas)
+    if config.goes_with_its_replicas and config.assignment is not None:
+        own = topology.replica(config.assignment.replica)
+        replicas = topology.in_state(own.state) if own else []
+    numbers = {each.number for each in replicas if config.replica in (None, each.number)}
+    return [key for key in topology.assignments() if key[0] in numbers]
+
+
 class Applicant(msgspec.Struct, frozen=True):
     """A worker that is free to take an assignment in some new replicas. They are listed by node."""
 

@@ -33,6 +33,7 @@ from graphtide.node.worker.assignments.machine_plan import is_plan_open, planned
 from graphtide.node.worker.assignments.rules import (
     HEARTBEAT_S,
     Heartbeats,
+    allowed_assignments,
     borrowed_assignments,
     misplaced_assignments,
     own_assignment,
@@ -145,9 +146,7 @@ class _Search:
         """Waits for the log's majority, so no roll is called while that is out of reach."""
         config, self._topology = self._config, await current_topology(self._registry)
         self.membership, assignments = self._newest, self._topology.assignments()
-        allowed = self._heartbeats.assignments = [
-            key for key in assignments if config.replica in (None, key[0])
-        ]
+        allowed = self._heartbeats.assignments = allowed_assignments(config, self._topology)
         if (
             assignment := own_assignment(config, self.membership)
         ) and assignment.key in assignments:
