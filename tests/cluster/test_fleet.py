@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 import graphtide
+from graphtide.cluster.layout import NodeFolder
 from tests.cluster.test_commands import Expected, refusal, start, succeed, write_graph
 from tests.cluster.waiting import eventually, processes_naming
 from tests.log.rig import free_ports
@@ -105,3 +106,17 @@ def test_a_fleet_that_is_restarted_with_a_new_token_loses_nothing(fleet: Fleet) 
     start_all()
     with fleet.connect() as client:
         expected.check(client)
+
+
+def test_a_node_that_is_refused_leaves_the_settings_of_the_running_one(fleet: Fleet) -> None:
+    def settings() -> dict[str, bytes]:
+        return {path.name: path.read_bytes() for path in run.path.glob("*.json")}
+
+    host = LOG_HOSTS[0]
+    run = NodeFolder(fleet.root / host).run
+    fleet.start(host, "--role", "log")
+    eventually(run.children_lock.exists)
+    before = settings()
+    place = "--host", host, "--dir", fleet.root / host
+    assert "already running" in refusal("node", "--config", fleet.config, "--cores", 1, *place)
+    assert settings() == before and "store.json" in before

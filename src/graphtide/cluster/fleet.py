@@ -13,6 +13,7 @@ from graphtide.cluster.cores import affordable_cores, allowed_cores, divide_core
 from graphtide.cluster.layout import NodeFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.local.processes import server_environment
+from graphtide.cluster.locks import claim
 from graphtide.cluster.settings import NodeSettings, log_addresses
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import require_strong
@@ -28,10 +29,13 @@ def become_node(node: NodeSettings, path: Path) -> NoReturn:
     """Turn this process into the node's supervisor, which sheds all that it has imported."""
     require_strong(node.access.token)
     folder = NodeFolder(path.resolve())
-    command = programs.prepare(node, folder.run, folder.data)
     # A NATS server that has its machine to itself may use every core.
     environment = {"GOMAXPROCS": str(len(os.sched_getaffinity(0)))} | server_environment()
-    os.execve(command[0], command, environment)
+    folder.run.create()
+    with claim(folder.run.claim) as descriptor:  # before the settings of a running node are lost
+        os.set_inheritable(descriptor, True)  # so the supervisor has it without a gap
+        command = programs.prepare(node, folder.run, folder.data)
+        os.execve(command[0], command, environment)
 
 
 def initialise(

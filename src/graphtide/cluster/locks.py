@@ -62,14 +62,14 @@ def is_held(path: Path) -> bool:
 
 
 @contextmanager
-def claim(path: Path) -> Iterator[None]:
-    """Be the one process that `claimant` reports for this path."""
+def claim(path: Path) -> Iterator[int]:
+    """Be the one process that `claimant` reports for this path. Yields the descriptor."""
     with path.open("a") as file:
         try:
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise ClusterError(f"a node is already running in {path.parent}") from None
-        yield
+        yield file.fileno()
 
 
 def claimant(path: Path) -> int | None:
