@@ -37,6 +37,7 @@ from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.widths import Widths
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Founding, read_description
+from graphtide.metadata.split_list import extend_split_list, read_split_list
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access
@@ -232,6 +233,23 @@ def test_loaders_with_files_of_their_own_leave_a_giant_with_its_followers(cluste
     images = snapshots(log, load)
     assert [image.split_ids.tolist() for image in images] == [[giant]] * 17
     assert contents(images) == (features, arcs)
+
+
+def test_the_giants_of_a_failed_load_are_not_split_in_the_next(cluster, tmp_path):
+    """In a typed graph they may be of no type, and every snapshot would then count as damaged."""
+    log, _, load = cluster
+
+    async def ask(question, *arguments):
+        async with log.connected() as connection:
+            return await question(Registry(connection), *arguments)
+
+    asyncio.run(ask(extend_split_list, np.array([2**62])))
+    expected = write_graph(tmp_path / "graph", seed=0)
+    load.from_folder(tmp_path / "graph", tmp_path)
+    images = snapshots(log, load)
+    assert [image.split_ids.tolist() for image in images] == [[]] * WORKERS
+    assert asyncio.run(ask(read_split_list)).ids.tolist() == []
+    assert contents(images) == expected
 
 
 def test_loaders_may_have_a_file_of_vertices_in_common_but_none_of_edges(cluster, tmp_path):

@@ -24,6 +24,7 @@ from graphtide.graph.widths import Widths
 from graphtide.log.nats.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, describe
+from graphtide.metadata.split_list import SPLIT_KEY
 from graphtide.metadata.topology import Design, Layout, Topology, TopologyConflict, change_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
@@ -110,7 +111,7 @@ class Load(NamedTuple):
         try:
             async with connected(self.access) as log:
                 registry = Registry(log)
-                number = (await change_topology(registry, Topology.with_load_begun)).next_layout - 1
+                number = await _begin(registry)
                 description = await describe(registry, replace(self.description, load=number))
                 if description.load != number:
                     raise TopologyConflict("another load has begun")
@@ -123,3 +124,15 @@ class Load(NamedTuple):
         except (TopologyConflict, StorageError) as error:
             raise ClusterError(f"cannot save the graph: {error}") from error
         self.progress(1.0)
+
+
+async def _begin(registry: Registry) -> int:
+    """Void all earlier loads, and their split list, whose ids may be of no type in this graph.
+
+    The list is read first, so a load that is paused here cannot empty that of a later one.
+    """
+    earlier = await registry.get(SPLIT_KEY)
+    topology = await change_topology(registry, Topology.with_load_begun)
+    if earlier:
+        await registry.compare_and_set(SPLIT_KEY, b"", earlier.revision)
+    return topology.next_layout - 1
