@@ -13,4 +13,6 @@ Making the fork wait for the export would hang a model that waits for the thread
 **Test.** `tests/pyg/test_forks.py`. The expected failure that was there asked only for a free lock in the child. The new test forks during a real trace, and again after it.
 
 **Cost.** Such a child can never export, `serve`, or `save_graph` with `model=`, even if the fork came at a moment when no lock was held. Fork between exports, or use `spawn`.
-A model that waits for another thread's export still waits for ever, since exports take turns.
+
+**Still open.** A model that waits for another thread's export still waits for ever, since exports take turns, and export cannot see what a model waits for.
+`test_a_model_may_wait_for_an_export_in_another_thread` is expected to fail.

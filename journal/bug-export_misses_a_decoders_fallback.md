@@ -8,7 +8,7 @@ It was served, as if that never happened. The models were written for the purpos
 **Cause.** A decoder may be left with no pairs, or give up, and then has no embeddings to compare. Any result for which no rows were seen to be picked was taken for that.
 But picks are seen only in rows that the tracer follows, and none were seen after an error inside a convolution, which was taken to be still running.
 
-**Fix.** Such a call is run again, and judged by shapes. Each tensor with a row for each vertex, wherever it comes from, must equal the embeddings if it is returned, or if it is given to any function
+**Fix.** In part. Such a call is run again, and judged by shapes. Each tensor with a row for each vertex, wherever it comes from, must equal the embeddings if it is returned, or if it is given to any function
 that neither works on each row by itself nor gives a single number. The model's code may hand no tensor of several numbers to NumPy or Python. What the model also does in an ordinary call,
 at the same place and as often, is exempt: that is its encoder, or work on the side.
 
@@ -18,8 +18,11 @@ and one that scores the vertices of a random mask. It also left the caller's gen
 **What is still served.** A fallback that pairs no rows and returns none, such as a loss of 0, constant scores, or `h.relu().mean()`. It has no embeddings to differ.
 No test could find any: the last is the same code whether its author thinks of `h` or of `h.relu()` as the embeddings, and constant scores are those of any constant rows. Refusing them would refuse every handler that gives up.
 
-**Test.** `test_a_decoder_that_falls_back_on_other_embeddings_is_refused` and the three after it in `tests/pyg/test_chance.py`,
+**Test.** `test_a_decoder_that_falls_back_on_other_embeddings_is_refused` and the four after it in `tests/pyg/test_chance.py`,
 `test_a_decoder_may_be_left_with_no_pairs_but_its_encoder_is_still_tried`, and `test_such_a_model_leaves_the_callers_generators_as_they_were`.
 
 **Cost.** Up to three more calls of the model for each such fallback. One is refused if it picks its scores out of `h @ h.t()`, or if it only logs rows, edges, or several numbers from other rows than the embeddings,
 and scores no pairs. Export such a model's encoder, with `method=`.
+
+**Still open.** A fallback that scores other rows is served if they are integers, or are not as many as the vertices, as in a table with rows to spare. So is one that scores the embeddings and adds the scores of noise.
+The embeddings that are served are those of an ordinary call. Shapes cannot tell such a table from a decoder's own weights, and no fix was tried for the other two. `test_so_is_one_that_also_scores_a_table_integers_or_noise` is expected to fail.

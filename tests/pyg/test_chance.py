@@ -281,6 +281,20 @@ def test_a_decoder_that_falls_back_on_other_embeddings_is_refused(fall_back, tmp
         graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
 
 
+@pytest.mark.xfail(reason="journal/bug-export_misses_a_decoders_fallback.md")
+@pytest.mark.parametrize(
+    "fall_back",
+    [
+        lambda h, e: scores(torch.eye(1000, WIDTH), e),
+        lambda h, e: scores((h > 0).long(), e).float(),
+        lambda h, e: scores(h, e) + scores(torch.randn(h.shape), e),
+    ],
+)
+def test_so_is_one_that_also_scores_a_table_integers_or_noise(fall_back, tmp_path):
+    with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
+        graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
+
+
 @pytest.mark.parametrize("decode", [scores, lambda h, e: scores(h, e).mean()])
 def test_so_is_one_whose_encoder_seldom_gives_zeros(decode, tmp_path):
     def forward(m, x, e):

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -65,3 +66,18 @@ def test_a_model_that_exports_another_is_refused_and_others_still_have_their_tur
     with pytest.raises(graphtide.InvalidInput, match="itself exports"):
         graphtide.export(model_with(forward), tmp_path / "outer", data)
     graphtide.export(inner, tmp_path / "inner", data)
+
+
+@pytest.mark.xfail(reason="journal/bug-export_hangs_in_a_fork.md", raises=AssertionError)
+def test_a_model_may_wait_for_an_export_in_another_thread(tmp_path):
+    inner, data, has_ended = model_with(lambda m, x, e: m.conv(x, e)), graph(), []
+
+    def forward(m, x, e):
+        if not has_ended:
+            other = pool.submit(graphtide.export, inner, tmp_path / "inner", data)
+            has_ended.append(bool(wait([other], timeout=5).done))
+        return m.conv(x, e)
+
+    with ThreadPoolExecutor(1) as pool:
+        graphtide.export(model_with(forward), tmp_path / "outer", graph())
+    assert has_ended == [True]

@@ -253,6 +253,7 @@ class Count:
         is_of_pieces = all(each.is_of_pieces for each in counts_in([self, others]))
         is_cut = any(each.is_cut for each in counts_in([self, others])) or function is operator.mod
         is_cut |= function is operator.floordiv and result * operands[1] != self.value
+        is_cut |= function is operator.truediv and result % 1 != 0  # which int() would drop
         return Count(result, self.uses, is_of_pieces=is_of_pieces, is_cut=bool(is_cut))
 
     def _has_rows(self, rows: Any) -> bool:

@@ -169,7 +169,7 @@ class Sizes:
         """
         changed = step.args[0] if step.name == "setitem" else result
         self.uses.has_cut_rows |= _cuts_rows(step)
-        is_cut = _cuts_rows(step) or any(x.is_cut for x in counts_in([step.counts, step.shapes]))
+        is_cut = _is_capped(step) or any(x.is_cut for x in counts_in([step.counts, step.shapes]))
         if step.name == "squeeze" and asking_site():
             self.has_squeezed |= any(each.owner is None for each in counts_in(step.shapes))
         is_vague = self._is_vague(step)
@@ -381,11 +381,26 @@ def _takes_all_that_grows(key: object, shape: Shape) -> bool:
     parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
     if not all(each is ... or isinstance(each, int | slice) for each in parts):
         return False
-    if ... in parts:
-        gap = parts.index(...)
-        parts[gap : gap + 1] = [slice(None)] * (len(shape) - len(parts) + 1)
-    given = zip(parts, shape, strict=False)
-    return all(_is_everything(part) for part, length in given if type(length) is Count)
+    return all(map(_is_everything, _along_what_grows(key, shape)))
+
+
+def _along_what_grows(key: object, shape: Shape) -> list[Any]:
+    """The parts of an index that apply to such axes."""
+    parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
+    if gaps := [n for n, each in enumerate(parts) if each is ...]:
+        parts[gaps[0] : gaps[0] + 1] = [slice(None)] * (len(shape) - len(parts) + 1)
+    return [part for part, length in zip(parts, shape, strict=False) if type(length) is Count]
+
+
+def _is_capped(step: Step) -> bool:
+    """Whether it slices what grows by a fixed number, whatever it takes along other axes."""
+    parts = _along_what_grows(step.args[1], step.shapes[0]) if step.name == "getitem" else []
+    return any(
+        not (bound is None or type(bound) is Count or (type(bound) is int and bound == harmless))
+        for part in parts
+        if type(part) is slice
+        for bound, harmless in ((part.start, 0), (part.stop, None), (part.step, 1))
+    )
 
 
 def _is_everything(part: Any) -> bool:
