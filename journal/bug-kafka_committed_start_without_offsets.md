@@ -12,3 +12,9 @@ The graph got 20 edges for 10, and there was no error.
 **Test.** `test_a_partition_with_records_needs_an_offset_if_the_group_is_to_start_at_its_offsets` in `tests/connectors/test_kafka.py`.
 
 **Cost.** Whoever gave that setting to a new group, and did mean the beginning, must now set that offset or leave the setting out. Partitions that have begun go on as before.
+
+## The fix stopped a connector of `4293658`
+
+That release bookmarked a partition only at its first record. After an upgrade, a connector that still had the setting stopped at any partition whose first records had come meanwhile.
+So a group that the sequencer lists as an earlier release's needs no offset either, and reads such a partition from its beginning, as it always did.
+`test_a_group_of_an_earlier_release_needs_no_offset_where_it_has_had_no_record` shows it. One of that release that never had any record cannot be told from a new one, and stops.

@@ -360,6 +360,24 @@ def test_a_partition_with_records_needs_an_offset_if_the_group_is_to_start_at_it
     assert graph_of(rig, range(src, src + 1)).edges == {(src, 0, 0): 1, (src, 1, 0): 1}
 
 
+def test_a_group_of_an_earlier_release_needs_no_offset_where_it_has_had_no_record(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    """That release left no bookmark in the quiet topic, as if it had not been following it."""
+    busy, quiet, src = broker.new_topic(), broker.new_topic(), 8751
+    text = mapping(broker.address, busy, ONLY + 'start = "committed"')
+    first, second = edges_from(src, 2)
+    set_offset(broker, busy, busy, 0)
+    produce(broker, busy, first)
+    with as_an_earlier_release(rig):
+        await_end(1, connector := connectors.start(text))
+        connector.kill()
+    produce(broker, quiet, second)
+    broker.expire(busy, "graphtide")
+    await_end(2, connectors.start(f'{text.replace(ONLY, "")}[[updates]]\ntopic = "{quiet}"'))
+    assert graph_of(rig, range(src, src + 1)).edges == {(src, 0, 0): 1, (src, 1, 0): 1}
+
+
 @needs_one_broker
 def test_sasl_over_tls(
     broker: Broker, connectors: Connectors, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -113,6 +113,10 @@ class Claims:
         )
         return [] if is_claimed else self._earlier_streams()
 
+    def is_earlier(self, writer: str) -> bool:
+        """Whether a stream was begun by an earlier release, even if it has left a receipt since."""
+        return writer in self._listed_with(writer)
+
     def check_earlier(self, is_excused: Callable[[str], bool], advice: str) -> None:
         """As `check`, of the streams that have no receipt. For one that has applied nothing."""
         for other in self._earlier_streams():
@@ -139,9 +143,12 @@ class Claims:
             self._move(receipt_of(source), "", self._writer)
 
     def _earlier_streams(self) -> list[str]:
-        prefix = earlier_streams_list(self._writer)
-        listed = takewhile(bool, (self._move(f"{prefix}{n}", "", "") for n in count()))
+        listed = self._listed_with(self._writer)
         return [other for other in listed if self._names and self._is_unknown(other)]
+
+    def _listed_with(self, writer: str) -> Iterable[str]:
+        prefix = earlier_streams_list(writer)
+        return takewhile(bool, (self._move(f"{prefix}{n}", "", "") for n in count()))
 
     def _lacking(self) -> list[tuple[str, str, str]]:
         """Of each claim that it has under no name: that, each name to take, and who has it now."""

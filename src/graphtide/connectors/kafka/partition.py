@@ -256,9 +256,14 @@ class Partition:
         return (committed, 0), 0
 
     def _require_no_history(self) -> None:
-        """For want of the offset that was to say how much of it the graph has."""
-        first = self._first_offset()
-        if first < self._group.topics.end(self._key) and not self._was_added():
+        """For want of the offset that was to say how much of it the graph has.
+
+        An earlier release bookmarked only the partitions that had records, so its groups go on.
+        """
+        group, first = self._group, self._first_offset()
+        if first >= group.topics.end(self._key) or self._was_added():
+            return
+        if not any(map(self._claims.is_earlier, map(group.writer, group.topics.keys()))):
             raise SourceError(
                 f'start = "committed", but the group {self._group.name} has no offset for '
                 f"{self._name}. Set it to what the graph holds, or to {first} to apply everything"

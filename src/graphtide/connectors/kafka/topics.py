@@ -71,6 +71,10 @@ class Topics:
         self._require_same(topic, description)
         return len(description.partitions)
 
+    def keys(self) -> list[Key]:
+        """Of all the topics' partitions."""
+        return [(topic, number) for topic in self._ids for number in range(self.confirm(topic))]
+
     def watch(self) -> None:
         """As `confirm`, for all topics, but it does not wait. So call it often."""
         self._admin.poll(0)  # or its errors would pile up
