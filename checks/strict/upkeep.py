@@ -233,21 +233,33 @@ def rot(pid, old, new):
 
 @trial
 def verify_finds_rot(c):
+    """A worker that is about to save a snapshot finds rot itself, so these workers save none."""
+    other = TOP / "unsaved"
+    try:
+        ok("up", "--workers", 2, "--cores", 1, "--snapshot-interval", 3600, dir=other)
+        with graphtide.connect(other, token=(other / "tokens/write").read_text()) as client:
+            rot_each_worker(client, other)
+    finally:
+        cli("down", dir=other)
+
+
+def rot_each_worker(c, folder):
     """A hub's features change in a worker's memory: first in its owner's, or in its mirror."""
     rng, fans = np.random.default_rng(), 5000 + np.arange(100)
     c.add_edges(fans, 0 * fans + 25)
-    ok("verify")
-    for worker in _workers(status()):
+    ok("verify", dir=folder)
+    for worker in _workers(json.loads(ok("status", "--json", dir=folder))):
         row = np.float32(rng.integers(1, 256, (1, 16)) / 64)  # which no rounding changes
         c.read(fans, at_least=c.set_features([25], row))
         rot(worker["pid"], row.tobytes(), (row + 1).tobytes())
-        done, said = cli("verify"), cli("status").stdout
+        done, said = cli("verify", dir=folder), cli("status", dir=folder).stdout
         print("   ", done.stdout, done.stderr, *re.findall(".*has failed.*", said))
+        assert Path(f"/proc/{worker['pid']}").exists(), "it was restarted, so this shows nothing"
         assert done.returncode == 1
         assert "degraded" in said and " has failed" in said, said
         c.read(fans, at_least=c.set_features([25], -row))
-        cli("verify")  # which repairs what it finds
-        ok("verify")
+        cli("verify", dir=folder)  # which repairs what it finds
+        ok("verify", dir=folder)
 
 
 @trial
