@@ -8,7 +8,7 @@ to the copy, and `status --dir shop` was healthy. Once `shop` ran again it lacke
 **Cause.** The copy kept the original's ports and token.
 
 **Fix.** Before a folder first runs at a new path, `up` looks for the same cluster in another folder: where its log nodes last ran, which their `plan.json` has always said, and
-wherever its ports are reserved. If it finds one, this folder gets new ports and tokens. If not, it was moved, and keeps its clients.
+wherever its ports are reserved, unless that folder has another token. If it finds one, this folder gets new ports and tokens. If not, it was moved, and keeps its clients.
 
 **Test.** `tests/cluster/test_copies.py`.
 

@@ -94,6 +94,15 @@ def test_a_copy_that_is_put_in_the_originals_place_takes_its_address(shop):
     assert are_apart(start(aside), before)
 
 
+def test_a_moved_original_keeps_its_address_once_its_copy_has_rotated_the_tokens(shop):
+    original = create(shop)
+    renamed = shop.rename(shop.with_name("renamed"))
+    trial = shutil.copytree(renamed, shop.with_name("trial"))
+    save_config(original.with_new_token(), trial / "cluster.json")
+    start(trial)
+    assert start(renamed) == original
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bug-copy_of_a_folder_takes_the_originals_writes.md")
 def test_a_copy_is_known_though_the_original_was_moved_since_it_last_ran(shop):
     original = create(shop)

@@ -46,7 +46,10 @@ def leave_original_its_address(folder: ClusterFolder) -> None:
 
 
 def _find_original(folder: ClusterFolder, config: ClusterConfig) -> ClusterConfig | None:
-    """The same cluster in another folder: where these nodes last ran, or which has their ports."""
+    """The same cluster in another folder: where these nodes last ran, or which has their ports.
+
+    One that only has their ports, and another token, may be a copy of this folder, rotated since.
+    """
     last = _last_paths(folder, config)
     if folder.path in last:
         return None
@@ -56,7 +59,8 @@ def _find_original(folder: ClusterFolder, config: ClusterConfig) -> ClusterConfi
         except ClusterError:  # nothing that can be started is left there
             continue
         is_twin = other.name == config.name and other.ports & config.ports
-        if is_twin and not path.samefile(folder.path):
+        may_be_original = path in last or other.token == config.token
+        if is_twin and may_be_original and not path.samefile(folder.path):
             return other
     return None
 
