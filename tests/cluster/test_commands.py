@@ -164,14 +164,24 @@ class TestOneClusterThroughItsLife:
         assert "another program is using" in refusal("up", "--dir", tmp_path)
 
     def test_a_current_copy_counts_only_if_its_node_answers_for_it(self, folder: Path) -> None:
-        members = map(psutil.Process, nodes(folder)["log-2"]["pids"])
-        [inspector] = [each.parent() for each in members if each.name() == "nats-server"]
-        inspector.suspend()  # its server carries on
-        try:
-            eventually(lambda: local.status(folder).amiss == "log-2 to verify its copy of the log")
-            assert not local.status(folder).log_has_copies
-        finally:
-            inspector.resume()
+        """A server that calls an election stops being current until its node passes that on.
+
+        So the node is paused for one look at a time, and only while all is well.
+        """
+
+        def look_while_silent() -> bool:
+            eventually(lambda: local.status(folder).amiss is None)
+            members = map(psutil.Process, nodes(folder)["log-2"]["pids"])
+            [inspector] = [each.parent() for each in members if each.name() == "nats-server"]
+            inspector.suspend()  # its server carries on
+            try:
+                found = local.status(folder)
+            finally:
+                inspector.resume()
+            assert not found.log_has_copies
+            return found.amiss == "log-2 to verify its copy of the log"
+
+        eventually(look_while_silent)
         eventually(lambda: local.status(folder).amiss is None)
 
     def test_the_watchdog_cuts_back_its_own_long_output(self, folder: Path) -> None:

@@ -135,13 +135,17 @@ def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path)
         if (folder / "cluster.run" / "worker-1-0").exists():
             local.down(folder)
 
+    def about_replicas() -> list[str]:
+        return [warning for warning in local.status(folder).warnings if "replica" in warning]
+
     local.up(folder, local.Options(workers=1))
     with pytest.raises(ClusterError, match="has been stopped"):
         local.replace(folder, Wish(model=stand_in(seed=1)), stop_once_joining, timeout_s=60)
     assert not processes_naming(folder)
     local.up(folder)
     assert workers(folder) == {"worker-0"}
-    assert not [warning for warning in local.status(folder).warnings if "replica" in warning]
+    assert not [each for each in about_replicas() if not each.startswith("replica 0 is held up")]
+    eventually(lambda: not about_replicas())  # a worker that has just started may lag at first
     with graphtide.connect(folder) as client:
         assert client.read(IDS, timeout=60).model == model_name(stand_in())
 
