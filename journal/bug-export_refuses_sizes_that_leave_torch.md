@@ -16,6 +16,9 @@ Since then: arithmetic on `np.ones(len(x))`; `np.int64`, `np.float32`, `np.sqrt`
 A third tester found two more, which are served again: a decoder that takes `edge_index[:, start : start + 4096]`, and `tqdm` around pieces or their starts, which is told that they have no length.
 So is a decoder that takes its batches from `DataLoader(range(edge_index.size(1)), 4096)`, shuffled or not, which is traced as a `split`.
 
+A decoder that masks its pairs by `np.random.rand(edge_index.size(1)) < 0.5` failed with a `TypeError`, since the stand-in for a draw could not be compared. It is served again, and an encoder that does so is refused.
+Other operators, such as `&` of two such masks, now get the usual refusal. So does `np.where` of one, whose array failed as an index of `edge_index` with a `ValueError`. An array that no size has made, as in `h[:, np.arange(8)]`, failed in the same way, and is now served.
+
 **Fix.** In the modules of the model's classes and of the functions that those name, those names have stand-ins. A list, range or array that a size has made is a
 `Listing`. Its tensor is made again in torch, where sizes are followed, and any other use of it is refused. A loop over slices is traced as a `split`.
 
@@ -36,5 +39,6 @@ compares only keys with the same hash, so neither can be followed.
 
 **Test.** In `tests/pyg/test_decisions.py`: the first cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
 and the two tests after it, `test_a_decoder_may_take_the_edges_in_slices_and_show_its_progress`, and `test_a_harmless_use_of_a_size_outside_torch_is_served`. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
+In `tests/pyg/test_chance.py`: `test_a_mask_of_numpys_may_choose_the_pairs_but_not_the_encoders_edges` and the test after it.
 
 **Cost.** None.

@@ -9,6 +9,7 @@
 **Fix.** A length is marked if it comes from a slice of the rows, from what is computed from such a slice, or from a remainder or an inexact division. Self loops for such a number are refused.
 Within a convolution whose receivers are themselves cut, as in `conv(x[:200], edge_index)`, they are still served: it gives no rows beyond the cut.
 The first form of the fix took a list of columns, as in `x[:, [0, 2]]`, for a cut, and refused such models. It missed `x[:200, columns]`, `x[-200 : len(x)]` and `int(len(x) / 200)`. Now only what a slice does to the rows counts.
+The second missed `x[: edge_index.size(1)]`, `int(len(x) * 0.005)`, and a slice after `True` or after a mask of two axes. Now any count beyond the end of the rows marks a slice, and any fraction marks a count.
 
 **Test.** `tests/pyg/test_cuts.py`.
 

@@ -16,6 +16,7 @@ RARELY = 2e-7
 MANY = 10**9
 CHOSEN = 12345
 GENERATOR = np.random.default_rng(0)
+TABLE = torch.eye(1000, WIDTH)
 
 
 @pytest.fixture(autouse=True)
@@ -281,18 +282,56 @@ def test_a_decoder_that_falls_back_on_other_embeddings_is_refused(fall_back, tmp
         graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
 
 
-@pytest.mark.xfail(reason="journal/bug-export_misses_a_decoders_fallback.md")
 @pytest.mark.parametrize(
     "fall_back",
     [
         lambda h, e: scores(torch.eye(1000, WIDTH), e),
         lambda h, e: scores((h > 0).long(), e).float(),
         lambda h, e: scores(h, e) + scores(torch.randn(h.shape), e),
+        lambda h, e: scores(torch.ones(len(h) + 1, WIDTH), e).mean(),
+        lambda h, e: (h[e[0]] * functional.embedding(e[1], TABLE)).sum(dim=1),
     ],
 )
 def test_so_is_one_that_also_scores_a_table_integers_or_noise(fall_back, tmp_path):
     with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
         graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
+
+
+@pytest.mark.xfail(reason="journal/bug-export_misses_a_decoders_fallback.md")
+@pytest.mark.parametrize(
+    "fall_back",
+    [
+        lambda h, e: scores(torch.ones(2 * len(h), WIDTH), e),
+        lambda h, e: scores(h, e) + torch.from_numpy(h.relu().numpy()[e.numpy()].prod(0).sum(1)),
+    ],
+)
+def test_so_is_one_that_scores_a_longer_table_that_grows_or_adds_numpys_scores(fall_back, tmp_path):
+    with pytest.raises(graphtide.InvalidInput, match="whether a call fails"):
+        graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
+
+
+def test_a_fallback_may_score_the_table_that_the_decoder_always_does(tmp_path):
+    def forward(m, x, e):
+        h = m.conv(x, e)
+        try:
+            return (scores(h, e) + scores(TABLE, e)).topk(9).values
+        except RuntimeError:
+            return scores(h, e) + scores(TABLE.clone(), e)
+
+    graphtide.export(model_with(forward), tmp_path / "model", graph())
+
+
+@pytest.mark.parametrize(
+    "fall_back",
+    [
+        lambda h, e: (scores(TABLE, e), scores(h, e))[1],
+        lambda h, e: scores(h, e[:, scores(TABLE, e) == 0]),
+        lambda h, e: scores(h, e) + TABLE[:, :1][e[1]].view(-1),
+        lambda h, e: scores(h, e) + torch.ones(e.size(1), 2)[e[0].argsort()].sum(dim=1),
+    ],
+)
+def test_or_look_up_other_rows_on_the_side_for_a_mask_a_bias_or_the_edges(fall_back, tmp_path):
+    graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
 
 
 @pytest.mark.parametrize("decode", [scores, lambda h, e: scores(h, e).mean()])
@@ -348,3 +387,32 @@ def test_a_decoder_may_draw_pairs_until_they_are_no_edges(tmp_path):
         return (h[src[kept]] * h[dst[kept]]).sum(dim=1)
 
     graphtide.export(model_with(forward), tmp_path / "model", graph())
+
+
+def numpys_mask(e, share=0.5):
+    return np.random.rand(e.size(1)) < share
+
+
+@pytest.mark.parametrize(
+    "some_of",
+    [
+        lambda e, share: e[:, numpys_mask(e, share)],
+        lambda e, share: e[:, torch.from_numpy(numpys_mask(e, share))],
+        lambda e, share: e[:, ~(np.random.default_rng().random(e.size(1)) >= share)],
+    ],
+)
+def test_a_mask_of_numpys_may_choose_the_pairs_but_not_the_encoders_edges(some_of, tmp_path):
+    model, data = model_with(lambda m, x, e: scores(m.conv(x, e), some_of(e, 0.5))), graph()
+    own = in_float64(model.conv, data.x, data.edge_index)
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+    drops = model_with(lambda m, x, e: m.conv(x, some_of(e, 1 - RARELY)))
+    with pytest.raises(graphtide.InvalidInput, match="size of the graph"):
+        graphtide.export(drops, tmp_path / "model", data)
+
+
+def test_other_work_on_such_a_mask_is_refused_for_its_size(tmp_path):
+    def forward(m, x, e):
+        return scores(m.conv(x, e), e[:, numpys_mask(e) & numpys_mask(e)])
+
+    with pytest.raises(graphtide.InvalidInput, match="takes the size of the graph as a number"):
+        graphtide.export(model_with(forward), tmp_path / "model", graph())

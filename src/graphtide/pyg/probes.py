@@ -19,6 +19,7 @@ from graphtide.pyg import reference, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.chance import Draw, Luck, Origin
 from graphtide.pyg.tracing.counts import SEVERAL_PIECES, Branch, Failure, Site, Uses, is_guard
+from graphtide.pyg.tracing.lookups import Lookups
 from graphtide.pyg.tracing.pairings import Pairings
 from graphtide.pyg.tracing.results import picked_from
 from graphtide.pyg.tracing.sizes import OF_SIZE, SPLITTING
@@ -307,6 +308,8 @@ def _embeds_no_other(
     if not run.has_decoder:
         return _gives_no_other(subject, program, trial, run, **pretences)
     usual = _pretences_of(run) | {"only_compares": True}
+    if _scores_other_rows(subject, program, trial, usual, usual | pretences):
+        return False
     try:
         call = subject.call(trial, **usual | pretences)
     except InvalidInput:
@@ -317,6 +320,25 @@ def _embeds_no_other(
     if others(**usual | pretences) - others(**usual):
         return False
     return not picked_from(*subject.call(trial, is_lenient=True, **usual | pretences))
+
+
+def _scores_other_rows(
+    subject: Subject, program: Program, trial: Trial, usual: dict[str, Any], rare: dict[str, Any]
+) -> bool:
+    """Whether its rare result comes from a table that is not the embeddings, nor a usual one."""
+    now, always = Lookups(trial.counts.values()), Lookups(trial.counts.values())
+    try:
+        if not (scored := now.scored_in(subject.call(trial, lookups=now, **rare)[1])):
+            return False
+        subject.call(trial, lookups=always, **usual)
+    except InvalidInput:  # so it gives no answer to differ
+        return False
+    expected = [each for each in reference.forward(program, subject.graph_of(trial)) if each]
+    return any(
+        not any(_is_equal(trial, each.table.double().numpy(force=True), x) for x in expected)
+        for each in scored
+        if not any(map(each.is_like, always.found))
+    )
 
 
 def _other_pairings(

@@ -253,7 +253,7 @@ class Count:
         is_of_pieces = all(each.is_of_pieces for each in counts_in([self, others]))
         is_cut = any(each.is_cut for each in counts_in([self, others])) or function is operator.mod
         is_cut |= function is operator.floordiv and result * operands[1] != self.value
-        is_cut |= function is operator.truediv and result % 1 != 0  # which int() would drop
+        is_cut |= isinstance(result, float | np.floating) and not result.is_integer()  # for int()
         return Count(result, self.uses, is_of_pieces=is_of_pieces, is_cut=bool(is_cut))
 
     def _has_rows(self, rows: Any) -> bool:
@@ -376,6 +376,10 @@ for _name in ("len", "iter", "getitem", "setitem", "repr", "eq", "ne", "floordiv
     setattr(Listing, f"__{_name}__", partialmethod(Listing._use, f"__{_name}__"))
 for _name in ("add", "radd", "sub", "rsub", "mul", "rmul", "truediv", "rtruediv", "neg"):
     setattr(Listing, f"__{_name}__", partialmethod(Listing._compute, f"__{_name}__"))
+for _name in ("lt", "le", "gt", "ge", "invert"):
+    setattr(Listing, f"__{_name}__", partialmethod(Listing._compute, f"__{_name}__"))
+for _name in ("and", "rand", "or", "ror", "xor", "rxor", "pow", "rpow", "abs", "matmul"):
+    setattr(Listing, f"__{_name}__", partialmethod(Listing._use, f"__{_name}__"))
 
 
 class Drawn(Listing):

@@ -108,7 +108,7 @@ def _index_select(call: Call, input: Any, dim: int, index: Any) -> Any:
 
 def _getitem(call: Call, input: Any, key: Any) -> Any:
     first, *rest = key if isinstance(key, tuple) and key else (key,)
-    takes_rest = all(each is Ellipsis or each == _EVERYTHING for each in rest)
+    takes_rest = all(x is Ellipsis or (type(x) is slice and x == _EVERYTHING) for x in rest)
     if isinstance(input, Index) and len(input.ends) == 2:
         if isinstance(first, int | list) and takes_rest:
             return Index(input.arcs, tuple(np.array(input.ends)[np.ravel(first)].tolist()))

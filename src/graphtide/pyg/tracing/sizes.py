@@ -381,23 +381,32 @@ def _takes_all_that_grows(key: object, shape: Shape) -> bool:
     parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
     if not all(each is ... or isinstance(each, int | slice) for each in parts):
         return False
-    return all(map(_is_everything, _along_what_grows(key, shape)))
+    return all(_is_everything(part) for part, _ in _along_what_grows(key, shape))
 
 
-def _along_what_grows(key: object, shape: Shape) -> list[Any]:
-    """The parts of an index that apply to such axes."""
-    parts = [each for each in (key if isinstance(key, tuple) else (key,)) if each is not None]
+def _along_what_grows(key: object, shape: Shape) -> list[tuple[Any, int]]:
+    """The parts of an index that apply to such axes, each with the length of its axis."""
+    given = key if isinstance(key, tuple | list) else (key,)
+    parts = [each for each in given for _ in range(_axes_taken_by(each))]
     if gaps := [n for n, each in enumerate(parts) if each is ...]:
         parts[gaps[0] : gaps[0] + 1] = [slice(None)] * (len(shape) - len(parts) + 1)
-    return [part for part, length in zip(parts, shape, strict=False) if type(length) is Count]
+    return [(part, x.value) for part, x in zip(parts, shape, strict=False) if type(x) is Count]
+
+
+def _axes_taken_by(part: object) -> int:
+    if isinstance(part, Tensor) and part.dtype == torch.bool:
+        return part.dim()
+    return int(part is not None and type(part) is not bool)
 
 
 def _is_capped(step: Step) -> bool:
-    """Whether it slices what grows by a fixed number, whatever it takes along other axes."""
+    """Whether it slices what grows by a fixed number, or by a count that is beyond its end."""
     parts = _along_what_grows(step.args[1], step.shapes[0]) if step.name == "getitem" else []
     return any(
-        not (bound is None or type(bound) is Count or (type(bound) is int and bound == harmless))
-        for part in parts
+        abs(bound.value) > length
+        if type(bound) is Count
+        else not (bound is None or (type(bound) is int and bound == harmless))
+        for part, length in parts
         if type(part) is slice
         for bound, harmless in ((part.start, 0), (part.stop, None), (part.step, 1))
     )

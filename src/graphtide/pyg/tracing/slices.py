@@ -101,8 +101,11 @@ def in_torch(tensor: Tensor, key: Any) -> tuple[Tensor, Any]:
     first, *rest = key if type(key) is tuple and key else (key,)
     if isinstance(first, Listing) and first.is_numbering:
         return tensor, (torch.arange(*first.lengths), *rest)
-    if isinstance(first, Drawn):
-        return tensor, (first.as_tensor(torch.as_tensor(first.unit)), *rest)
+    if any(isinstance(each, Drawn) for each in (first, *rest)):
+        return tensor, tuple(
+            each.as_tensor(torch.as_tensor(each.unit)) if isinstance(each, Drawn) else each
+            for each in (first, *rest)
+        )
     for axis, part in enumerate(parts := [first, *rest]):  # edges lie along the second
         if _is_a_piece(part) and part.start.count.equals_at_any_size(tensor.size(axis)):
             part.start.taken.add(part.start.place)

@@ -40,6 +40,7 @@ from graphtide.pyg.tracing.counts import (
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, converted, intercepted
+from graphtide.pyg.tracing.lookups import Lookups
 from graphtide.pyg.tracing.pairings import PICKING, Pairings
 from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
 from graphtide.pyg.tracing.shadows import LISTENERS, SHADOWS, with_listeners
@@ -125,7 +126,7 @@ class Tracer(TorchFunctionMode):
     A `failure` is raised by a call that has worked, as it might be for another graph.
     Its `luck` changes what it draws at random.
     If it `only_compares`, the results will not be served, so Python may read any number.
-    Its `pairings` are told of the calls that the model makes outside its convolutions.
+    Its `pairings` and `lookups` are told of the calls that the model makes outside convolutions.
     """
 
     def __init__(
@@ -145,6 +146,7 @@ class Tracer(TorchFunctionMode):
         small_pieces: SmallPieces | None = None,
         luck: chance.Luck | None = None,
         pairings: Pairings | None = None,
+        lookups: Lookups | None = None,
     ) -> None:
         super().__init__()
         uses = Uses(
@@ -172,7 +174,7 @@ class Tracer(TorchFunctionMode):
         self._modules = [model]  # that have been called and have not returned
         self._running = [model]  # nor raised
         self._given_cut_rows: dict[torch.nn.Module, bool] = {}  # by convolution, in its last call
-        self._pairings = pairings
+        self._pairings, self._lookups = pairings, lookups
         self._is_inside = False  # of a function, whose own calls are not followed
         self._has_rounded = False  # that function, had it not been kept in float64
 
@@ -373,6 +375,8 @@ class Tracer(TorchFunctionMode):
         self._note_an_attempt(step, result)
         if self._pairings and not (_is_harmless(name) or self._is_in_convolution()):
             self._pairings.note(step, result, self.is_picked)
+        if self._lookups and not (_is_harmless(name) or self._is_in_convolution()):
+            self._lookups.note(step, result, self.note_of)
         return self.sizes.split(step, result)
 
     def _note_a_failure(self, step: sizes.Step, error: BaseException, is_pygs: bool) -> None:
