@@ -164,7 +164,7 @@ class TestOneClusterThroughItsLife:
         assert "another program is using" in refusal("up", "--dir", tmp_path)
 
     def test_a_current_copy_counts_only_if_its_node_answers_for_it(self, folder: Path) -> None:
-        """A server that calls an election stops being current until its node passes that on.
+        """A server stops at its second line of output until its node reads on, as in an election.
 
         So the node is paused for one look at a time, and only while all is well.
         """

@@ -144,8 +144,8 @@ def test_down_ends_a_rollout_and_the_next_up_withdraws_its_replica(folder: Path)
     assert not processes_naming(folder)
     local.up(folder)
     assert workers(folder) == {"worker-0"}
-    assert not [each for each in about_replicas() if not each.startswith("replica 0 is held up")]
-    eventually(lambda: not about_replicas())  # a worker that has just started may lag at first
+    assert set(about_replicas()) <= {"replica 0 is held up by worker-0, which is starved of CPU"}
+    eventually(lambda: not about_replicas())  # on busy cores that is true of one that just started
     with graphtide.connect(folder) as client:
         assert client.read(IDS, timeout=60).model == model_name(stand_in())
 
