@@ -1,4 +1,4 @@
-# Through Debezium, a vertex that has a row can be deleted
+# Through Debezium, a vertex that has a row can be deleted (open)
 
 **How it showed.** With the changes of `UPDATE users SET id = id + 1` on two rows, the vertex that one row left and the other took had zeros. With `on_delete = "remove_vertex"`, the delete and
 the insert of a row that moves to another partition of its table removed the vertex's edge. The envelopes were written by hand.

@@ -1,4 +1,4 @@
-# A delete of Debezium's struck vertex 0
+# A delete of Debezium's struck vertex 0 (partly open)
 
 **How it showed.** A table of vertices had a surrogate primary key, and PostgreSQL's default replica identity. Deleting a row zeroed vertex 0, and left the row's own
 vertex as it was. The envelopes were written by hand.

@@ -1,4 +1,4 @@
-# Export hung in a process that was forked during another export
+# Export hung in a process that was forked during another export (partly open)
 
 **How it showed.** One thread was exporting when another forked. The child's own export never ended. Nor did one that a model's `forward` began while it was being exported. Nothing wrong was served. `3266c08` does the same.
 

@@ -1,4 +1,4 @@
-# Export missed that a model with a decoder falls back on other embeddings
+# Export missed that a model with a decoder falls back on other embeddings (partly open)
 
 **How it showed.** After an error that it catches, or a rare draw, a model returned `-h`, scored its pairs by `(z @ z.t())[src, dst]` with another `z`, or scored zeros, noise, or rows that had been through NumPy.
 It was served, as if that never happened. The models were written for the purpose. `3266c08` serves them too.
