@@ -24,7 +24,9 @@ def refuse_placeholders(
         return
     change = read_envelope(value)
     old, new = change.before or {}, change.after
-    if not (unnamed := [x for x in entries if isinstance(x, Vertices) and _lacks_id(x, key, old)]):
+    vertices = (x for x in entries if isinstance(x, Vertices))
+    deleted = (x for x in vertices if new is None or new.get(x.id) != old.get(x.id))
+    if not (unnamed := [x for x in deleted if _lacks_id(x, key, old)]):
         return
     for entry in entries:
         with suppress(InvalidInput):
