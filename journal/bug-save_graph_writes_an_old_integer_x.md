@@ -10,6 +10,6 @@ So did one whose features were a `one_hot` of `x`, or rows of a table that other
 **Fix.** The export also remembers a digest of each tensor of integers that the model made features of. If one has changed, an `x` that is only cast is written
 as it is now. Anything else would take the model, so it is refused with that advice.
 
-**Test.** `test_an_integer_x_that_is_only_cast_is_saved_as_it_is_now` and the next, in `tests/pyg/test_conventions.py`.
+**Test.** `test_an_integer_x_that_is_only_cast_is_saved_as_it_is_now` and the next two, in `tests/pyg/test_conventions.py`.
 
 **Cost.** Those tensors are hashed by `export` and by `save_graph`.

@@ -251,3 +251,10 @@ def test_features_that_were_made_of_integers_are_not_saved_once_those_have_chang
         graphtide.save_graph(data, GRAPH)
     graphtide.save_graph(data, GRAPH, model)
     assert saved_features() == features(model, data).tolist()
+
+
+def test_labels_that_the_model_only_reshapes_may_change_before_the_graph_is_saved():
+    exported(WithIntegers(lambda _, d: (d.y.view(-1), d.x.float())[1]), data := with_integers())
+    data.y += 1
+    graphtide.save_graph(data, GRAPH)
+    assert saved_features() == data.x.tolist()

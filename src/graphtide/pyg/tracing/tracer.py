@@ -525,7 +525,8 @@ class Tracer(TorchFunctionMode):
         ids, tables = ([s for s in symbols if isinstance(s, kind)] for kind in (Ids, Table))
         if len(ids) + len(tables) < len(symbols) or not isinstance(result, Tensor):
             return None
-        self.used_ids.update((each.type, each.name) for each in ids if isinstance(each, Ids))
+        if ids and len(symbols) > 1:  # alone, they keep their name until they become features
+            self.used_ids.update((each.type, each.name) for each in ids if isinstance(each, Ids))
         names = " and ".join(each.name for each in tables if isinstance(each, Table))
         if ids and isinstance(first := ids[0], Ids) and result.shape[:1] == self._shape(first.type):
             if not result.is_floating_point():
