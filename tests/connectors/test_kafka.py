@@ -994,6 +994,49 @@ def test_a_vertex_whose_row_moves_to_another_partition_of_its_table_keeps_its_ed
     assert graph_of(rig, range(8794, 8795)).edges == {(8794, 8795, 0): 1}
 
 
+def key_of(row: dict) -> str:
+    return json.dumps({"v": row["v"], "region": row["region"]})
+
+
+def give_up_key(broker: Broker, topic: str, old: dict, new: dict, lsn: int) -> None:
+    """The delete and the tombstone that begin an update of a row's key."""
+    producer, headers = Producer(broker.settings), {"__debezium.newkey": key_of(new)}
+    for value in json.dumps(from_postgres("d", old, None, lsn)), None:
+        producer.produce(topic, value, key_of(old), partition=0, headers=headers)
+    assert producer.flush(60) == 0
+
+
+def test_a_vertex_whose_row_gets_another_key_is_removed_only_if_its_id_changes(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, ones, twos = broker.new_topic(), [1] * WIDTH, [2] * WIDTH
+    rig.client.add_edges([8796, 8797], [8799, 8799])
+    for lsn, (vertex, edit) in enumerate([(8796, {"x": twos}), (8797, {"v": 8798})], 1):
+        old = {"v": vertex, "x": ones, "region": 1}
+        give_up_key(broker, topic, old, new := old | edit | {"region": 2}, lsn)
+        produce(broker, topic, from_postgres("c", None, new, lsn), key=key_of(new))
+    text = vertices_mapping(broker, topic, entry='on_delete = "remove_vertex"')
+    await_end(1, connectors.start(text))
+    graph = graph_of(rig, range(8796, 8799))
+    assert graph.edges == {(8796, 8799, 0): 1}
+    assert graph.features == {8796: twos, 8798: ones}
+
+
+def test_a_deleted_vertex_is_not_brought_back_by_its_old_key_in_a_partition_that_lags(
+    rig: Rig, broker: Broker, connectors: Connectors
+) -> None:
+    topic, old = broker.new_topic(2), {"v": 8789, "x": [1] * WIDTH, "region": 1}
+    new = old | {"region": 2}
+    later = from_postgres("c", None, new, 2), from_postgres("d", new, None, 3)
+    produce(broker, topic, *later, partition=1, key=key_of(new))
+    text = vertices_mapping(broker, topic, entry='on_delete = "remove_vertex"')
+    await_end(2, connector := connectors.start(text))
+    produce(broker, topic, from_postgres("c", None, old, 1), key=key_of(old))
+    give_up_key(broker, topic, old, new, 2)
+    await_end(2, connector)
+    assert not graph_of(rig, range(8789, 8790)).features
+
+
 def configure(broker: Broker, topic: str, name: str, value: str) -> None:
     setting = ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET)
     resource = ConfigResource("topic", topic, incremental_configs=[setting])

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 from graphtide import InvalidInput
+from graphtide.connectors.kafka.changed_keys import with_new_key
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.placeholders import refuse_placeholders
 from graphtide.connectors.mapping import Edges, Entry, Vertices, check_mapping, read_mapping
@@ -159,6 +160,13 @@ def test_vertex_0_is_updated_even_if_its_features_were_zeros_or_null() -> None:
 @pytest.mark.xfail(reason="journal/bug-debezium_placeholder_deletes_vertex_0.md", strict=True)
 def test_an_old_row_that_has_only_its_key_may_have_defaults_for_features() -> None:
     assert is_refused(SURROGATE, BLANK | {"age": 18, "tags": [1, 1]})
+
+
+def test_a_row_whose_new_key_has_its_old_id_loses_only_its_own_edge() -> None:
+    delete = json.dumps({"payload": {"op": "d", "before": ROW}}).encode()
+    assert decoded(LISTINGS, with_new_key(delete, {"id": 1, "shop": 2})) == [(1, 1, 2, 3)]
+    for key in {"id": 2, "shop": 1}, {"shop": 1}:
+        assert decoded(LISTINGS, with_new_key(delete, key)) == decoded(LISTINGS, delete)
 
 
 def test_a_row_that_is_spoilt_leaves_the_graph_and_one_that_is_mended_enters_it() -> None:

@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 import pyarrow as pa
 
-from graphtide.connectors.mapping import Entry
+from graphtide.connectors.mapping import Entry, Vertices
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
@@ -38,6 +38,7 @@ class DebeziumEnvelope(msgspec.Struct, gc=False):
     before: Row | None = None
     after: Row | None = None
     payload: "DebeziumEnvelope | None" = None
+    new_key: Row | None = msgspec.field(default=None, name="graphtide.new_key")  # from a header
 
 
 _UPDATE = msgspec.json.Decoder(Update)
@@ -58,6 +59,16 @@ def read_envelope(value: bytes | None) -> DebeziumEnvelope:
     """Raises `InvalidInput`."""
     envelope = _parsed(_ENVELOPE, value)
     return envelope.payload or envelope
+
+
+def read_key(key: bytes | str) -> Row:
+    """It is empty unless it is a JSON object, with or without its schema."""
+    try:
+        row = _ROW.decode(key)
+    except _NOT_JSON:
+        return {}
+    payload = row.get("payload")
+    return payload if isinstance(payload, dict) else row
 
 
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:
@@ -90,7 +101,13 @@ def _debezium(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None
         raise InvalidInput("it has no `before`: give the table REPLICA IDENTITY FULL")
     if new is None and op != "d":
         raise InvalidInput("it has no `after`")
+    if op == "d" and old and envelope.new_key:
+        mapper = RowMapper([x for x in mapper.entries if not _keeps_id(x, old, envelope.new_key)])
     mapper.change(old, new, out)
+
+
+def _keeps_id(entry: Entry, old: Row, key: Row) -> bool:
+    return isinstance(entry, Vertices) and entry.id in key and key[entry.id] == old.get(entry.id)
 
 
 def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:

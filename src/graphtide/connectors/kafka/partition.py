@@ -13,6 +13,7 @@ from confluent_kafka import Message, TopicPartition
 from graphtide.connectors.claims import APPLY_AGAIN, Claims, claim_names, removes_vertices
 from graphtide.connectors.kafka.announcements import Announcements, SavedList
 from graphtide.connectors.kafka.backfill import Backfill, Host
+from graphtide.connectors.kafka.changed_keys import new_key_of, with_new_key
 from graphtide.connectors.kafka.compacted_history import RowUnknown, as_insert
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.debezium import Progress, RepeatFilter
@@ -123,6 +124,7 @@ class Partition:
         self._needs_every_record = not group.accepts_loss and not _has_only_features(entries)
         self._is_debezium = entries[0].format == "debezium"
         self._skips_repeats = self._is_debezium and not all(map(_is_harmless, entries))
+        self._removes_vertices = any(map(removes_vertices, entries))
         has_edges = any(isinstance(each, Edges) for each in entries)
         held = HeldRows(entries, self._reread_held, self._is_insert, self._may_have_moved)
         self._held = held if has_edges else None
@@ -334,7 +336,7 @@ class Partition:
 
     def _advice(self) -> str:
         advice = 'Set the group\'s offset to what the graph holds, and give start = "committed"'
-        if any(map(removes_vertices, self._entries)):
+        if self._removes_vertices:
             advice = f"Old deletes would remove their vertices again, with newer edges. {advice}"
         if self.stream.is_restored:  # the setting may be left over from before the backup
             return advice
@@ -552,10 +554,14 @@ class Partition:
             return True
         if row.op == "r" and not row.is_incremental:  # which is judged by its table's first record
             return False
+        return self._most_partitions(offset) > (self._memo.partitions if row.key else 1)
+
+    def _most_partitions(self, offset: int) -> int:
+        """That the topic can have had when it got that record."""
         if offset >= self._counted_until:
-            self._counted_until = group.topics.end(self._key)
-            self._partitions = group.topics.confirm(self._key[0])
-        return self._partitions > (self._memo.partitions if row.key else 1)
+            self._counted_until = self._group.topics.end(self._key)
+            self._partitions = self._group.topics.confirm(self._key[0])
+        return self._partitions
 
     def _is_insert(self, offset: int) -> bool:
         return self._may_be_thinned(offset) and not self._history.is_whole(offset)
@@ -565,6 +571,9 @@ class Partition:
         key, value, out = record.key(), record.value(), self.stream.out
         if self._is_debezium and not self._held:
             refuse_placeholders(self._entries, key, value, out)
+        new_key = new_key_of(record) if self._removes_vertices else None
+        if new_key and self._most_partitions(offset) == 1:  # or the old key's rows may come last
+            value = with_new_key(value, new_key)
         if self._lacks_old_row:
             value = self._without_old_row(value)
         if key is None or not self._may_be_thinned(offset):

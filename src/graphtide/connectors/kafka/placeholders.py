@@ -6,11 +6,8 @@ value. A null or an empty id is refused as any other, but 0 would name a vertex.
 """
 
 from contextlib import suppress
-from typing import Any
 
-import msgspec
-
-from graphtide.connectors.kafka.formats import read_envelope
+from graphtide.connectors.kafka.formats import read_envelope, read_key
 from graphtide.connectors.mapping import Entry, Vertices
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.errors import InvalidInput
@@ -40,17 +37,7 @@ def refuse_placeholders(
 def _lacks_id(entry: Vertices, key: bytes, old: Row) -> bool:
     if old.get(entry.id) not in (0, "0"):
         return False
-    if not (key_columns := _columns_of(key)) or entry.id in key_columns:
+    if not (key_columns := read_key(key)) or entry.id in key_columns:
         return False
     features = [old.get(name) for name in entry.features if name not in key_columns]
     return bool(features) and (None in features or [] in features or not any(features))
-
-
-def _columns_of(key: bytes) -> set[str]:
-    """None are known unless it is a JSON object, with or without its schema."""
-    try:
-        row = msgspec.json.decode(key, type=dict[str, Any])
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return set()
-    payload = row.get("payload")
-    return set(payload if isinstance(payload, dict) else row)
