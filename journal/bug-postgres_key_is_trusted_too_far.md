@@ -18,3 +18,7 @@ seen the index, or the index is older than the slot's `catalog_xmin`. Any other 
 
 **Cost.** Where a delete waits, the transaction's rows of that type are held in memory from there on. That includes a transaction that a connector takes up in its middle.
 If a type has several tables, each transaction that deletes looks in all of them. With `remove_vertex`, a row that moves by an insert and then a delete may cost a survey.
+
+**Tables that differ in `on_delete`.** A row moved out of a table with `remove_vertex`, and was later deleted from one without. A connector that lagged found no row, and removed
+the vertex's edges. Now each delete from the first kind of table needs a survey if its type has the other kind too, which pauses the connector for 0.5 s. The test is
+`test_a_connector_that_lags_keeps_the_edges_of_a_vertex_whose_last_table_keeps_them`.

@@ -451,6 +451,50 @@ def test_a_key_is_not_trusted_for_what_was_committed_during_its_migration(shop: 
     shop.assert_in_step(shop.start())
 
 
+@pytest.mark.parametrize("is_dropped", [True, False], ids=["dropped", "made"])
+def test_a_key_may_change_in_the_middle_of_a_split_transaction(
+    shop: Shop, tmp_path: Path, is_dropped: bool
+) -> None:
+    """A bad record stops it there. Later it goes back to the bookmark again, for a survey."""
+    make, drop = "CREATE UNIQUE INDEX by_id ON users (id);", "DROP INDEX by_id"
+    shop.run(f"""DROP TABLE users; CREATE TABLE users AS SELECT 1 AS region, v(1) AS id, x(1);
+        CREATE TABLE padding (a int, b int); {make if is_dropped else ""}
+        ALTER TABLE users REPLICA IDENTITY FULL; ALTER TABLE padding REPLICA IDENTITY FULL""")
+    kinds = "".join(f', {{table = "padding", src = "a", dst = "b", kind = {n}}}' for n in range(50))
+    entries = EDGES.replace("}", "}" + kinds) + REMOVING
+    insert = "INSERT INTO padding SELECT v(1), v(g) FROM generate_series(1, 50) g"
+    over_a_batch = 100 * f"{insert}; DELETE FROM padding;"  # 500,000 updates
+    connector = shop.follow(entries=entries)
+    with shop.server.connect() as migration, migration.transaction():
+        migration.execute("SELECT txid_current()")
+        shop.run(f"""UPDATE users SET x = x(9); INSERT INTO users VALUES (1, v(6), x(6));
+            INSERT INTO users VALUES (1, v(7), x(7)); {views(2)} {over_a_batch}
+            INSERT INTO padding VALUES (-1, -1); {over_a_batch}
+            DELETE FROM users WHERE id > v(1)""")
+        assert "--dead-letter" in connector.last_words()
+        assert shop.graph().edges >= shop.tables().edges  # so its beginning has been applied
+        migration.execute(drop if is_dropped else make)
+    shop.run("INSERT INTO users VALUES (1, v(7), x(8))")
+    connector = shop.follow("--dead-letter", tmp_path / "dead.jsonl", entries=entries)
+    assert shop.graph() == shop.tables()
+    assert "only the slot can tell" in connector.output()
+
+
+def test_a_connector_that_lags_keeps_the_edges_of_a_vertex_whose_last_table_keeps_them(
+    shop: Shop,
+) -> None:
+    shop.run(keyed_table("former"))
+    entries = EDGES + REMOVING.replace("}", '}, {table = "former", id = "id", features = ["x"]}')
+    shop.kill(shop.follow(entries=entries))
+    shop.run("INSERT INTO former VALUES (1, v(3), x(9))")
+    shop.run("DELETE FROM users WHERE id IN (v(3), v(4))")
+    shop.run("DELETE FROM former")
+    shop.follow(entries=entries)
+    expected = shop.tables()
+    del expected.edges[shop.ids[1], shop.ids[4], 0], expected.edges[shop.ids[2], shop.ids[4], 0]
+    assert shop.graph() == expected
+
+
 def test_a_table_may_be_named_in_two_ways_and_its_entries_may_not_exchange_values(
     shop: Shop,
 ) -> None:

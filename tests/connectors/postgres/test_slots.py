@@ -9,7 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from graphtide.cli.writers import forget
+from graphtide.connectors.claims import claim_names
+from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.connection import connect, read_url
+from graphtide.protocol.schema import Schema
 from tests.cluster.waiting import eventually
 from tests.connectors.following import (
     Connector,
@@ -19,7 +23,7 @@ from tests.connectors.following import (
     restored_from,
 )
 from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, views
-from tests.e2e.rig import Rig, open_rig
+from tests.e2e.rig import WIDTH, Rig, open_rig
 
 OTHER_WRITES = "CREATE TABLE IF NOT EXISTS other (n int); INSERT INTO other SELECT generate_series"
 
@@ -163,6 +167,27 @@ def test_another_slot_does_not_copy_the_same_edges_under_other_names(
     shop.slot += "_b"
     words = shop.refusal(shop.connectors.start(shop.mapping(second)))
     assert "already has edges of" in words and f"from postgres/{old}," in words
+    assert shop.graph() == before
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-connector_claims_miss_other_names.md"
+)
+def test_another_slot_knows_a_column_that_was_renamed_before_the_first_claimed_its_number(
+    shop: Shop,
+) -> None:
+    shop.kill(shop.follow())
+    shop.drop_slot()
+    [(system, oid)] = shop.run(
+        "SELECT system_identifier::text, 'views'::regclass::oid FROM pg_control_system()"
+    )
+    source = [(system, shop.slot), oid, "numbered"]
+    numbered = claim_names("postgres", source, [Edges(src="3", dst="4")], Schema(WIDTH))
+    forget(list(numbered), shop.rig.folder, erase=True)  # as the last release leaves a slot
+    before = shop.graph()
+    shop.run("ALTER TABLE views RENAME a TO fan")
+    shop.slot += "_b"
+    shop.catches_up(shop.connectors.start(shop.mapping(EDGES.replace('"a"', '"fan"'))))
     assert shop.graph() == before
 
 

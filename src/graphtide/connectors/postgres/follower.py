@@ -11,7 +11,7 @@ from msgspec import convert
 from msgspec.structs import replace
 
 from graphtide.connectors.postgres.bounds import is_outside
-from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
+from graphtide.connectors.postgres.catalogue import Catalogue, Checksums, Shape, ShapeChanged
 from graphtide.connectors.postgres.memo import Memo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, Transaction, lsn_text
@@ -23,6 +23,8 @@ from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tabl
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
 from graphtide.protocol.errors import Error, InvalidInput
+
+_REDONE = 2**31  # added to the numbers of a redone transaction's net rows, so that none is skipped
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +57,8 @@ class Follower:
         self._shape = shape
         self._compared_lsn = compared_lsn  # until the stream has got there
         self._known_since = dict.fromkeys(shape.parts, 0)  # an LSN for each partition
-        self._grown_lsn = 0  # by which the shape had gained a partition, until the stream is there
+        self._renewal_lsn = 0  # from which the memo may have this shape, until the stream is there
+        self._redone: set[int] = set()  # the LSNs of transactions whose vertices are all set again
         self._memo = memo_of(stream)
         self._unseen = {self._memo.xid: 0}  # transactions that were followed, and their LSNs
         self._decoder = Decoder(catalogue.tables)
@@ -70,6 +73,17 @@ class Follower:
         self._warning = ""
         stream.check_source = self.check_shape
         stream.finish_memo = self._name_waiting_commit
+
+    def redo_if_keys_differ(self, splits: list[tuple[int, Checksums | None]]) -> None:
+        """Keys decide what is set aside, so under others it is not known what has been applied.
+
+        Until those transactions end, the memo fits no keys, and so a successor redoes them too.
+        """
+        now = self._shape.checksums()
+        self._redone = {lsn for lsn, then in splits if not then or then.columns != now.columns}
+        if self._redone:
+            self._stream.memo = self._memo = replace(self._memo, shape=now._replace(columns=0))
+            self._renewal_lsn = max(self._redone) + 1
 
     def take(self, message: bytes) -> None:
         event = self._decoder.take(message)
@@ -93,7 +107,7 @@ class Follower:
         if shape is not self._shape:
             now_lsn = current_snapshot(self._catalogue.database).lsn
             self._known_since = dict.fromkeys(shape.parts, now_lsn) | self._known_since
-            self._shape, self._grown_lsn = shape, now_lsn
+            self._shape, self._renewal_lsn = shape, now_lsn
         if (warning := shape.lack_of_old_rows()) and warning != self._warning:
             logger.warning("%s", warning)
         self._warning = warning
@@ -147,7 +161,8 @@ class Follower:
             (change for net in nets for change in self._losses(net, nets, transaction)),
             ((net.source, None, row) for net in nets for row in net.gains()),
         )
-        for number, (source, old, new) in enumerate(changes, commit.changes):
+        first = commit.changes + (_REDONE if transaction.commit_lsn in self._redone else 0)
+        for number, (source, old, new) in enumerate(changes, first):
             if self._stream.reach(offset := (transaction.commit_lsn, number), is_boundary=False):
                 self._map(offset, source.table, source.mapper, old, new)
 
@@ -173,9 +188,9 @@ class Follower:
         if 0 < self._compared_lsn <= lsn:  # or migrations in a row could undo all progress
             self._keep_progress()
             self._compared_lsn = 0
-        if 0 < self._grown_lsn <= lsn:  # only now is it known that the partition never had a row
+        if 0 < self._renewal_lsn <= lsn:  # only now is a new partition known to have had no row
             self._stream.memo = self._memo = replace(self._memo, shape=self._shape.checksums())
-            self._grown_lsn = 0
+            self._renewal_lsn = 0
 
     def _name_waiting_commit(self, saved: object) -> Memo:
         """A standby lets commits end in order, so the last that waits stands for them all."""
@@ -223,12 +238,13 @@ class Follower:
         Without its old row, an edge cannot be replaced. A vertex's features can.
         """
         table, kept = change.table, []
+        is_redone = change.transaction.commit_lsn in self._redone
         for number in range(len(table.mapper.entries)):
             source = self.vertex_tables.get((table.oid, number))
-            if source and self._must_net(change, source):
+            if source and self._must_net(change, source, is_redone):
                 if source not in self._net_rows:
-                    is_keyed = self._is_keyed(source, change.transaction)
-                    self._net_rows[source] = NetRows(source, is_keyed)
+                    takes_last = is_redone or self._is_keyed(source, change.transaction)
+                    self._net_rows[source] = NetRows(source, takes_last)
                 self._net_rows[source].count(change)
             elif source or not change.lacks_old_row:
                 kept.append(number)
@@ -236,11 +252,11 @@ class Follower:
             self._mappers[key] = RowMapper([table.mapper.entries[number] for number in kept])
         return self._mappers[key]
 
-    def _must_net(self, change: Change, source: VertexTable) -> bool:
+    def _must_net(self, change: Change, source: VertexTable, is_redone: bool) -> bool:
         entry = source.entry
         # No change may overtake one of its type that has been set aside.
         is_first = all(other.type != source.type for other in self._net_rows)
-        if is_first and self._is_keyed(source, change.transaction):
+        if is_first and not is_redone and self._is_keyed(source, change.transaction):
             old_id = (change.old or {}).get(entry.id)
             if old_id is None or old_id == (change.new or {}).get(entry.id):
                 return False
@@ -276,5 +292,5 @@ class Follower:
             self._reject(offset, table, str(error), table.as_record(old, new))
 
     def _reject(self, offset: Offset, table: Table, reason: str, record: bytes) -> None:
-        where = f"change {offset[1] + 1} of the commit at {lsn_text(offset[0])}"
+        where = f"change {offset[1] % _REDONE + 1} of the commit at {lsn_text(offset[0])}"
         self._stream.reject(where, reason, record, table.name)

@@ -26,5 +26,11 @@ def memo_of(stream: Stream) -> Memo:
     return msgspec.convert(stream.memo or (), Memo)
 
 
+def split_transactions(stream: Stream) -> list[tuple[int, Checksums | None]]:
+    """The LSNs of those that may have been applied in part, each with its shape at the time."""
+    ends = (stream.applied, stream.first_memo), (stream.bookmarked, stream.memo)
+    return [(lsn, msgspec.convert(memo or (), Memo).shape) for (lsn, count), memo in ends if count]
+
+
 def remember(stream: Stream, **fields: object) -> None:
     stream.memo = msgspec.structs.replace(memo_of(stream), **fields)

@@ -22,17 +22,17 @@ _Cells = tuple[bytes | None, ...]
 class NetRows:
     """For one transaction, and one entry of the mapping.
 
-    With a key, only a vertex's last change counts. So it does no harm if some were applied already.
+    If it `takes_last`, only a vertex's last change counts, so some may have been applied already.
     """
 
-    def __init__(self, source: VertexTable, is_keyed: bool) -> None:
+    def __init__(self, source: VertexTable, takes_last: bool) -> None:
         self.source = source
-        self._is_keyed = is_keyed
+        self._takes_last = takes_last
         self._counts: dict[bytes | None, dict[_Cells, int]] = {}  # by id, and newest last
 
     def count(self, change: Change) -> None:
         entry, old, new = self.source.entry, change.old, change.new
-        if self._is_keyed and old and new and is_unchanged(entry, old, new):
+        if self._takes_last and old and new and is_unchanged(entry, old, new):
             return
         if change.lacks_old_row:  # so it is taken to replace whatever row the vertex had
             self._counts.pop((old or new or {}).get(entry.id), None)
@@ -40,7 +40,7 @@ class NetRows:
             if row and entry.id in row:
                 cells = tuple(row.get(name) for name in self.source.mapper.columns)
                 counts = self._counts.setdefault(row[entry.id], {})
-                if self._is_keyed:
+                if self._takes_last:
                     counts.clear()
                 if count := counts.pop(cells, 0) + step:
                     counts[cells] = count
@@ -77,7 +77,8 @@ def other_rows(
     """Those that were inserted earlier, in any of the `sources`, for ids that `loser` has lost.
 
     The tables may also give a later row. Its features are then merely set early, but edges that
-    were due to be removed would stay. Raises `SurveyNeeded`.
+    were due to be removed would stay. Or a row may have gone since, from a table that would have
+    kept them. Raises `SurveyNeeded`.
     """
     if transaction.commit_lsn < survey.end_lsn:
         keys = {each: (transaction.xid, Vertex(loser.type, each)) for each in ids}
@@ -91,6 +92,7 @@ def other_rows(
                 for each in sources
                 for row in find_rows(database, each.table, each.entry.id, ids)
             }
-        if not rows or loser.entry.on_delete != "remove_vertex":
+        all_remove = all(each.entry.on_delete == "remove_vertex" for each in sources)
+        if loser.entry.on_delete != "remove_vertex" or (all_remove and not rows):
             return rows
     raise SurveyNeeded(transaction.commit_lsn)

@@ -20,7 +20,7 @@ from graphtide.connectors.postgres.comparison import require_same_history, requi
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
 from graphtide.connectors.postgres.first_copy import FirstCopy
 from graphtide.connectors.postgres.follower import Follower, PartitionUnknown
-from graphtide.connectors.postgres.memo import memo_of, remember
+from graphtide.connectors.postgres.memo import memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
@@ -111,7 +111,9 @@ class PostgresSource:
             catalogue.watch_children(claims.covers_children())
             FirstCopy(catalogue, slot, stream, self._destination).complete(claims)
             require_same_history(slot, tables, stream, lsn_number(log_end))
+            splits = split_transactions(stream)  # before a comparison renews the memo's shape
             follower = self._check_shape(catalogue, slot, stream)
+            follower.redo_if_keys_differ(splits)
             follower.asked_lsn = self._asked_lsn
             if self._survey_lsn >= stream.applied[0]:
                 sources, first_lsn = follower.vertex_tables.values(), stream.applied[0]
