@@ -6,7 +6,7 @@
 
 **Cause.** Its kernels were loaded at niceness 10, which gets a tenth of such a core. A starved dataflow moves to normal priority only between steps, and loading has none.
 
-**Fix.** Kernels are loaded at normal priority, as Python's modules are. The child that compiles them stays niced, since it may run for minutes beside workers that serve. So does the building of the graph. Beside the same busy programs, rows were then fresh after 4.3 and 5.7 s. On cores that other tests crowded too, it still took 12.8 and 24.4 s, of which the niced threads waited 2.
+**Fix.** Kernels are loaded at normal priority, as Python's modules are. The child that compiles them stays niced, since it may run for minutes beside workers that serve. So does the building of the graph. Beside the same busy programs, rows were then fresh after 4.3 and 5.7 s. On cores that other tests crowded too, it still took 12.8 and 24.4 s, of which the niced threads waited 2. The last check saw 26.8 s once, on full cores: 10 s to start, 7 to load, and 8 to replay while still niced.
 
 **Test.** `test_a_worker_loads_its_kernels_at_normal_priority` in `tests/node/worker/test_priority.py`.
 
