@@ -5,7 +5,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 Entries from before [the threaded worker](one-graph-for-all-cores.md) describe the code at `86ecb11`, where
 the scripts that they name can still be found.
 
-Each bug found in or after the review of `4293658` has a file `bug-NAME.md`: how it showed, who found it, its cause, its fix, its test and what
+Each bug found in or after the review of `4293658` has a file `bugs/NAME.md`: how it showed, who found it, its cause, its fix, its test and what
 the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the README](../README.md#known-issues) to those that are still open.
 [admitted-weak-spots.md](admitted-weak-spots.md) says what became of those that we had known of before.
 

@@ -4,24 +4,24 @@ The review of `4293658` collected 42 weak spots from our own documents and notes
 
 | | |
 |---|---|
-| an old log disk could vote | [old disk joins after 30 s and loses writes](bug-old_disk_joins_after_30_s_and_loses_writes.md), [damaged disk outranks a sound one after a power loss](bug-damaged_disk_outranks_a_sound_one_after_a_power_loss.md) |
-| copies are compared by counts | [registry goes back to an older value](bug-registry_goes_back_to_an_older_value.md) |
-| rot in a running server | [block rots in a running server](bug-block_rots_in_a_running_server.md) |
-| foreign servers may not sync | [foreign servers may not sync](bug-foreign_servers_may_not_sync.md) |
-| commits had no checksum | [commits have no checksum](bug-commits_have_no_checksum.md) |
-| `ingest` after a move or a kill | [ingest applies a moved file again](bug-ingest_applies_a_moved_file_again.md), [ingest rerun stops after a late request](bug-ingest_rerun_stops_after_a_late_request.md) |
-| snapshots on retired machines | [rollout leaves snapshots on old machines](bug-rollout_leaves_snapshots_on_old_machines.md) |
-| export | [export misses what python decides](bug-export_misses_what_python_decides.md), [gcn averages the weights of self loops](bug-gcn_averages_the_weights_of_self_loops.md), [products magnify rounding](bug-products_magnify_rounding.md) |
-| a frozen clock (partly open) | [frozen clock leaves rows unmarked](bug-frozen_clock_leaves_rows_unmarked.md) |
-| replicas that disagree | [replicas that disagree go on serving](bug-replicas_that_disagree_go_on_serving.md) |
-| memory | [removed vertices fill a worker and writes stay refused](bug-removed_vertices_fill_a_worker_and_writes_stay_refused.md), [two cases were beyond the reserve](bug-two_cases_were_beyond_the_reserve.md), [worker that catches up between deaths is not named](bug-worker_that_catches_up_between_deaths_is_not_named.md) |
-| failed reads with no fault | [relay that keeps up refuses reads](bug-relay_that_keeps_up_refuses_reads.md) |
-| hashed ids (no fix is possible) | [hashed ids can collide](bug-hashed_ids_can_collide.md) |
-| recoveries and disks | [slow recovery never ends](bug-slow_recovery_never_ends.md), [spare evicts a living worker](bug-spare_evicts_a_living_worker.md), [slow store fills a healthy disk](bug-slow_store_fills_a_healthy_disk.md), [growing graph wedges the logs disks](bug-growing_graph_wedges_the_logs_disks.md) |
-| an early resize | [resize never revises its plan](bug-resize_never_revises_its_plan.md) |
-| a restart during another outage (partly open) | [crash during a refill stops writes for 35 s](bug-crash_during_a_refill_stops_writes_for_35_s.md), [node restarts while another is away](bug-node_restarts_while_another_is_away.md) |
-| a writer that ignores refusals | [writer that ignores refusals fills the disks](bug-writer_that_ignores_refusals_fills_the_disks.md) |
-| stragglers | [worker far from the log is never replaced](bug-worker_far_from_the_log_is_never_replaced.md), [ray never replaces a straggler](bug-ray_never_replaces_a_straggler.md), [evicted straggler takes a dead workers place](bug-evicted_straggler_takes_a_dead_workers_place.md) |
+| an old log disk could vote | [old disk joins after 30 s and loses writes](bugs/old_disk_joins_after_30_s_and_loses_writes.md), [damaged disk outranks a sound one after a power loss](bugs/damaged_disk_outranks_a_sound_one_after_a_power_loss.md) |
+| copies are compared by counts | [registry goes back to an older value](bugs/registry_goes_back_to_an_older_value.md) |
+| rot in a running server | [block rots in a running server](bugs/block_rots_in_a_running_server.md) |
+| foreign servers may not sync | [foreign servers may not sync](bugs/foreign_servers_may_not_sync.md) |
+| commits had no checksum | [commits have no checksum](bugs/commits_have_no_checksum.md) |
+| `ingest` after a move or a kill | [ingest applies a moved file again](bugs/ingest_applies_a_moved_file_again.md), [ingest rerun stops after a late request](bugs/ingest_rerun_stops_after_a_late_request.md) |
+| snapshots on retired machines | [rollout leaves snapshots on old machines](bugs/rollout_leaves_snapshots_on_old_machines.md) |
+| export | [export misses what python decides](bugs/export_misses_what_python_decides.md), [gcn averages the weights of self loops](bugs/gcn_averages_the_weights_of_self_loops.md), [products magnify rounding](bugs/products_magnify_rounding.md) |
+| a frozen clock (partly open) | [frozen clock leaves rows unmarked](bugs/frozen_clock_leaves_rows_unmarked.md) |
+| replicas that disagree | [replicas that disagree go on serving](bugs/replicas_that_disagree_go_on_serving.md) |
+| memory | [removed vertices fill a worker and writes stay refused](bugs/removed_vertices_fill_a_worker_and_writes_stay_refused.md), [two cases were beyond the reserve](bugs/two_cases_were_beyond_the_reserve.md), [worker that catches up between deaths is not named](bugs/worker_that_catches_up_between_deaths_is_not_named.md) |
+| failed reads with no fault | [relay that keeps up refuses reads](bugs/relay_that_keeps_up_refuses_reads.md) |
+| hashed ids (no fix is possible) | [hashed ids can collide](bugs/hashed_ids_can_collide.md) |
+| recoveries and disks | [slow recovery never ends](bugs/slow_recovery_never_ends.md), [spare evicts a living worker](bugs/spare_evicts_a_living_worker.md), [slow store fills a healthy disk](bugs/slow_store_fills_a_healthy_disk.md), [growing graph wedges the logs disks](bugs/growing_graph_wedges_the_logs_disks.md) |
+| an early resize | [resize never revises its plan](bugs/resize_never_revises_its_plan.md) |
+| a restart during another outage (partly open) | [crash during a refill stops writes for 35 s](bugs/crash_during_a_refill_stops_writes_for_35_s.md), [node restarts while another is away](bugs/node_restarts_while_another_is_away.md) |
+| a writer that ignores refusals | [writer that ignores refusals fills the disks](bugs/writer_that_ignores_refusals_fills_the_disks.md) |
+| stragglers | [worker far from the log is never replaced](bugs/worker_far_from_the_log_is_never_replaced.md), [ray never replaces a straggler](bugs/ray_never_replaces_a_straggler.md), [evicted straggler takes a dead workers place](bugs/evicted_straggler_takes_a_dead_workers_place.md) |
 
 ## What was left as it is
 

@@ -145,7 +145,7 @@ by the end. So that batch and 36 random ones were each dropped, doubled or halve
 
 | finding | now |
 |---|---|
-| An `ingest` that was run again right after a kill and a cut once stopped with `another process is ingesting`. The killed one's last request had arrived late. | [Fixed](bug-ingest_rerun_stops_after_a_late_request.md). No row was lost or repeated. |
+| An `ingest` that was run again right after a kill and a cut once stopped with `another process is ingesting`. The killed one's last request had arrived late. | [Fixed](bugs/ingest_rerun_stops_after_a_late_request.md). No row was lost or repeated. |
 | A resize that began 1 s before a new machine's three spares were up used only two of them, and two on a machine that served. | **Not fixed.** No promise was broken, and we did not try it with the spares up first. |
 
 ## From the documents alone, on workers with several threads

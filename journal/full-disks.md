@@ -86,7 +86,7 @@ know which of the two that run met. A test that holds the reports back shows the
 | carry the verdict in each cut | Not built. It changes a format, and misses a disk that filled while all were down. |
 | **a sequencer waits for reports on two disks before it may lead, and only such reports change its verdict** | Chosen. It waits once, as it starts. Reports come every 0.1 s. |
 
-**Not covered:** a writer who ignores the refusal could fill the disks, [until the proxies](bug-writer_that_ignores_refusals_fills_the_disks.md).
+**Not covered:** a writer who ignores the refusal could fill the disks, [until the proxies](bugs/writer_that_ignores_refusals_fills_the_disks.md).
 If two nodes have room and the third has none, and all are stopped, the one that is
 furthest behind waits for the full one, as it would for any [absent node](old-and-damaged-disks.md).
 The 32 MiB are a guess: we have not measured how far a large cluster overshoots.

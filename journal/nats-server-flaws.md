@@ -44,7 +44,7 @@ writes whole lines of its own. With `%999999[1]s` many times over, 4 KB makes th
 
 **5. A subscriber can be counted out twice.** This needs no import. Send `UNSUB` while the server closes that connection, as after a `KICK` or a
 write error. `clearAccountSubs` leaves the subscription in `c.subs`, so `processUnsub` takes it off the account's count again. At 0 the routes are
-sent `RS-`, and [the subscribers that remain](bug-node_stops_hearing_other_servers.md) hear nothing from other servers. *Expected:* it counts once.
+sent `RS-`, and [the subscribers that remain](bugs/node_stops_hearing_other_servers.md) hear nothing from other servers. *Expected:* it counts once.
 
 ## What we did about them
 
@@ -62,7 +62,7 @@ from the heartbeats. Nodes and other admins would pay for it in vain, so they ar
 
 With [someone else's servers](../docs/deployment.md#an-existing-nats-cluster) a guest has only their address. It may log in there, to an account that
 imports and exports nothing, in which it can send nothing, and hears where the proxies are. So flaw 4 still
-reaches those servers' output, which Graphtide does not read, and [can fill their memory](bug-readers_name_fills_a_foreign_server.md).
+reaches those servers' output, which Graphtide does not read, and [can fill their memory](bugs/readers_name_fills_a_foreign_server.md).
 
 **Floods.** We gave the three proxies five floods of 8 s each, with TLS and without, on five cores that the whole cluster shared: reads of a
 7 MB record, commands that do nothing, connections, half-sent messages, and enquiries. An honest writer's slowest

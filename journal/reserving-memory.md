@@ -71,7 +71,7 @@ Only the last was built.
 
 ## Large clusters, and a gap
 
-This gap [has since been closed](bug-two_cases_were_beyond_the_reserve.md).
+This gap [has since been closed](bugs/two_cases_were_beyond_the_reserve.md).
 
 A worker among hundreds has 20 to 30 mirrors for each vertex that it owns. `benchmarks/one_of_many.py --workers 930` gave 9.3M
 mirrors, and a full undo log for them is 640 MiB. With it, that worker would need 3.6 GiB, which is all that a machine of 4 GiB has to give.
@@ -126,7 +126,7 @@ to measure and is not near its limit now does so only once a second.
 
 ## In real cgroups
 
-After [windows were bounded by what a worker receives](bug-removals_at_one_vertex_exceed_the_memory_limit.md), each worker was put in a cgroup of version 1,
+After [windows were bounded by what a worker receives](bugs/removals_at_one_vertex_exceed_the_memory_limit.md), each worker was put in a cgroup of version 1,
 with no `--memory-limit`. Each run had churn, a fill of up to 30 s, the dearest windows above, and backlogs of the largest batches of removals:
 at one vertex, spread out, and of vertices. Then one worker was killed, and everything was removed. In all but the two runs with attributes, the restart
 replayed the whole history. Each ran once. **The kernel killed no worker.**

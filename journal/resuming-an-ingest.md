@@ -25,7 +25,7 @@ The checksum at first covered only that batch. A review showed what that misses:
 under its old name, with other rows but the same last ones, was reported as done and its changes were
 lost. It now covers every update so far, so a successor parses the rows that it skips.
 
-We still know a file by its path, and [a copy is now refused](bug-ingest_applies_a_moved_file_again.md). Knowing it by its contents would drop a
+We still know a file by its path, and [a copy is now refused](bugs/ingest_applies_a_moved_file_again.md). Knowing it by its contents would drop a
 second file that rightly has the same rows, and a file that is still growing has no final contents.
 
 We first gave a command one bookmark for all its files. Then `ingest *.parquet`, run again after one

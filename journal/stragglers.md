@@ -69,4 +69,4 @@ were stale. It sends nothing unless its replica lags by over 1 s. No run had mor
 
 - With one replica, a slower processor looks like a heavier partition. It is named, and not replaced.
 - A straggler becomes a spare. It declines other stragglers' assignments, but may take a dead worker's, and then has to be found again.
-- A worker whose only bad link is the one to the log was not named, until [a later fix](bug-worker_far_from_the_log_is_never_replaced.md).
+- A worker whose only bad link is the one to the log was not named, until [a later fix](bugs/worker_far_from_the_log_is_never_replaced.md).

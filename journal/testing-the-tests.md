@@ -101,7 +101,7 @@ The review of `4293658` listed them. This is what became of each.
 
 | what had been let go | now |
 |---|---|
-| Relays never called themselves busy in the clients' tests. | They are real relays again, since [the bug](bug-relay_that_keeps_up_refuses_reads.md) that this hid is fixed. Two tests that pile up reads do not count the time that the machine keeps the relay from a core: with stalls of 0.1 s, each failed in 2 or 3 runs of 4. |
+| Relays never called themselves busy in the clients' tests. | They are real relays again, since [the bug](bugs/relay_that_keeps_up_refuses_reads.md) that this hid is fixed. Two tests that pile up reads do not count the time that the machine keeps the relay from a core: with stalls of 0.1 s, each failed in 2 or 3 runs of 4. |
 | The sweep had a registry that never lags, and no long copy. | It has the real registry, and a copy that is held. |
 | No slow recovery, and no dead peer beside a starved one. | Each hid a bug, and has that bug's test. |
 | The median queue could be as long as the product's own constant. | It is pinned at 0.26 s, and measures 0.24 to 0.25. It was 0.2 until writers were [kept from starving](starved-writers.md), which cost that much. |

@@ -18,8 +18,8 @@ own process at random, for up to 0.2 s at a time.
 | A read of a healthy partition was refused in a test of overload, when we stopped its process. | The test. Its relays share the client's loop, so a stall made them busy by themselves, or late. The client then asked the other partition's relay too, which became overloaded. | Only a worker can make that test's relays busy, and its client does not go round them. A relay that hides its worker's overload fails it, as does a client that refuses every partition. A client with no patience failed it before, and now fails a separate test, on a clock that stands still. |
 | Two overloaded replicas were awaited in vain, or a read that should have been in flight was not. | The test. It ended the load at the first refusal, and then waited for a state that needs load. And it took 0.1 s for proof that a read had left. | The load goes on until that state, and the read is waited for. A client that always hedges fails it. |
 | A forking client chose the old log, when we paused the new one's node for 0.9 s. | The test. Its fixture has clients wait for slow addresses, but that did not reach the process that the test starts. | It does now. |
-| A majority did not replace a snapshot. | The system. A worker [missed its own digest](bug-worker_misses_its_own_digest.md). | The test is unchanged. |
-| A worker that hung before it had loaded did not ask to be replaced, once. The message was lost. | Not known. We found one way, and suspect another. The watch excuses a hang while other threads use 2% of a core, and a test shares its process with what earlier files have left: with such a thread, this test and one other failed. The only busy one that we found was a Kafka client's, at 2.1% just after its broker had gone, and at 0.05% later in another run. And all tests of that file used the same incarnations, so one might hear a late request of the test before. | These tests count no thread that is older than they are, and each has its own incarnations. The Kafka client is closed. Earlier objects are kept from the garbage collector, whose full pass took 0.8 s. The system had [a like bug](bug-waiting_clients_hide_a_hung_worker.md). |
+| A majority did not replace a snapshot. | The system. A worker [missed its own digest](bugs/worker_misses_its_own_digest.md). | The test is unchanged. |
+| A worker that hung before it had loaded did not ask to be replaced, once. The message was lost. | Not known. We found one way, and suspect another. The watch excuses a hang while other threads use 2% of a core, and a test shares its process with what earlier files have left: with such a thread, this test and one other failed. The only busy one that we found was a Kafka client's, at 2.1% just after its broker had gone, and at 0.05% later in another run. And all tests of that file used the same incarnations, so one might hear a late request of the test before. | These tests count no thread that is older than they are, and each has its own incarnations. The Kafka client is closed. Earlier objects are kept from the garbage collector, whose full pass took 0.8 s. The system had [a like bug](bugs/waiting_clients_hide_a_hung_worker.md). |
 | A Kafka connector did not catch up with a compacted topic, once. In 42 repeats on three very crowded cores, that happened once more. | In the repeat, the log: its starved nodes called 138 elections in that minute, and the connector saved no bookmark. The first message was lost. Bare consumers joined such a group about 1,460 times, each within 1.1 s. | Nothing. The tests need cores enough for their logs. |
 | On crowded cores, `status` did not name a log node's silence, but said that its copy was not current. | The test. It kept the process that watches the server paused. The server can print only one line ahead of that process, by design, so an election stopped it until the pause ended. `status` was right, and the other two nodes took writes meanwhile. | It pauses that process for one look at a time, and only while all is well. Every look must say that the log lacks its copies. |
 | On crowded cores, `status` had a warning about a replica just after `up` had withdrawn one. | The test. Its search for the word also finds the warning of a straggler, and by reading, a worker that has just started can rightly be called starved of CPU. | That one warning may appear, and must pass. Any other fails the test at once. |

@@ -47,5 +47,5 @@ Writes resumed 3.4 to 6.9 s after the start, on a crowded machine, and all copie
 - A node whose process has restarted waits for both others, as before: it cannot know that its disk is not an old copy.
 - A server that is restarted by its own parent asks nobody. If its Raft log loses just the entries of its last 0.3 s in the
   instant of its death, that is not noticed.
-- Two disks that are wrong at once can still lose writes. [A second line of defence](bug-log_is_rolled_back_unnoticed.md) then stops the log.
+- Two disks that are wrong at once can still lose writes. [A second line of defence](bugs/log_is_rolled_back_unnoticed.md) then stops the log.
 - The layouts of a few of JetStream's files are now relied on. The release is pinned, and a test compares them with a real server.

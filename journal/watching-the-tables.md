@@ -25,12 +25,12 @@ If they agree, all up to that snapshot is applied before the shape is read again
 Two cases need more. A partition can come and go between two looks, so a change in a partition that the shape lacks also starts a comparison.
 And a new, empty partition is so common that a running connector takes it without one.
 
-A truncation that the slot does send is a bad record. That table's sum is then taken afresh. [At first](bug-postgres_truncation_excuses_other_tables.md) there was one for all.
+A truncation that the slot does send is a bad record. That table's sum is then taken afresh. [At first](bugs/postgres_truncation_excuses_other_tables.md) there was one for all.
 
 ## Cost
 
 With 100 rows in each transaction, `benchmarks/connectors.py` took 145,000 updates a second before, at 6.0 µs of the connector's CPU each, and 102,000 after, at 9.1 µs.
-That is one run of each, on 3 cores of a busy AMD EPYC. It includes [netting](bug-postgres_moving_a_row_removes_its_edges.md) the benchmark's vertices, whose ids have no unique index.
+That is one run of each, on 3 cores of a busy AMD EPYC. It includes [netting](bugs/postgres_moving_a_row_removes_its_edges.md) the benchmark's vertices, whose ids have no unique index.
 
 ## Going on
 

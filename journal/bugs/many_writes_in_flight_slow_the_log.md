@@ -1,0 +1,35 @@
+# With 1,200 writes in flight, less was saved, and refusals came late (partly open)
+
+**How it showed.** Forty clients in one process kept 30 writes of 20,000 rows each in flight, on full cores. In three runs, 58, 38 and 111% as much was
+saved as with 16 in flight, and a refusal took up to 11 s. At `4293658` it was 62%. Nothing was lost or doubled.
+
+**Found by.** The check of the promises (P38 and P39), and a tester of the first fix.
+
+**Cause.** A client went on storing its queue after the sequencer had said to wait, and then refused those writes: 36 to 44% of all that it stored.
+Its waits added up, 2 s for the workers and 5 s for each time in the queue. Its rests before repeating an unanswered append had no limit at all.
+
+**Fix.** A queued write that is being held back returns to the gate, unstored. One allowance of 5 s covers all three waits.
+In 16 runs with the cluster on two cores and the clients on a third, the flood saved 71 to 101% as much, 88% on average, and the slowest refusal took 5.6 to 7.0 s.
+What is over 5 s is spent on requests to the log, which the allowance leaves out so that an outage refuses nothing. With other tests on those cores it was 9.7 s.
+
+**Test.** The last five of `tests/log/test_congestion.py`, and `tests/log/test_many_writes.py`. That runs the real writers and sequencer against a model of
+the servers and workers, on a clock that jumps. It gives 56% and 8.0 s without the first fix, and 92% and 5.4 s with both.
+
+**Still open.** `tests/e2e/test_many_writes.py` runs that load on real processes, with the clients on the cluster's two cores, and is expected to fail.
+The model cannot stand in for it: it has no real servers, charges nothing for the clients' CPU, and counts until the last write is applied.
+With both fixes it failed six runs of seven. In four the flood saved 56 to 68% as much, where it asks for 70%. In two a refusal took 7.0 and 7.2 s, where it asks for under 7.
+How much of that is the cluster's doing is not known. Workers that are behind take writes in bursts, up to 7 s apart, so its count over 10 s ranged from 445 to 975 with no flood at all.
+The clients use 6 of 42 core-seconds, and their event loop stalls for up to 1.2 s. `overload_keeps_the_pace` in `checks/strict/bounds.py` gives them a core of their own.
+
+**Measured since.** In seven more runs, with an idle log beside them on the same cores, the flood saved 50 to 130% as much, and refusals took 7.4 to 8.9 s.
+
+- The cores are full in both phases. The niced dataflow nearly stops while writes come, so they are taken for about 3 s and then held for 3 to 4 s. Ten seconds hold one such burst, or two.
+- Each hold outlasts a write's 2 s. So what was on its way to the log when it began is stored and then withdrawn: 10 to 20% of the flood's appends, against 3% without it.
+- The first phase fell into the 8 s after the workers had joined, in which they reported no lag, even if they had caught up. Writes then went on at a lag of 5 s. [That is fixed](writers_run_ahead_of_workers_that_have_just_joined.md).
+- The clients take three times the CPU, and save next to nothing in their first 2 to 3 s. One enquiry, append, commit or withdrawal takes up to 1.9 s, and none of those counts towards the 5 s.
+
+**Tried.** Taking writes again once the backlog is 2 s of the workers' recent work, however old it is. Two of those runs had it, and gave 108% and 50%, so it was not kept.
+Not tried: counting answered requests towards the 5 s, and pacing writes at the workers' rate in place of stopping them.
+
+**Cost.** A write that has waited for the workers has that much less time in the queue. Among more than eight writers, one whose appends go unanswered
+is refused after 5 s of rests, like those that are queued behind it.
