@@ -16,8 +16,8 @@ from dataflow import StreamFeed, connect_all, load_image, timed_window
 
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, stand_in
-from graphtide.model.threads import Pool
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.tuning import keep_freed_memory
 from graphtide_lab.workloads.choices import Workload

@@ -28,8 +28,8 @@ from graphtide.dataflow.warmup import compile_for, compile_kernels
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
+from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, stand_in
-from graphtide.model.threads import Pool
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.tuning import keep_freed_memory, share_interpreter_promptly
 from graphtide.protocol.partition import UNKEYED

@@ -35,8 +35,8 @@ from graphtide.graph.records import OP_SHIFT
 from graphtide.graph.rows import Versions
 from graphtide.graph.snapshots import restore
 from graphtide.graph.vertex_cut import giant_length
+from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, stand_in
-from graphtide.model.threads import Pool
 from graphtide.node import tuning
 from graphtide.node.memory import resident_heap_bytes
 from graphtide.protocol.partition import UNKEYED

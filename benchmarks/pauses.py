@@ -30,8 +30,8 @@ from graphtide.graph.lists import Arcs, Lists
 from graphtide.graph.partition import HUB_ORDER
 from graphtide.graph.snapshots import restore
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
+from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, stand_in
-from graphtide.model.threads import Pool
 from graphtide.node import tuning
 from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.workloads.marketplace import SHARE_EDGES, SHARE_VERTICES

@@ -18,8 +18,8 @@ from graphtide.graph import blocks, index
 from graphtide.graph.lists import Arcs
 from graphtide.graph.partition import Partition
 from graphtide.graph.vertex_cut import SplitList
+from graphtide.kernels.compiling import uncompiled
 from graphtide.log.registry import Entry
-from graphtide.model.compiling import uncompiled
 from graphtide.node.worker.vertex_cuts import keep_listing
 from graphtide_lab.runners.simulator.trial import Setup, Trial
 

@@ -23,9 +23,10 @@ LAYERS = [
     "dataflow",
     "graph",
     "model",
+    "kernels",
     "protocol",
 ]
-WITHOUT_IO = ["dataflow", "graph", "model"]
+WITHOUT_IO = ["dataflow", "graph", "model", "kernels"]
 IO_MODULES = {"asyncio", "nats", "obstore", "socket", "subprocess", "time", "uvloop"}
 
 

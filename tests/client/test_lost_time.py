@@ -24,7 +24,7 @@ async def test_rows_are_marked_after_their_workers_clock_stood_still(relays, mon
         assert (await cluster.read(np.array([1]))).stale.all()
 
 
-@pytest.mark.xfail(reason="journal/bug-frozen_clock_leaves_rows_unmarked.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/frozen_clock_leaves_rows_unmarked.md", strict=True)
 @on_loop
 async def test_so_are_those_of_a_client_that_connects_only_afterwards(monkeypatch):
     async with fake_cluster(1) as cluster:

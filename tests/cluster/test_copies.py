@@ -103,7 +103,9 @@ def test_a_moved_original_keeps_its_address_once_its_copy_has_rotated_the_tokens
     assert start(renamed) == original
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-copy_of_a_folder_takes_the_originals_writes.md")
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/copy_of_a_folder_takes_the_originals_writes.md"
+)
 def test_a_copy_is_known_though_the_original_was_moved_since_it_last_ran(shop):
     original = create(shop)
     renamed = shop.rename(shop.with_name("renamed"))

@@ -343,7 +343,7 @@ def test_an_equal_row_with_the_first_ones_key_comes_too_soon_to_be_a_repeat(row:
         new_among(stamped([row] * 2, 100, 101))
 
 
-@pytest.mark.xfail(reason="journal/bug-debezium_equal_rows_look_like_repeats.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/debezium_equal_rows_look_like_repeats.md", strict=True)
 def test_two_rows_of_a_copy_may_be_equal_in_their_keys_and_times() -> None:
     with pytest.raises(InvalidInput, match="equal row"):
         new_among(stamped([HISTORY[3]] * 2, 100, 100))
@@ -456,7 +456,7 @@ def test_shards_without_an_order_may_be_followed_from_where_retention_has_left_a
         assert new_among(changes, restarts=restarts, start=2, kept_from=2) == changes[2:]
 
 
-@pytest.mark.xfail(reason="journal/bug-debezium_repeats_are_applied_twice.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/debezium_repeats_are_applied_twice.md", strict=True)
 @pytest.mark.usefixtures("short_memory")
 def test_a_repeat_without_an_order_may_be_as_old_as_the_oldest_change_that_is_left() -> None:
     history = [vitess(dst, dst, ts_ms=dst // 2) for dst in range(9)]

@@ -610,7 +610,7 @@ def test_a_topic_without_an_id_is_known_to_be_another_even_if_it_has_the_same_ti
     eventually(lambda: connector.updates() == 3)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-kafka_remade_topic_is_skipped.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka_remade_topic_is_skipped.md")
 def test_a_topic_without_an_id_is_known_to_be_another_even_if_it_ends_alike(
     broker: Broker, connectors: Connectors
 ) -> None:
@@ -965,7 +965,7 @@ def test_a_delete_that_has_a_placeholder_for_its_id_leaves_vertex_0_alone(
     assert "REPLICA IDENTITY FULL" in connector.last_words()
 
 
-@pytest.mark.xfail(reason="journal/bug-debezium_deletes_a_vertex_that_has_a_row.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/debezium_deletes_a_vertex_that_has_a_row.md", strict=True)
 def test_a_vertex_whose_id_another_row_has_taken_keeps_that_rows_features(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -981,7 +981,7 @@ def test_a_vertex_whose_id_another_row_has_taken_keeps_that_rows_features(
     assert graph_of(rig, range(8791, 8794)).features == {row["v"]: row["x"] for row in moved}
 
 
-@pytest.mark.xfail(reason="journal/bug-debezium_deletes_a_vertex_that_has_a_row.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/debezium_deletes_a_vertex_that_has_a_row.md", strict=True)
 def test_a_vertex_whose_row_moves_to_another_partition_of_its_table_keeps_its_edges(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -1505,7 +1505,7 @@ def test_an_edge_that_another_member_adds_after_a_snapshot_has_begun_was_not_tak
     assert graph_of(rig, range(src, src + 1)).edges == {(src, 1, 0): 1, (src, 3, 0): 1}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/debezium_change_overtakes_a_backfill.md")
 def test_an_edge_that_is_made_again_before_a_snapshot_may_overtake_its_delete(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:
@@ -1580,7 +1580,7 @@ def test_rows_are_neither_skipped_nor_doubled_when_the_setting_changes(
     assert graph_of(rig, range(src, src + 1)).edges == {(src, dst, 0): 1 for dst in (1, 2, 3)}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-debezium_change_overtakes_a_backfill.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/debezium_change_overtakes_a_backfill.md")
 def test_a_row_that_is_left_out_of_a_snapshot_of_some_rows_is_added(
     rig: Rig, broker: Broker, connectors: Connectors
 ) -> None:

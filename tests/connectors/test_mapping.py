@@ -157,7 +157,7 @@ def test_vertex_0_is_updated_even_if_its_features_were_zeros_or_null() -> None:
         assert not is_refused(SURROGATE, BLANK | {"tags": tags}, BLANK | {"tags": [1, 2]})
 
 
-@pytest.mark.xfail(reason="journal/bug-debezium_placeholder_deletes_vertex_0.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/debezium_placeholder_deletes_vertex_0.md", strict=True)
 def test_an_old_row_that_has_only_its_key_may_have_defaults_for_features() -> None:
     assert is_refused(SURROGATE, BLANK | {"age": 18, "tags": [1, 1]})
 

@@ -12,7 +12,7 @@ from graphtide.dataflow.ports import Garbled
 from graphtide.graph.index import Index, hash_of
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
-from graphtide.model.compiling import uncompiled
+from graphtide.kernels.compiling import uncompiled
 from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation
 from tests.dataflow.test_simulated import DELTAS_ONLY

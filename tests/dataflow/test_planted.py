@@ -30,8 +30,8 @@ from graphtide.graph.index import FREE, Index
 from graphtide.graph.lists import NO_ARCS, Lists
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
-from graphtide.model.compiling import uncompiled
-from graphtide.model.threads import Pool
+from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.threads import Pool
 from graphtide_lab.runners.simulator import replica
 from graphtide_lab.runners.simulator.trial import Trial, Violation
 from tests.dataflow.test_simulated import DELTAS_ONLY, shrink_pieces

@@ -12,9 +12,9 @@ import pytest
 from graphtide import Op, Updates
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, save_chain, save_program, stand_in
 from graphtide.model.steps import Aggregate, Chain
-from graphtide.model.threads import Pool
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.runners.simulator.models import random_model

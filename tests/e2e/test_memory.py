@@ -15,8 +15,8 @@ from graphtide.cli.main import app
 from graphtide.cluster.bootstrap import compiling_kernels, report_nothing
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
+from graphtide.kernels.compiling import _cache_folder
 from graphtide.log.sequencer.admission import CRASH_LOOP_RESTARTS
-from graphtide.model.compiling import _cache_folder
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import PATIENCE_S, Rig, open_rig, send
 

@@ -146,7 +146,7 @@ def test_a_sample_has_an_id_of_every_partition_that_its_read_needs(rig: Rig) -> 
     assert set(PARTITIONER.owners(few, 61)) == set(PARTITIONER.owners(ids, 61))
 
 
-@pytest.mark.xfail(reason="journal/bug-waiting_reads_take_all_the_room.md", raises=Unavailable)
+@pytest.mark.xfail(reason="journal/bugs/waiting_reads_take_all_the_room.md", raises=Unavailable)
 def test_the_largest_reads_hold_up_no_other_as_they_wait(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -12,8 +12,8 @@ from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.widths import Widths
-from graphtide.model.compiling import uncompiled
-from graphtide.model.lanes import LANES
+from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.lanes import LANES
 from graphtide.model.program import Program
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.formats import UnknownFormat

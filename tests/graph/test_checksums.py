@@ -100,7 +100,7 @@ def test_a_negative_zero_in_a_loaded_graph_is_no_fault():
     assert take_image(graph, 0).features.tolist() == [[1, 0, 0]]
 
 
-@pytest.mark.xfail(reason="journal/bug-spoiled_snapshot_outlives_its_audit.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/spoiled_snapshot_outlives_its_audit.md", strict=True)
 def test_a_fault_in_the_copy_alone_is_found():
     copy = snapshots.ImageCopy(churned(TIMED), 0)
     copy.advance()

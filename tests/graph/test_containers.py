@@ -10,8 +10,8 @@ from hypothesis import strategies as st
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, MAX_LENGTH, ORDER_SHIFT, START_SHIFT
 from graphtide.graph.index import SHARED, Index, follow_hashes, hash_of
 from graphtide.graph.lists import Arcs, Lists
-from graphtide.model.compiling import uncompiled
-from graphtide.model.threads import Pool
+from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.threads import Pool
 
 COPIES = st.sampled_from([1, 1, 1, 2, -1, -1, -MAX_COPIES, MAX_COPIES])
 CHANGES = st.lists(st.tuples(st.integers(1, 3), st.integers(0, 24), COPIES), max_size=80)

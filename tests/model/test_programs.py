@@ -10,9 +10,9 @@ import safetensors.numpy
 from graphtide import InvalidInput, Updates
 from graphtide.dataflow.in_process import OneAtATime, embed, run_together
 from graphtide.dataflow.worker import Tuning, Worker
+from graphtide.kernels.lanes import LANES
 from graphtide.model import aggregation
 from graphtide.model.files import load_model, read_program, save_program, stand_in
-from graphtide.model.lanes import LANES
 from graphtide.model.program import Attend, Constant, Linear, Program, Relation, Select, Source
 from graphtide.model.update import Code, Instruction, Routine, empty_group
 from graphtide.protocol.schema import TYPE_SHIFT, EdgeType, VertexType

@@ -102,7 +102,7 @@ def test_so_is_one_that_keeps_its_generator_and_its_number(tmp_path):
         graphtide.export(model, tmp_path / "model", graph())
 
 
-@pytest.mark.xfail(reason="journal/bug-export_misses_rare_draws.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/export_misses_rare_draws.md", strict=True)
 def test_so_is_one_that_minds_only_a_draw_that_its_code_does_not_name(tmp_path):
     model = times(lambda x: torch.randint(MANY, (1,)) ** 2 != CHOSEN**2 + 2 * CHOSEN + 1)
     with pytest.raises(graphtide.InvalidInput):
@@ -297,7 +297,7 @@ def test_so_is_one_that_also_scores_a_table_integers_or_noise(fall_back, tmp_pat
         graphtide.export(falling_back(fall_back), tmp_path / "model", graph())
 
 
-@pytest.mark.xfail(reason="journal/bug-export_misses_a_decoders_fallback.md")
+@pytest.mark.xfail(reason="journal/bugs/export_misses_a_decoders_fallback.md")
 @pytest.mark.parametrize(
     "fall_back",
     [

@@ -770,7 +770,7 @@ def test_a_harmless_use_of_a_size_outside_torch_is_served(forward):
 
 
 @pytest.mark.xfail(
-    reason="journal/bug-export_refuses_sizes_that_leave_torch.md",
+    reason="journal/bugs/export_refuses_sizes_that_leave_torch.md",
     raises=graphtide.InvalidInput,
     strict=True,
 )
@@ -808,7 +808,7 @@ def test_a_model_that_counts_its_pieces_by_itself_is_refused(forward):
         served(model_with(forward), graph())
 
 
-@pytest.mark.xfail(reason="journal/bug-export_sees_only_one_piece.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/export_sees_only_one_piece.md", strict=True)
 def test_so_is_one_that_minds_only_its_millionth_piece():
     with pytest.raises(graphtide.InvalidInput):
         served(model_with(weighs_pieces(10**6)), graph())

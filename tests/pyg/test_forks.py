@@ -68,7 +68,7 @@ def test_a_model_that_exports_another_is_refused_and_others_still_have_their_tur
     graphtide.export(inner, tmp_path / "inner", data)
 
 
-@pytest.mark.xfail(reason="journal/bug-export_hangs_in_a_fork.md", raises=AssertionError)
+@pytest.mark.xfail(reason="journal/bugs/export_hangs_in_a_fork.md", raises=AssertionError)
 def test_a_model_may_wait_for_an_export_in_another_thread(tmp_path):
     inner, data, has_ended = model_with(lambda m, x, e: m.conv(x, e)), graph(), []
 

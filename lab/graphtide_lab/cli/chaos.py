@@ -34,7 +34,7 @@ def chaos(
     # covers. This one covers the replacing of slow workers: see journal/stragglers.md.
     stragglers: Annotated[bool, typer.Option(help="Also slow workers down.")] = False,
     # Links that lose only large packets, or only TCP: see
-    # journal/bug-log_node_that_loses_large_packets_stops_writes.md.
+    # journal/bugs/log_node_that_loses_large_packets_stops_writes.md.
     gray: Annotated[bool, typer.Option(help="Also faults that let probes through.")] = False,
     # Reads through relays: see journal/scattered-reads.md.
     relays: Annotated[int, typer.Option(min=0, help="Read through so many relays.")] = 0,

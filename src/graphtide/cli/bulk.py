@@ -33,7 +33,7 @@ Follow = Annotated[
 ]
 # Keeps one bad record from stopping a connector; there is no figure for that. Off because the graph
 # then lacks a change that its source has. Turn it on if someone reads the file, and going on
-# matters more. See docs/connectors.md, and journal/bug-dead_letter_torn_by_a_full_disk.md.
+# matters more. See docs/connectors.md, and journal/bugs/dead_letter_torn_by_a_full_disk.md.
 DeadLetter = Annotated[
     Path | None, typer.Option(help="With --follow: add bad records to this file, and go on.")
 ]

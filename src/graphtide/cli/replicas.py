@@ -18,7 +18,7 @@ Replicas = Annotated[int | None, typer.Option(min=1, help="How many replicas (de
 Timeout = Annotated[float, typer.Option(help="Seconds after which to give up, and go back.")]
 # Lets a model with retrained tables be rolled out; there is no gain to measure. Off because the
 # graph still holds the old rows, and 100 of 100 embeddings were then wrong. Turn it on only if you
-# will write the new rows. See journal/bug-rollout_takes_another_trainings_table.md.
+# will write the new rows. See journal/bugs/rollout_takes_another_trainings_table.md.
 NewTables = Annotated[
     bool,
     typer.Option(

@@ -36,7 +36,7 @@ from graphtide.protocol.type_names import edge_type_number, joined_name, triple
 # nothing to measure. It is off because, if they are the same edges, each is doubled in silence: 20
 # for 10 rows. Turn it on for another shard with the same names, after removing the edges yourself,
 # or for other tables in a cluster that was restored from an earlier release's backup. See
-# journal/bug-connector_with_a_new_name_doubles_its_edges.md.
+# journal/bugs/connector_with_a_new_name_doubles_its_edges.md.
 APPLY_AGAIN = "apply_again"
 
 

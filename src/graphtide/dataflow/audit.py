@@ -20,8 +20,8 @@ from graphtide.graph.blocks import MAX_COPIES
 from graphtide.graph.columns import distinct
 from graphtide.graph.hubs import HUB, OWNED, SPLIT
 from graphtide.graph.partition import Partition
-from graphtide.model.compiling import kernel
-from graphtide.model.threads import Work, claims, fetch_add
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.threads import Work, claims, fetch_add
 from graphtide.protocol.arrays import Bytes, Float32s, Floats, Int64s
 
 _VERTICES_AT_ONCE = 1 << 18

@@ -22,7 +22,7 @@ from graphtide.dataflow.serving.dump import most_rows_kept
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.blocks import ORDERS, capacity_of, length_of, order_of
 from graphtide.graph.snapshots import image_bytes
-from graphtide.model.compiling import uncompiled
+from graphtide.kernels.compiling import uncompiled
 from graphtide.model.update import GROUP
 from graphtide.protocol.arrays import Float64s, Int64s
 

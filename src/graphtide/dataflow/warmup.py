@@ -10,8 +10,8 @@ from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore
+from graphtide.kernels.threads import PerThread, Pool, T, Work
 from graphtide.model.files import load_model, stand_in
-from graphtide.model.threads import PerThread, Pool, T, Work
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT, Schema

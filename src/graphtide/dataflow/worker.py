@@ -37,7 +37,7 @@ from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
 from graphtide.graph.snapshots import ImageCopy, restore, take_image
 from graphtide.graph.vertex_cut import giant_length
-from graphtide.model.threads import Pool
+from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner

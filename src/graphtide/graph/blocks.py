@@ -21,8 +21,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import prefetch
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import prefetch
 from graphtide.protocol.arrays import Float32s, Int64s
 
 TAG_BITS = 10

@@ -24,9 +24,9 @@ from graphtide.graph.blocks import (
     start_of,
     stop_of,
 )
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import prefetch
-from graphtide.model.threads import Pool, Work, claims
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int64s
 
 NUMBERS_IN_A_RUN = 1 << 12

@@ -13,9 +13,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from graphtide.model.compiling import kernel
-from graphtide.model.lanes import aligned_zeros
-from graphtide.model.threads import Pool, Work, claims
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import aligned_zeros
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Int64s
 
 _SMALL_BYTES = 1 << 21

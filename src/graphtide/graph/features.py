@@ -15,8 +15,8 @@ from graphtide.graph.columns import Column, last_places
 from graphtide.graph.index import Index
 from graphtide.graph.rows import Rows
 from graphtide.graph.widths import Widths
-from graphtide.model.lanes import LANES, padded
-from graphtide.model.threads import Pool
+from graphtide.kernels.lanes import LANES, padded
+from graphtide.kernels.threads import Pool
 from graphtide.protocol.arrays import Bools, Float32s, Floats, Int64s
 
 _NUMBERS_AT_ONCE = 1 << 20  # bounds temporary arrays, where a call may name every vertex

@@ -22,8 +22,8 @@ from graphtide.graph.blocks import (
 )
 from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.lists import Arcs, Filter, Lists
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.threads import Pool, Work, claims
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 OWNED, HUB, SPLIT = 1, 2, 4  # a vertex's flags

@@ -17,8 +17,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphtide.graph.columns import Column, room_for
-from graphtide.model.compiling import inline, kernel, uncompiled
-from graphtide.model.lanes import LANES, first_lane, load, prefetch, splat
+from graphtide.kernels.compiling import inline, kernel, uncompiled
+from graphtide.kernels.lanes import LANES, first_lane, load, prefetch, splat
 from graphtide.protocol.arrays import Bools, Int32s, Int64s
 
 FREE = -1

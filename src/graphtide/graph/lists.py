@@ -46,9 +46,9 @@ from graphtide.graph.blocks import (
 from graphtide.graph.checksums import Checksums, Sums, note_arc
 from graphtide.graph.columns import Column, Flags
 from graphtide.graph.records import TAG_MASK
-from graphtide.model.compiling import inline, kernel, uncompiled
-from graphtide.model.lanes import prefetch
-from graphtide.model.threads import (
+from graphtide.kernels.compiling import inline, kernel, uncompiled
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import (
     PICKED_AT_ONCE,
     Pool,
     Shard,

@@ -8,9 +8,9 @@ import numpy as np
 
 from graphtide.graph.columns import room_for
 from graphtide.graph.rows import SLOTS_AT_ONCE, Rows, Versions, take_slot
-from graphtide.model.compiling import kernel
-from graphtide.model.lanes import copy_row, prefetch
-from graphtide.model.threads import Pool, Work, claims
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import copy_row, prefetch
+from graphtide.kernels.threads import Pool, Work, claims
 
 _AHEAD = 48
 _ROWS_AT_ONCE = 1 << 13

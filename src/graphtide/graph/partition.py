@@ -40,9 +40,9 @@ from graphtide.graph.records import (
 from graphtide.graph.rows import Rows
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
 from graphtide.graph.widths import Widths
-from graphtide.model.compiling import kernel
-from graphtide.model.lanes import prefetch
-from graphtide.model.threads import Pool, Work, claims
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema

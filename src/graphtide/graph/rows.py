@@ -17,8 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.graph.columns import room_for
-from graphtide.model.compiling import brief_kernel, inline, kernel
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import brief_kernel, inline, kernel
+from graphtide.kernels.lanes import (
     LANES,
     address_of,
     any_lane,
@@ -27,7 +27,7 @@ from graphtide.model.lanes import (
     prefetch,
     prefetch_row,
 )
-from graphtide.model.threads import (
+from graphtide.kernels.threads import (
     PICKED_AT_ONCE,
     Pool,
     Shard,

@@ -37,9 +37,9 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
-from graphtide.model.compiling import kernel
-from graphtide.model.lanes import prefetch
-from graphtide.model.threads import Pool, Work, claims, fetch_add
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Pool, Work, claims, fetch_add
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
 from graphtide.protocol.formats import UnknownFormat
 

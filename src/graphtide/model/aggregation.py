@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide.model.lanes import CACHE_LINE_BYTES, LANES, aligned_zeros, padded
+from graphtide.kernels.lanes import CACHE_LINE_BYTES, LANES, aligned_zeros, padded
 from graphtide.model.program import Aggregate, Attend, Relation, Value
 from graphtide.protocol.arrays import Bools, Float64s, Int32s, Int64s
 from graphtide.protocol.errors import InvalidInput

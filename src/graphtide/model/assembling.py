@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from graphtide.model.lanes import LANES, aligned_zeros, padded
+from graphtide.kernels.lanes import LANES, aligned_zeros, padded
 from graphtide.model.program import Apply, Combine, Normalize, Value
 from graphtide.model.scheduling import needed_for
 from graphtide.model.simplifying import Affine, Block, Graph, Node, inputs_of, rows_of, side_by_side

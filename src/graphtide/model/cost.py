@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
+from graphtide.kernels.lanes import CACHE_LINE_BYTES, LANES, padded
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.lanes import CACHE_LINE_BYTES, LANES, padded
 from graphtide.model.update import Code, Instruction, Routine, Update
 from graphtide.model.weights import Model, Weights
 

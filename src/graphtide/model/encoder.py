@@ -7,8 +7,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from graphtide.model.compiling import kernel
-from graphtide.model.threads import Pool, Work, claims
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.model.update import GROUP, Group, Update, empty_group, run_update
 from graphtide.protocol.arrays import Float32s, Floats
 

@@ -12,10 +12,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.kernels.lanes import LANES, padded
 from graphtide.model.assembling import assemble
 from graphtide.model.checking import feature_widths, schema_of, shapes_of
 from graphtide.model.encoder import Encoder
-from graphtide.model.lanes import LANES, padded
 from graphtide.model.precision import Precision, choose_precision
 from graphtide.model.program import Features, Program, Value
 from graphtide.model.scheduling import Stage, schedule

@@ -13,9 +13,9 @@ import numpy as np
 import xxhash
 from msgspec import Struct, structs
 
+from graphtide.kernels.lanes import LANES, padded
 from graphtide.model import checking
 from graphtide.model.checking import Shape
-from graphtide.model.lanes import LANES, padded
 from graphtide.model.program import (
     Aggregate,
     Apply,

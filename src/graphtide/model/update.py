@@ -16,9 +16,9 @@ from typing import NamedTuple
 import numpy as np
 from llvmlite import binding
 
-from graphtide.model import functions
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import (
+from graphtide.kernels import functions
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import (
     LANES,
     ROUNDER,
     Lanes,

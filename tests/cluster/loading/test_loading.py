@@ -355,7 +355,7 @@ def test_a_backup_with_none_of_its_files_is_not_an_empty_graph(cluster, tmp_path
         cluster[-1].from_folder(folder, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-partly_copied_backup_is_restored.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/partly_copied_backup_is_restored.md")
 def test_a_backup_that_has_no_list_of_its_files_is_not_restored_without_one(cluster, tmp_path):
     write_backup(folder := tmp_path / "backup")
     manifest = msgspec.json.decode((folder / backup.MANIFEST).read_bytes())

@@ -249,7 +249,7 @@ def test_a_key_is_not_taken_for_a_row_of_nulls_once_its_partition_has_other_boun
     assert "REPLICA IDENTITY FULL" in shop.refusal(connector)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-postgres_row_of_nulls_is_taken_for_a_key.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/postgres_row_of_nulls_is_taken_for_a_key.md")
 def test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys(
     shop: Shop,
 ) -> None:

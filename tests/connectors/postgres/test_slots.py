@@ -171,7 +171,7 @@ def test_another_slot_does_not_copy_the_same_edges_under_other_names(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-connector_claims_miss_other_names.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/connector_claims_miss_other_names.md"
 )
 def test_another_slot_knows_a_column_that_was_renamed_before_the_first_claimed_its_number(
     shop: Shop,

@@ -191,7 +191,7 @@ def test_a_guest_waits_for_a_referral_from_each_address_before_it_chooses(
         asyncio.run(join())
 
 
-@pytest.mark.xfail(reason="journal/bug-readers_name_fills_a_foreign_server.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/readers_name_fills_a_foreign_server.md", strict=True)
 def test_a_reader_cannot_make_a_server_print_far_more_than_it_sent(
     foreign: Foreign, tmp_path: Path
 ) -> None:

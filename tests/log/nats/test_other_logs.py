@@ -389,7 +389,7 @@ def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(
     asyncio.run(asyncio.wait_for(main(), 60))
 
 
-@pytest.mark.xfail(reason="journal/bug-unreached_old_log_node_captures_clients.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/unreached_old_log_node_captures_clients.md", strict=True)
 def test_two_old_nodes_acknowledge_nothing_to_one_who_reaches_no_new_one_either(old_and_new):
     async def main():
         async with connected(Access([new.urls[0], *old.urls[1:]], old.token)) as log:

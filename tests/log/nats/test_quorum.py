@@ -30,7 +30,7 @@ def test_one_of_two_witnesses_calls_an_election_and_repeats_it_only_after_a_whil
     assert not Elections().due(second, [first], 0)
 
 
-@pytest.mark.xfail(reason="journal/bug-failed_election_on_starved_cores.md", strict=True)
+@pytest.mark.xfail(reason="journal/bugs/failed_election_on_starved_cores.md", strict=True)
 def test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election():
     elections = Elections()
     assert elections.due(running("a", "c", "ab"), [running("b", "c", "ab")], 0)

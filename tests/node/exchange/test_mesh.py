@@ -15,7 +15,7 @@ from graphtide.dataflow.exchange import rounds
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.rounds import Addressed, Job, Round
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
-from graphtide.model.threads import Pool
+from graphtide.kernels.threads import Pool
 from graphtide.node.exchange.link import GATHER_BYTES, HEADER, LinkBroken
 from graphtide.node.exchange.mesh import REACH_CHECK_S, Mesh, Traffic
 from graphtide.node.exchange.rendezvous import Rendezvous

@@ -9,7 +9,7 @@ from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
-from graphtide.model.threads import Pool
+from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Batch

@@ -25,7 +25,7 @@ from graphtide.protocol.updates import most_updates
 # A setting without a default, as nothing shows whether a graph has rows from before its topic: any
 # writer may have added them. It is "all" if snapshots bring all the rows of their tables, and
 # "some" if the graph had the rest. Without it, the connector stops where the two would differ. See
-# journal/bug-debezium_change_overtakes_a_backfill.md.
+# journal/bugs/debezium_change_overtakes_a_backfill.md.
 BACKFILL = "backfill"
 
 _ADVICE = (

@@ -35,7 +35,7 @@ from graphtide.graph.records import (
     VERTEX,
 )
 from graphtide.graph.vertex_cut import are_among
-from graphtide.model.compiling import inline, kernel
+from graphtide.kernels.compiling import inline, kernel
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Batch, Op

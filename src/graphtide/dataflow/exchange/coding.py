@@ -17,8 +17,8 @@ from hashlib import shake_128
 import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros
 
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import (
     LANES,
     Lanes,
     convert,

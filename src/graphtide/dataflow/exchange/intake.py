@@ -15,7 +15,7 @@ import numpy as np
 
 from graphtide.graph.records import ATTRIBUTES, columns_for
 from graphtide.graph.widths import Widths
-from graphtide.model.compiling import kernel
+from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Batch, Op

@@ -29,9 +29,9 @@ from graphtide.graph.changes import WORKER_BITS
 from graphtide.graph.hubs import OWNED, SPLIT
 from graphtide.graph.partition import MAX_VERTICES, Partition, Vertices
 from graphtide.graph.rows import Rows
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import prefetch
-from graphtide.model.threads import Task
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Task
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 SLICE_BYTES = MAX_CHUNK_BYTES // 2  # a carrier gathers so much, and up to one chunk more

@@ -31,8 +31,8 @@ from graphtide.dataflow.ports import Garbled
 from graphtide.graph.index import SHARED, follow_hashes
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions, differs, published_address, write_row
-from graphtide.model.compiling import brief_kernel, inline, kernel
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import brief_kernel, inline, kernel
+from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
     LANES,
     address_of,

@@ -25,7 +25,7 @@ import numpy as np
 
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.ports import Garbled
-from graphtide.model.threads import Pool, Task
+from graphtide.kernels.threads import Pool, Task
 from graphtide.protocol.arrays import Bytes
 
 T = TypeVar("T")

@@ -41,8 +41,8 @@ from graphtide.graph.records import (
 )
 from graphtide.graph.vertex_cut import are_among
 from graphtide.graph.widths import Widths
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.threads import Pool, Work, claims
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import MAX_VERTEX_TYPES, TYPE_SHIFT

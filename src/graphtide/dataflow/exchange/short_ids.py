@@ -15,7 +15,7 @@ from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.graph.hubs import SPLIT
 from graphtide.graph.index import KEY, NUMBER, SHARED, cell_of_hash, hash_of, next_cell
 from graphtide.graph.partition import Partition, Vertices
-from graphtide.model.compiling import inline
+from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Int32s, Int64s
 
 UNKNOWN = -1  # as an id

@@ -7,9 +7,9 @@ import numpy as np
 
 from graphtide.dataflow.operators import aggregators, scan
 from graphtide.dataflow.operators.aggregators import Totals
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.threads import Work
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import kernel
-from graphtide.model.threads import Work
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Floats
 from graphtide.protocol.schema import TYPE_SHIFT

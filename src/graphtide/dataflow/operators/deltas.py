@@ -31,16 +31,16 @@ from graphtide.graph.hubs import HUB, OWNED
 from graphtide.graph.lists import Arcs, Filter, arc_of, is_wanted
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.rows import published_address
-from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
     address_of,
     prefetch,
     prefetch_at,
     prefetch_row,
 )
-from graphtide.model.threads import PICKED_AT_ONCE, Shard, Work, claims, fetch_add, pick
+from graphtide.kernels.threads import PICKED_AT_ONCE, Shard, Work, claims, fetch_add, pick
+from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Bools, Bytes, Floats, Int32s, Int64s
 
 _AHEAD = 12

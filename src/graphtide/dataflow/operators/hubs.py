@@ -25,9 +25,9 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column
 from graphtide.graph.lists import NO_ARCS, Arcs, Filter
 from graphtide.graph.partition import Partition
+from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.threads import PerThread, Task
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import uncompiled
-from graphtide.model.threads import PerThread, Task
 from graphtide.protocol.arrays import Int64s
 
 EARLY_ROWS = 1 << 15  # for each core: fewer that have arrived are not worth a pass

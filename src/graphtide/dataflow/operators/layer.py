@@ -36,7 +36,7 @@ from graphtide.graph.hubs import HUB, OWNED, SPLIT
 from graphtide.graph.lists import Filter
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
-from graphtide.model.threads import PerThread, Work
+from graphtide.kernels.threads import PerThread, Work
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Floats, Int64s
 

@@ -23,8 +23,8 @@ from graphtide.dataflow.operators.aggregators import Totals, TotalsTable
 from graphtide.dataflow.ports import Garbled
 from graphtide.graph.columns import places_in
 from graphtide.graph.partition import Partition
+from graphtide.kernels.compiling import kernel
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import kernel
 from graphtide.protocol.arrays import Int64s
 
 

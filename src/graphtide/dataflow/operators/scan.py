@@ -32,9 +32,8 @@ from graphtide.graph.blocks import (
 )
 from graphtide.graph.hubs import OWNED
 from graphtide.graph.rows import Versions, has_undo, published_address, write_row
-from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
     LANES,
     address_of,
@@ -46,7 +45,8 @@ from graphtide.model.lanes import (
     prefetch_row,
     store,
 )
-from graphtide.model.threads import Work, claims, fence
+from graphtide.kernels.threads import Work, claims, fence
+from graphtide.model.aggregation import Aggregation
 from graphtide.model.update import GROUP, Group, empty_group, run_update, type_of
 from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Floats, Int64s

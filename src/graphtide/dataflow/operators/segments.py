@@ -9,10 +9,10 @@ from graphtide.dataflow.operators.aggregators import DEGREE, Totals
 from graphtide.dataflow.operators.aggregators.bounds import Senders, segment_order, set_bound
 from graphtide.dataflow.operators.scan import Inputs, Scratch, collect, entries_of, locate, reduce
 from graphtide.graph.blocks import Blocks, is_hashed, length_of, order_of, start_of
+from graphtide.kernels.compiling import kernel, uncompiled
+from graphtide.kernels.lanes import address_of
+from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import kernel, uncompiled
-from graphtide.model.lanes import address_of
-from graphtide.model.threads import Work, claims
 from graphtide.model.update import GROUP
 from graphtide.protocol.arrays import Floats, Int64s
 

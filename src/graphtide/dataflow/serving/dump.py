@@ -15,7 +15,7 @@ from graphtide.graph.hubs import HUB
 from graphtide.graph.old_rows import OldRows
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
-from graphtide.model.lanes import padded
+from graphtide.kernels.lanes import padded
 from graphtide.protocol.arrays import Int64s
 
 _VERTICES_IN_A_SLICE = 1 << 12  # for each core: a few milliseconds at width 16

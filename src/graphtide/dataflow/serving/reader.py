@@ -14,8 +14,8 @@ import numpy as np
 
 from graphtide.dataflow.operators.scan import Scratch, empty_scratch
 from graphtide.dataflow.serving.view import LAST_EDITION, Memo, View, empty_memo, fold
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.threads import PerThread, Pool, fetch_add
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.threads import PerThread, Pool, fetch_add
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 

@@ -14,9 +14,9 @@ import numpy as np
 
 from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
 from graphtide.graph.index import look_up
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import aligned_zeros, copy_row, prefetch, prefetch_row
-from graphtide.model.threads import Work, claims, compare_and_swap, fence
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import aligned_zeros, copy_row, prefetch, prefetch_row
+from graphtide.kernels.threads import Work, claims, compare_and_swap, fence
 from graphtide.model.update import GROUP, type_of
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
 

@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import load_word
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import load_word
 from graphtide.node.reads.openssl import Functions, move_records
 from graphtide.node.reads.system_calls import (
     clock_gettime,

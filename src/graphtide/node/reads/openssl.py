@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide.model.compiling import inline
+from graphtide.kernels.compiling import inline
 from graphtide.node.reads import system_calls as libc
 from graphtide.protocol import tls
 

@@ -19,8 +19,8 @@ from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.serving.reader import Published, Reader, enter, leave
 from graphtide.dataflow.serving.view import fold
 from graphtide.dataflow.worker import Worker
-from graphtide.model.compiling import c_function, typed_kernel
-from graphtide.model.threads import Work
+from graphtide.kernels.compiling import c_function, typed_kernel
+from graphtide.kernels.threads import Work
 from graphtide.model.weights import Model
 from graphtide.node.reads import system_calls as libc
 from graphtide.node.reads.threads import Call, ReadThreads

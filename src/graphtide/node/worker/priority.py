@@ -12,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import NamedTuple, TypeVar
 
-from graphtide.model.threads import Pool
+from graphtide.kernels.threads import Pool
 from graphtide.node import tuning
 from graphtide.node.worker import threads
 

@@ -20,6 +20,7 @@ import uvloop
 
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
+from graphtide.kernels.compiling import count_cached_versions
 from graphtide.log.feed import LogFeed, log_readers
 from graphtide.log.nats.connection import Log, connect
 from graphtide.log.registry import Registry
@@ -37,7 +38,6 @@ from graphtide.metadata.topology import (
     read_model,
     watch_topology,
 )
-from graphtide.model.compiling import count_cached_versions
 from graphtide.model.files import load_model
 from graphtide.model.weights import Model
 from graphtide.node import tuning

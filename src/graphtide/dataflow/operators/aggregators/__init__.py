@@ -39,9 +39,9 @@ from graphtide.dataflow.operators.aggregators.messages import (
 )
 from graphtide.graph.blocks import COPY_BITS
 from graphtide.graph.columns import Column
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import LANES, address_of, on_stack, prefetch_row, splat, store
 from graphtide.model.aggregation import Aggregation, Functions
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import LANES, address_of, on_stack, prefetch_row, splat, store
 from graphtide.protocol.arrays import Float64s, Floats, Int64s
 
 DEGREE = -1  # the column of `counts` that has all arcs, whether or not they carry a message

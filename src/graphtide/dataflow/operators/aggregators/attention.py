@@ -37,16 +37,9 @@ from graphtide.dataflow.operators.aggregators.messages import (
     message_at,
     tag_of,
 )
-from graphtide.model.aggregation import (
-    ATTENTION_DIGITS,
-    DIGIT_BITS,
-    LARGEST_WEIGHT,
-    Aggregation,
-    Functions,
-)
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.functions import exp
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.functions import exp
+from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
     LANES,
     ROUNDER,
@@ -71,6 +64,13 @@ from graphtide.model.lanes import (
     store,
     store_at,
     where,
+)
+from graphtide.model.aggregation import (
+    ATTENTION_DIGITS,
+    DIGIT_BITS,
+    LARGEST_WEIGHT,
+    Aggregation,
+    Functions,
 )
 from graphtide.protocol.arrays import Int64s
 

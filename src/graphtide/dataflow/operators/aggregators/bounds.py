@@ -20,9 +20,8 @@ from graphtide.graph.blocks import (
     probe_key,
     start_of,
 )
-from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import (
     LANES,
     Lanes,
     any_lane,
@@ -34,7 +33,8 @@ from graphtide.model.lanes import (
     store,
     where,
 )
-from graphtide.model.threads import Work, claims
+from graphtide.kernels.threads import Work, claims
+from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Floats, Int64s
 
 _CAREFUL_PASSES = 4

@@ -9,9 +9,18 @@ place ever affects another, the last can be dropped, as if they had never been k
 
 import numpy as np
 
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import (
+    LANES,
+    ROUNDER,
+    Lanes,
+    convert,
+    floating_point,
+    load,
+    splat,
+    store,
+)
 from graphtide.model.aggregation import DIGIT_BITS
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import LANES, ROUNDER, Lanes, convert, floating_point, load, splat, store
 from graphtide.protocol.arrays import Int64s
 
 BASE = 2.0**DIGIT_BITS

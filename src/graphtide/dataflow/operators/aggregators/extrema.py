@@ -10,9 +10,8 @@ A maximum cannot retract a message. When the one that holds it falls or leaves, 
 import numpy as np
 
 from graphtide.dataflow.operators.aggregators.messages import Inbox, Message, lanes_of, message_at
-from graphtide.model.aggregation import Aggregation
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import (
     LANES,
     Lanes,
     any_lane,
@@ -24,6 +23,7 @@ from graphtide.model.lanes import (
     store,
     where,
 )
+from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Float64s, Floats
 
 LOST = np.inf

@@ -14,9 +14,8 @@ from graphtide.dataflow.operators.aggregators.messages import (
     plus_attributes,
     rows_of_source,
 )
-from graphtide.model.aggregation import Function, Functions, Offset
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import (
     LANES,
     Lanes,
     add_lanes,
@@ -27,6 +26,7 @@ from graphtide.model.lanes import (
     splat,
     where,
 )
+from graphtide.model.aggregation import Function, Functions, Offset
 
 _VALUE, _KEY, _QUERY, _START = map(int, Offset)
 

@@ -10,9 +10,8 @@ import numpy as np
 
 from graphtide.graph.blocks import COPY_BITS, NUMBER_SHIFT, Blocks
 from graphtide.graph.records import TAG_MASK
-from graphtide.model.aggregation import Aggregation, Function, Functions
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
     Lanes,
     address_of,
@@ -25,6 +24,7 @@ from graphtide.model.lanes import (
     size_of,
     splat,
 )
+from graphtide.model.aggregation import Aggregation, Function, Functions
 from graphtide.protocol.arrays import Float64s, Floats, Int64s
 
 RUN = 64  # messages that are added in registers, and how far ahead rows are prefetched

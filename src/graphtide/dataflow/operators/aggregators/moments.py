@@ -12,9 +12,8 @@ import numpy as np
 from graphtide.dataflow.operators.aggregators import digits
 from graphtide.dataflow.operators.aggregators.digits import BASE
 from graphtide.dataflow.operators.aggregators.messages import Message, lanes_of
-from graphtide.model.aggregation import Aggregation, Functions
-from graphtide.model.compiling import inline, kernel
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import (
     LANES,
     Lanes,
     load,
@@ -26,6 +25,7 @@ from graphtide.model.lanes import (
     store_at,
     where,
 )
+from graphtide.model.aggregation import Aggregation, Functions
 from graphtide.protocol.arrays import Int64s
 
 CUTOFF = 1e-5  # PyG's std is 0 where the variance is no larger

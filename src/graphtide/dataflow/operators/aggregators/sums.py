@@ -18,9 +18,8 @@ from graphtide.dataflow.operators.aggregators.messages import (
     lanes_of,
     message_at,
 )
-from graphtide.model.aggregation import LIMB, Aggregation
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import (
     BIAS,
     CACHE_LINE_BYTES,
     LANES,
@@ -37,6 +36,7 @@ from graphtide.model.lanes import (
     splat,
     store,
 )
+from graphtide.model.aggregation import LIMB, Aggregation
 from graphtide.protocol.arrays import Float64s, Int64s
 
 _LIMBS_AT_ONCE = 4

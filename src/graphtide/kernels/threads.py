@@ -24,7 +24,7 @@ from numba import types
 from numba.core.imputils import RefType, iternext_impl
 from numba.extending import intrinsic, lower_builtin, models, register_model
 
-from graphtide.model.compiling import inline
+from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Int64s
 
 T = TypeVar("T")

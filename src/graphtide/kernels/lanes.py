@@ -18,7 +18,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 from numpy.typing import DTypeLike, NDArray
 
-from graphtide.model.compiling import inline
+from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Bytes, Floats
 
 LANES = 16

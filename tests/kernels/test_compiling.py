@@ -12,7 +12,7 @@ from numba.core.caching import Cache, IndexDataCacheFile
 
 import graphtide
 from graphtide.cluster.local.processes import server_environment
-from graphtide.model.compiling import (
+from graphtide.kernels.compiling import (
     CACHED_VERSIONS,
     _cache_folder,
     _made_private,
@@ -88,7 +88,7 @@ def tripled(number):
 
 @pytest.fixture
 def own_cache(tmp_path, monkeypatch):
-    monkeypatch.setattr("graphtide.model.compiling._cache_folder", lambda: str(tmp_path))
+    monkeypatch.setattr("graphtide.kernels.compiling._cache_folder", lambda: str(tmp_path))
     return tmp_path
 
 
@@ -120,8 +120,8 @@ def test_code_for_other_types_is_not_taken_for_what_a_crash_kept_from_being_save
 
 
 BORROWER = """
-from graphtide.model.compiling import kernel
-from graphtide.model.lender import RELEASE
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lender import RELEASE
 
 release = kernel(lambda: RELEASE)
 print(release(), len(release.stats.cache_hits))
@@ -133,13 +133,13 @@ def test_no_kernel_of_an_earlier_release_runs_where_the_cache_cannot_be_written(
     """A file is in each folder's way, since permissions would not stop root."""
     package, caches = tmp_path / "graphtide", tmp_path / "caches"
     shutil.copytree(graphtide.__path__[0], package, ignore=shutil.ignore_patterns("__pycache__"))
-    (package / "model/borrower.py").write_text(BORROWER)
-    for folder in [caches] if is_kept else [caches, package / "model/__pycache__"]:
+    (package / "kernels/borrower.py").write_text(BORROWER)
+    for folder in [caches] if is_kept else [caches, package / "kernels/__pycache__"]:
         folder.touch()
 
     def run(release):
-        (package / "model/lender.py").write_text(f"RELEASE = {release}")
-        command = [sys.executable, "-B", "-m", "graphtide.model.borrower"]
+        (package / "kernels/lender.py").write_text(f"RELEASE = {release}")
+        command = [sys.executable, "-B", "-m", "graphtide.kernels.borrower"]
         user = os.environ | {"XDG_CACHE_HOME": str(caches)}
         return subprocess.check_output(command, cwd=tmp_path, env=user, text=True).split()
 
@@ -156,7 +156,7 @@ def test_tests_leave_the_users_cache_alone(tmp_path):
 
 
 def test_a_process_that_a_test_starts_shares_its_cache():
-    code = "from graphtide.model.compiling import _cache_folder; print(_cache_folder())"
+    code = "from graphtide.kernels.compiling import _cache_folder; print(_cache_folder())"
     printed = subprocess.check_output([sys.executable, "-c", code], env=server_environment())
     assert printed.decode().strip() == _cache_folder()
 
@@ -167,7 +167,7 @@ def test_a_process_that_a_test_starts_shares_its_cache():
         "graphtide.graph.partition._AHEAD",  # read by a kernel
         "graphtide.dataflow.exchange.routing._NOBODY",  # by a function that is inlined
         "graphtide.dataflow.exchange.routing.owner_of",  # that function itself
-        "graphtide.model.lanes._INT32",  # by an intrinsic
+        "graphtide.kernels.lanes._INT32",  # by an intrinsic
         "graphtide.node.reads.system_calls.EPOLL_CTL_MOD",  # as an attribute of another module
     ],
 )
@@ -184,5 +184,5 @@ def test_nor_can_a_bug_that_is_planted_in_another_process():
 
 
 def test_no_thread_has_to_import_masked_arrays_in_its_first_call_of_a_kernel():
-    code = "import sys, graphtide.model.compiling; sys.exit('numpy.ma' not in sys.modules)"
+    code = "import sys, graphtide.kernels.compiling; sys.exit('numpy.ma' not in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)

@@ -39,7 +39,7 @@ _LENDERS = (
     *("protocol/updates.py", "protocol/reads.py", "node/reads/system_calls.py"),
     *("node/reads/openssl.py", "node/reads/source.py", "node/reads/threads.py"),
     *("node/exchange/transfer.py", "protocol/schema.py", "protocol/partition.py"),
-    *("model/*.py", "graph/*.py", "dataflow/**/*.py"),
+    *("kernels/*.py", "model/*.py", "graph/*.py", "dataflow/**/*.py"),
 )
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}

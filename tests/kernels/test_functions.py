@@ -5,9 +5,9 @@ import pytest
 import scipy.special
 import xxhash
 
-from graphtide.model import functions
-from graphtide.model.compiling import kernel
-from graphtide.model.lanes import LANES, load, store
+from graphtide.kernels import functions
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import LANES, load, store
 
 # Made without any elementary function, so that they too are the same everywhere.
 _SIZES = np.ldexp(1 + np.arange(2048) * 37 % 1024 / 1024, np.arange(2048) % 128 - 110)

@@ -9,8 +9,8 @@ import math
 
 import numpy as np
 
-from graphtide.model.compiling import inline
-from graphtide.model.lanes import (
+from graphtide.kernels.compiling import inline
+from graphtide.kernels.lanes import (
     ROUNDER,
     Lanes,
     absolute,

@@ -1,0 +1,1 @@
+"""What kernels are written with: compiling and caching, vector lanes, and threads."""
