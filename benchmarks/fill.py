@@ -32,7 +32,7 @@ import graphtide
 from graphtide import Op, Updates
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.model import program as ops
 from graphtide.model.files import load_model, save_chain, save_program
 from graphtide.model.steps import Aggregate, Chain, Relu

@@ -14,7 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from benchmarks.log_alone import cpu_seconds, in_process
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import Member, read_membership
 from graphtide.node.worker.assignments.ownership import Ownership

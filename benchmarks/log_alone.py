@@ -38,9 +38,9 @@ import psutil
 import uvloop
 
 from graphtide import Error
+from graphtide.log.connection import Log, NoAnswer, connect, connected
 from graphtide.log.feed import log_readers
 from graphtide.log.messages import Progress
-from graphtide.log.nats.connection import Log, NoAnswer, connect, connected
 from graphtide.log.nats.setup import create_streams, stream_health
 from graphtide.log.nats.streams import COPIES, ORDER
 from graphtide.log.registry import Registry

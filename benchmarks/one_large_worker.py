@@ -21,8 +21,8 @@ import numpy as np
 import psutil
 
 from benchmarks.log_alone import UPDATE_BYTES, in_process, milliseconds, write
+from graphtide.log.connection import connected
 from graphtide.log.feed import LogFeed
-from graphtide.log.nats.connection import connected
 from graphtide.log.nats.streams import SHARDS
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.trimming import trim_in_steps

@@ -22,8 +22,8 @@ import psutil
 import uvloop
 
 from benchmarks.log_alone import write
+from graphtide.log.connection import connect
 from graphtide.log.cuts import CutReader
-from graphtide.log.nats.connection import connect
 from graphtide.protocol.access import Access
 from tests.log.helpers import probe_patiently, running_feed
 from tests.log.rig import NODES, LogCluster

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import graphtide
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.log.nats.setup import server_binary
 from graphtide.log.places import ask_places
 from graphtide.metadata.storage import Bucket

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import graphtide
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import AnotherCluster

@@ -16,7 +16,7 @@ from graphtide.client.target import resolve
 from graphtide.cluster.config import Placement, load_config, save_config
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import read_membership
 from graphtide.metadata.topology import model_name

@@ -21,8 +21,8 @@ from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local import processes
 from graphtide.cluster.local.options import Options
+from graphtide.log.connection import NoAnswer, connected
 from graphtide.log.messages import Enquiry
-from graphtide.log.nats.connection import NoAnswer, connected
 from graphtide.log.registry import Registry
 from graphtide.protocol import reads
 from graphtide.protocol.access import Access

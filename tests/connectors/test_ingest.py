@@ -25,9 +25,9 @@ from graphtide.connectors.exactly_once import Sender
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, _Reading, writer_name
 from graphtide.log import named_writers
+from graphtide.log.connection import Log
 from graphtide.log.messages import Answer, Request
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, list_writers, move_bookmark
-from graphtide.log.nats.connection import Log
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow

@@ -18,7 +18,7 @@ from graphtide import ReadResult, Updates
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.status import NodeStatus
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.model.files import stand_in
 from graphtide.node.verify import Verification, verify
 from graphtide.node.worker.status import WorkerStatus

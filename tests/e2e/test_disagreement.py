@@ -19,7 +19,7 @@ from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.cluster.status import is_ready
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import read_topology

@@ -14,7 +14,7 @@ import graphtide
 from graphtide import Updates
 from graphtide.cluster.config import ClusterConfig, load_config
 from graphtide.cluster.layout import ClusterFolder
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.writer import LogWriter
 from tests.cluster.waiting import eventually, listening
 from tests.e2e.rig import IDS, PATIENCE_S, WIDTH, Rig, open_rig

@@ -10,8 +10,8 @@ import pytest
 
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
+from graphtide.log.connection import connected
 from graphtide.log.health import watching_growth
-from graphtide.log.nats.connection import connected
 from graphtide.node.sequencer.process import _TRIM_PATIENCE_INTERVALS
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import PATIENCE_S, WIDTH, Rig, open_rig

@@ -7,7 +7,7 @@ from pathlib import Path
 from graphtide.client.target import resolve
 from graphtide.cluster.local import commands as local
 from graphtide.graph.vertex_cut import SplitList
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.metadata.split_list import change_split_list
 from tests.cluster.waiting import eventually

@@ -25,8 +25,8 @@ from graphtide.cluster.local import commands as local
 from graphtide.gateway import arrow_streams
 from graphtide.gateway.messages import ARROW, JSON, MAX_BODY_BYTES, MAX_JSON_IDS
 from graphtide.gateway.requests import LARGE_BODIES, SMALL_BODY_BYTES
+from graphtide.log.connection import connected
 from graphtide.log.messages import Identity, Verdict
-from graphtide.log.nats.connection import connected
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.tokens import Role
 from tests.cluster.waiting import eventually

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from graphtide.log.connection import Message, NoAnswer
 from graphtide.log.flow_control import MOST_HOLD_S
 from graphtide.log.messages import (
     WRITERS_SUBJECT,
@@ -22,8 +23,6 @@ from graphtide.log.messages import (
     encode_answer,
     nonce_of,
 )
-from graphtide.log.nats.connection import NoAnswer
-from graphtide.log.nats.link import Message
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import Error
 

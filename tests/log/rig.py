@@ -13,7 +13,7 @@ import msgspec
 
 from graphtide.cluster.local.ports import reserve_ports
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
-from graphtide.log.nats.connection import Log, connect
+from graphtide.log.connection import Log, connect
 from graphtide.log.nats.setup import ServerConfig, create_streams
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.sequencer.config import SequencerConfig

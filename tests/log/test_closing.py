@@ -3,7 +3,7 @@
 import asyncio
 import socket
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from tests.client.fakes import on_loop
 
 

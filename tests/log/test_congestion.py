@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from graphtide.log import writer as writer_module
+from graphtide.log.connection import Message, NoAnswer
 from graphtide.log.flow_control import (
     CENSUS_S,
     FIRST_BYTES,
@@ -18,8 +19,6 @@ from graphtide.log.flow_control import (
     stretched_hold_s,
 )
 from graphtide.log.messages import Answer, Enquiry, Mark, Outcome, Verdict
-from graphtide.log.nats.connection import NoAnswer
-from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import PATIENCE_S
 from graphtide.log.record_batches import FULL_RECORD_BATCH_BYTES, Uploader, Wait, unpack
 from graphtide.protocol.errors import Overloaded

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from graphtide import OutcomeUnknown
-from graphtide.log.nats.connection import NoAnswer
+from graphtide.log.connection import NoAnswer
 from graphtide.log.nats.disk import TRUST_FILE
 from graphtide.log.nats.streams import ORDER
 from graphtide.log.sequencer_client import probe

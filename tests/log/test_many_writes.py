@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from graphtide.log.connection import Message, NoAnswer
 from graphtide.log.messages import (
     WRITERS_SUBJECT,
     Location,
@@ -21,8 +22,6 @@ from graphtide.log.messages import (
     encode_answer,
     nonce_of,
 )
-from graphtide.log.nats.connection import NoAnswer
-from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import SHARDS
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader

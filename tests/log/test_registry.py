@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from graphtide import Unauthorized
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.nats.streams import REGISTRY
 from graphtide.log.registry import Registry, _poll_s
 from graphtide.metadata import description as described

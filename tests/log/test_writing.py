@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 
 from graphtide import InvalidInput
 from graphtide.log import feed as feed_module
+from graphtide.log.connection import NoAnswer
 from graphtide.log.cuts import only_after
 from graphtide.log.messages import (
     MAX_BATCHES_PER_RECORD,
@@ -31,7 +32,6 @@ from graphtide.log.messages import (
     encode_cut,
     encode_request,
 )
-from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.streams import ORDER, SHARDS, Conflict
 from graphtide.log.record_batches import Uploader, unpack
 from graphtide.log.sequencer_client import ask

@@ -27,8 +27,8 @@ from graphtide.graph import blocks
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log import cuts, health, messages, registry
+from graphtide.log.connection import Referral
 from graphtide.log.nats import streams
-from graphtide.log.nats.connection import Referral
 from graphtide.log.nats.pings import Echo, Ping
 from graphtide.log.nats.quorum import Presence
 from graphtide.log.sequencer import checkpoints, state

@@ -15,7 +15,7 @@ import typer
 
 from graphtide.cli import parsing
 from graphtide.cluster.local.options import Options
-from graphtide.log.nats.connection import Log, connect
+from graphtide.log.connection import Log, connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.metadata.description import read_description

@@ -8,13 +8,13 @@ from typing import Annotated, TypeVar
 import typer
 
 from graphtide.cli import options as shared
+from graphtide.log.connection import Log
 from graphtide.log.named_writers import (
     forget_aliases,
     forget_writers,
     forgotten_among,
     list_writers,
 )
-from graphtide.log.nats.connection import Log
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.tokens import Role

@@ -19,8 +19,8 @@ from graphtide.client.read.follower import Follower
 from graphtide.client.read.lookup import Counters, ReplicaSet
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.target import Target, resolve
-from graphtide.log.nats import connection
-from graphtide.log.nats.connection import Log
+from graphtide.log import connection
+from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.description import Description, bind, read_description

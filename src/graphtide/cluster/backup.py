@@ -27,10 +27,10 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.vertex_cut import Outdated, Ranks, SplitList
 from graphtide.graph.widths import Widths
+from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed
 from graphtide.log.feed import LogFeed
 from graphtide.log.named_writers import followed_source, list_writers
-from graphtide.log.nats.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.description import Description, read_description

@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import change_identity, new_identity
 from graphtide.metadata.topology import current_topology

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from graphtide.gateway.config import Certificate
-from graphtide.log.nats.connection import address_of
+from graphtide.log.connection import address_of
 from graphtide.protocol.access import Access, Address
 from graphtide.protocol.errors import ClusterError
 

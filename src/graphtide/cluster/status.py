@@ -11,8 +11,8 @@ from typing import NamedTuple
 import msgspec
 
 from graphtide.cluster.settings import LOG_NAMES, ROUTE_OFFSET, log_addresses
+from graphtide.log.connection import SYSTEM_USER, Log
 from graphtide.log.health import HealthReport, gather_reports
-from graphtide.log.nats.connection import SYSTEM_USER, Log
 from graphtide.log.nats.raft import caught_up_nodes
 from graphtide.log.nats.setup import stream_health
 from graphtide.log.nats.streams import STREAMS, StreamHealth

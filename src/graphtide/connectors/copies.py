@@ -16,8 +16,8 @@ import xxhash
 
 from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, writer_name
+from graphtide.log.connection import Log
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, move_bookmark, read_bookmark
-from graphtide.log.nats.connection import Log
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.parquet import MAGIC
 

@@ -20,7 +20,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphtide.log.nats.connection import Log, NoAnswer
+from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.description import read_description

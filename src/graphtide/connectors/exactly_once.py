@@ -13,9 +13,9 @@ import asyncio
 import logging
 import time
 
+from graphtide.log.connection import Log
 from graphtide.log.messages import Enquiry, Identity, Verdict
 from graphtide.log.named_writers import move_bookmark, read_bookmark
-from graphtide.log.nats.connection import Log
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Overloaded

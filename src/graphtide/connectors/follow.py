@@ -24,7 +24,7 @@ from graphtide.connectors.dead_letters import DeadLetters
 from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.mapping import Mapping, check_mapping
 from graphtide.connectors.streams import Destination, SourceError
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
 from graphtide.protocol.errors import InvalidInput

@@ -25,9 +25,9 @@ from graphtide.connectors.exactly_once import (
     share_of,
 )
 from graphtide.connectors.files import Input
+from graphtide.log.connection import Log
 from graphtide.log.messages import checksum
 from graphtide.log.named_writers import move_bookmark, read_bookmark
-from graphtide.log.nats.connection import Log
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, encode, most_updates

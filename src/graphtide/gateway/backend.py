@@ -16,9 +16,9 @@ from graphtide.client.asynchronous import AsyncClient, Backlog, connect_async
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.gateway.sharing import Shared
-from graphtide.log.nats.connection import happens_within
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.events import happens_within
 from graphtide.protocol.formats import NotUpgraded
 from graphtide.protocol.type_names import vertex_type_number
 from graphtide.protocol.updates import check_ids

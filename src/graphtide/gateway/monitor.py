@@ -9,8 +9,8 @@ import time
 from dataclasses import dataclass, field
 
 from graphtide.gateway.sharing import Shared
+from graphtide.log.connection import Log
 from graphtide.log.health import HealthReport, gather_reports
-from graphtide.log.nats.connection import Log
 from graphtide.log.nats.setup import stream_health
 from graphtide.log.nats.streams import StreamHealth
 from graphtide.log.registry import Registry

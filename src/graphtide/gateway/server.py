@@ -18,7 +18,7 @@ from graphtide.gateway.arrivals import Arrivals
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.config import Certificate, GatewayConfig
 from graphtide.gateway.monitor import Monitor
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.metadata.description import end_with_cluster
 from graphtide.node.listener import Caller, Listener
 from graphtide.node.logs import log_as_json

@@ -12,9 +12,8 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 
 import msgspec
 
+from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
 from graphtide.log.messages import HEARTBEAT_S, Cut, decode_cut
-from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, happens_within
-from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import (
     CUT_KEY,
     ORDER,
@@ -26,6 +25,7 @@ from graphtide.log.nats.streams import (
 )
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.rollback import RolledBack
+from graphtide.protocol.events import happens_within
 
 LOG_START_KEY = "horizon"
 

@@ -22,9 +22,9 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import Audit, Offer
+from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, follow
 from graphtide.log.messages import Cut, Location, Placement
-from graphtide.log.nats.connection import Log
 from graphtide.log.nats.streams import READ_PATIENCE_S
 from graphtide.log.record_batches import ByteBudget, fetch, unpack
 from graphtide.protocol.errors import InvalidInput

@@ -14,8 +14,9 @@ from typing import Literal
 
 import msgspec
 
-from graphtide.log.nats.connection import Log, happens_within
+from graphtide.log.connection import Log
 from graphtide.log.nats.streams import COPIES
+from graphtide.protocol.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
 REPORT_LIFE_S = 2.0

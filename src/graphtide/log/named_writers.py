@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import xxhash
 
+from graphtide.log.connection import Log
 from graphtide.log.messages import (
     MAX_BOOKMARK_BYTES,
     MAX_WRITER_LENGTH,
@@ -23,7 +24,6 @@ from graphtide.log.messages import (
     MoveBookmark,
     Verdict,
 )
-from graphtide.log.nats.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.checkpoints import read_state
 from graphtide.log.sequencer.state import SequencerState

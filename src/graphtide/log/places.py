@@ -8,7 +8,7 @@ Where someone else runs the servers, the sequencers' nodes stand in.
 
 from contextlib import AbstractContextManager
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.nats.streams import COPIES
 from graphtide.log.rpc import answering, canvass
 

@@ -17,14 +17,14 @@ from typing import Annotated
 
 import msgspec
 
+from graphtide.log.connection import MOST_PATIENCE_S, Log, Message, NoAnswer, Patience
 from graphtide.log.cuts import Trimmed, read_log_start
 from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
-from graphtide.log.nats.connection import MOST_PATIENCE_S, Log, NoAnswer, Patience, happens_within
-from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import PATIENCE_S, RECORD_BATCH_KEY, SHARDS, Refused, as_record
 from graphtide.log.shared_requests import Group
 from graphtide.protocol.errors import InvalidInput, Overloaded
+from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import count_additions, decode
 

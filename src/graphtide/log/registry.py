@@ -19,8 +19,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, happens_within
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
 from graphtide.log.nats.streams import (
     BARRIER_KEY,
     PATIENCE_S,
@@ -29,6 +28,7 @@ from graphtide.log.nats.streams import (
     Record,
     as_record,
 )
+from graphtide.protocol.events import happens_within
 
 _ID_HEADER = "Nats-Msg-Id"
 _DELETED_KEY = "deleted"

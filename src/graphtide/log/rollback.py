@@ -11,7 +11,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import NoReturn
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.protocol.errors import AnotherCluster
 
 ALARM_LIFE_S = 2.0

@@ -7,8 +7,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager
 from typing import TypeVar
 
-from graphtide.log.nats.connection import Log, NoAnswer, happens_within
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import Log, Message, NoAnswer
+from graphtide.protocol.events import happens_within
 
 T = TypeVar("T")
 

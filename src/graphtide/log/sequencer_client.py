@@ -9,6 +9,7 @@ import logging
 
 import msgspec
 
+from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer
 from graphtide.log.cuts import read_log_start
 from graphtide.log.messages import (
     ANY_ROOM,
@@ -24,7 +25,6 @@ from graphtide.log.messages import (
     nonce_of,
     subject_for,
 )
-from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer
 from graphtide.log.nats.streams import PATIENCE_S
 
 logger = logging.getLogger(__name__)

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
-from graphtide.log.nats.connection import happens_within
+from graphtide.protocol.events import happens_within
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")

@@ -16,6 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from graphtide.log.clock import LogClock
+from graphtide.log.connection import Log, NoAnswer, Patience
 from graphtide.log.flow_control import Cadence, CongestionWindow, stretched_hold_s
 from graphtide.log.messages import (
     ANY_ROOM,
@@ -33,7 +34,6 @@ from graphtide.log.messages import (
     Verdict,
     Withdraw,
 )
-from graphtide.log.nats.connection import Log, NoAnswer, Patience, happens_within
 from graphtide.log.nats.streams import PATIENCE_S
 from graphtide.log.open_writes import OpenWrites, Turns
 from graphtide.log.record_batches import Uploader, Wait
@@ -41,6 +41,7 @@ from graphtide.log.sequencer.state import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.sequencer_client import ask
 from graphtide.log.shared_requests import Group
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
+from graphtide.protocol.events import happens_within
 from graphtide.protocol.updates import count_additions
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused

@@ -12,8 +12,8 @@ from typing import NoReturn
 
 import msgspec
 
-from graphtide.log.nats.binding import Binding, Origin
-from graphtide.log.nats.connection import RETRY_PAUSE_S, Log
+from graphtide.log.binding import Binding, Origin
+from graphtide.log.connection import RETRY_PAUSE_S, Log
 from graphtide.log.nats.streams import REGISTRY
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.metadata.storage import StorageConfig

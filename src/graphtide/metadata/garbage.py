@@ -10,7 +10,6 @@ import logging
 from collections.abc import Iterable
 from typing import NoReturn
 
-from graphtide.log.nats.connection import happens_within
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.metadata.relays import RELAYS_PREFIX, set_relay, status_subject
@@ -22,6 +21,7 @@ from graphtide.metadata.topology import (
     as_topology,
     watch_topology,
 )
+from graphtide.protocol.events import happens_within
 
 UNUSED_MODELS_KEPT = 3  # since a rollout stores its model before any replica names it
 STORE_ABSENCE_S = 600.0  # after which a retired store is taken to be gone for good

@@ -6,8 +6,8 @@ from collections import defaultdict
 from typing import NamedTuple, Self
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES, AuditReport
+from graphtide.log.connection import Log
 from graphtide.log.messages import Mark
-from graphtide.log.nats.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.topology import read_topology

@@ -14,7 +14,7 @@ from contextlib import AbstractContextManager
 
 import msgspec
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering, canvass
 from graphtide.metadata.stores import COPIES, StoreDirectory, ring_among, well_placed

@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager
 
 import msgspec
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.rpc import answering, canvass
 from graphtide.snapshots.stores.blobs import Blob
 

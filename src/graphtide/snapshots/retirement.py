@@ -1,6 +1,6 @@
 """Letting go of stores whose nodes have gone silent, without losing what is on their disks."""
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.metadata.topology import Topology

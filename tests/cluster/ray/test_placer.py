@@ -14,7 +14,7 @@ from graphtide.cluster.ray import placement
 from graphtide.cluster.ray.actors import actor_name
 from graphtide.cluster.ray.placement import Machine, PlacedWorker
 from graphtide.cluster.ray.placer import HEARTBEAT_S, Placer, _Heard
-from graphtide.log.nats.connection import address_of
+from graphtide.log.connection import address_of
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata.membership import Member, set_member

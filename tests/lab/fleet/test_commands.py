@@ -10,7 +10,7 @@ import time
 import msgspec
 
 from graphtide.client.target import resolve
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
 from graphtide.node.worker.status import gather_status

@@ -8,8 +8,8 @@ from collections.abc import AsyncIterator, Iterator
 import msgspec
 import pytest
 
+from graphtide.log.connection import SYSTEM_USER, USERS, Log, NoAnswer, connect
 from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Mark
-from graphtide.log.nats.connection import SYSTEM_USER, USERS, Log, NoAnswer, connect
 from graphtide.log.nats.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, STREAMS
 from graphtide.log.registry import Registry
 from graphtide.protocol.errors import Unauthorized

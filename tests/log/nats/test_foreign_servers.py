@@ -11,9 +11,9 @@ import msgspec
 import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET
-from graphtide.log.nats import connection
+from graphtide.log import connection
+from graphtide.log.connection import Log, address_of, connect, connected
 from graphtide.log.nats.accounts import accounts_file
-from graphtide.log.nats.connection import Log, address_of, connect, connected
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.setup import create_streams, server_binary
 from graphtide.log.registry import Registry

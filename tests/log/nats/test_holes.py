@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import psutil
 
 from graphtide.cluster.settings import SERVER_OFFSET
-from graphtide.log.nats.connection import SYSTEM_USER, NoAnswer, connect
+from graphtide.log.connection import SYSTEM_USER, NoAnswer, connect
 from graphtide.log.nats.inspection import HOLE_CHECK_S
 from graphtide.log.nats.raft import holdings
 from graphtide.log.nats.streams import REGISTRY, SHARDS

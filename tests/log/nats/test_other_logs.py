@@ -13,9 +13,9 @@ import psutil
 import pytest
 
 from graphtide.gateway.backend import Backend
-from graphtide.log.nats import connection
-from graphtide.log.nats.binding import Origin
-from graphtide.log.nats.connection import Log, address_of, connect, connected, happens_within
+from graphtide.log import connection
+from graphtide.log.binding import Origin
+from graphtide.log.connection import Log, address_of, connect, connected
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import META_GROUP
 from graphtide.log.nats.route_login import RouteLogin, agreed_login
@@ -36,6 +36,7 @@ from graphtide.metadata.stores import StoreDirectory
 from graphtide.metadata.topology import Design, change_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import AnotherCluster
+from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.snapshots.copies import HOLDINGS_SUBJECT
@@ -329,7 +330,7 @@ def test_whoever_chose_the_new_log_waits_for_it_while_only_the_old_answers(old_a
 # There is no sequencer, so each child's write must time out.
 FORKING = """
 import contextlib, os, sys, graphtide
-from graphtide.log.nats import connection
+from graphtide.log import connection
 connection._SLOWEST_ADDRESS_S = 30.0  # as `old_and_new` has it in the test's own process
 with graphtide.connect(sys.argv[2:], token=sys.argv[1], timeout=60) as client:
     for _ in range(10):

@@ -7,9 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from graphtide.cluster.settings import SERVER_OFFSET
-from graphtide.log.nats.connection import ADVICE_SUBJECT, NoAnswer, address_of, connect
+from graphtide.log.connection import ADVICE_SUBJECT, NoAnswer, address_of, connect
+from graphtide.log.lateness import LONGEST_S, MEMORY_S, Lateness
 from graphtide.log.nats.hedging import ATTEMPTS
-from graphtide.log.nats.lateness import LONGEST_S, MEMORY_S, Lateness
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import ORDER
 from graphtide.protocol.tokens import Role, narrow

@@ -4,7 +4,8 @@ import asyncio
 import json
 
 from graphtide.cluster.settings import SERVER_OFFSET
-from graphtide.log.nats.connection import SYSTEM_USER, USERS, Log, happens_within
+from graphtide.log.connection import SYSTEM_USER, USERS, Log
+from graphtide.protocol.events import happens_within
 from graphtide.protocol.tokens import Role, password
 from tests.log.rig import LogCluster
 

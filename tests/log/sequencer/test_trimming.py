@@ -8,9 +8,9 @@ from itertools import pairwise
 import pytest
 
 from graphtide import InvalidInput, Overloaded
+from graphtide.log.connection import NoAnswer
 from graphtide.log.cuts import CutReader, Trimmed
 from graphtide.log.messages import Progress
-from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.nats.streams import CHECKPOINTS, ORDER, SHARDS, StreamHealth
 from graphtide.log.record_batches import Uploader
 from graphtide.log.sequencer.admission import REPORT_LIFE_S

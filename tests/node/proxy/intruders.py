@@ -13,6 +13,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from graphtide.log.connection import USERS, Log, Message
 from graphtide.log.messages import (
     NODES_SUBJECT,
     WRITERS_SUBJECT,
@@ -21,8 +22,6 @@ from graphtide.log.messages import (
     MoveBookmark,
     encode_request,
 )
-from graphtide.log.nats.connection import USERS, Log
-from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import REGISTRY, SHARDS
 from graphtide.protocol.access import Address
 from graphtide.protocol.tokens import Role, narrow, password

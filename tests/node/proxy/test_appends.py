@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from graphtide.log.nats.connection import Log, NoAnswer, connect
+from graphtide.log.connection import Log, NoAnswer, connect
 from graphtide.log.nats.streams import SHARDS, Refused
 from graphtide.log.writer import LogWriter
 from graphtide.node.proxy.appends import GRANT_BYTES

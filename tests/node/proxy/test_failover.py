@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import pytest
 
 from graphtide.cluster.settings import SERVER_OFFSET
-from graphtide.log.nats.connection import Log, address_of, connect
+from graphtide.log.connection import Log, address_of, connect
 from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.tokens import Role, narrow

@@ -12,8 +12,7 @@ import psutil
 import pytest
 
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
-from graphtide.log.nats.connection import ADVICE_SUBJECT, SYSTEM_USER, Log, address_of, connect
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import ADVICE_SUBJECT, SYSTEM_USER, Log, Message, address_of, connect
 from graphtide.log.nats.raft import inspect_server
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 import graphtide
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import read_topology
 from graphtide.node.worker.status import WorkerStatus

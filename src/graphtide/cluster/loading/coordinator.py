@@ -24,7 +24,7 @@ from graphtide.cluster.loading.messages import (
     Sources,
     bulletin_interval_s,
 )
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import Message
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import extend_split_list

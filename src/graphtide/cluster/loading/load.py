@@ -21,7 +21,7 @@ from graphtide.cluster.loading.messages import SILENCE_S, Orders
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.settings import LOOPBACK
 from graphtide.graph.widths import Widths
-from graphtide.log.nats.connection import connected
+from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, describe
 from graphtide.metadata.split_list import SPLIT_KEY

@@ -50,7 +50,7 @@ from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import Ranks, giant_length
 from graphtide.graph.widths import Widths
-from graphtide.log.nats.connection import Log, NoAnswer, connect
+from graphtide.log.connection import Log, NoAnswer, connect
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import bind
 from graphtide.metadata.storage import Bucket

@@ -21,7 +21,7 @@ from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Siz
 from graphtide.cluster.ray.pool_file import load_pool, save_pool
 from graphtide.cluster.ray.spares import Spares
 from graphtide.cluster.settings import NodeSettings
-from graphtide.log.nats.connection import SYSTEM_USER, Log
+from graphtide.log.connection import SYSTEM_USER, Log
 from graphtide.log.nats.verification import verified_nodes
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered

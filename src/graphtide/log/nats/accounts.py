@@ -11,7 +11,7 @@ Neither permissions nor imports would do: see `journal/nats-server-flaws.md`.
 import json
 from typing import Any
 
-from graphtide.log.nats.connection import ADVICE_SUBJECT, PROXIES_SUBJECT, USERS
+from graphtide.log.connection import ADVICE_SUBJECT, PROXIES_SUBJECT, USERS
 from graphtide.protocol.tokens import Role, narrow, password
 
 ACCOUNT = "GRAPHTIDE"

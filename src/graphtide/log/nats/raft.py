@@ -11,8 +11,8 @@ from itertools import cycle
 
 import msgspec
 
+from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.nats.accounts import ACCOUNT
-from graphtide.log.nats.connection import Log, NoAnswer
 from graphtide.log.nats.quorum import NOBODY, EntryId, Holding, RaftGroup
 from graphtide.log.nats.setup import SYSTEM_ACCOUNT, VOTE_REQUESTS
 from graphtide.log.nats.streams import STREAMS

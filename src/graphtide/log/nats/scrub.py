@@ -22,7 +22,7 @@ from typing import NamedTuple, Self
 
 import xxhash
 
-from graphtide.log.nats.connection import NoAnswer
+from graphtide.log.connection import NoAnswer
 from graphtide.log.nats.damage import is_damage, sound_length
 from graphtide.log.nats.files import checksummed_files, lacks_entries, last_sequences
 from graphtide.log.nats.streams import REGISTRY

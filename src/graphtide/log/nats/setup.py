@@ -9,8 +9,8 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.accounts import ACCOUNT, streams_account
-from graphtide.log.nats.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS, Stream, StreamHealth
 from graphtide.log.rpc import if_answered
 from graphtide.protocol.access import Address

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer
+from graphtide.log.connection import RETRY_PAUSE_S, Log, NoAnswer
 from graphtide.log.nats.hedging import hedged
 from graphtide.log.nats.link import Message
 

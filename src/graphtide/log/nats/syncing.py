@@ -8,7 +8,7 @@ import asyncio
 
 import msgspec
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.nats.raft import inspect_server
 from graphtide.log.nats.setup import stream_health
 from graphtide.log.rpc import if_answered

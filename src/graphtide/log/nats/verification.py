@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
-from graphtide.log.nats.connection import Log, NoAnswer
+from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.rpc import answering
 
 _VERIFIED = b"verified"

@@ -11,8 +11,8 @@ import time
 
 import msgspec
 
+from graphtide.log.connection import Log
 from graphtide.log.cuts import LOG_START_KEY, LogStart, as_log_start, locate
-from graphtide.log.nats.connection import Log
 from graphtide.log.nats.streams import ORDER, SHARDS, Stream
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.checkpoints import save_state

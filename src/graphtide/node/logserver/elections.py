@@ -7,8 +7,8 @@ import math
 import signal
 from collections.abc import Iterator, Sequence
 
+from graphtide.log.connection import ADVICE_LIFE_S, ADVICE_SUBJECT, Log
 from graphtide.log.health import Fault
-from graphtide.log.nats.connection import ADVICE_LIFE_S, ADVICE_SUBJECT, Log
 from graphtide.log.nats.leadership import (
     Abdication,
     FaultDetector,

@@ -15,8 +15,8 @@ import time
 from functools import partial
 from pathlib import Path
 
+from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.health import HealthReport, publish_report, watching_reports
-from graphtide.log.nats.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk, is_out_of_room
 from graphtide.log.nats.inspection import Inspector, may_discard, may_step_out, would_fit_afresh
 from graphtide.log.nats.leadership import SyncTimer

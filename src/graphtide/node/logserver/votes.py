@@ -9,7 +9,7 @@ import contextlib
 from collections import Counter
 from collections.abc import Iterator
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.nats.link import Message
 from graphtide.log.nats.raft import NO_REPLY, last_entry_of_candidate
 from graphtide.log.nats.rejoin import RejoinGate

@@ -8,8 +8,8 @@ A proxy therefore stores only `GRANT_BYTES` for each time that the sequencer say
 import asyncio
 import logging
 
+from graphtide.log.connection import Log
 from graphtide.log.messages import Enquiry, checksum
-from graphtide.log.nats.connection import Log
 from graphtide.log.nats.streams import PATIENCE_S, ProxyRefusal
 from graphtide.log.record_batches import check_record_batch
 from graphtide.log.registry import Registry

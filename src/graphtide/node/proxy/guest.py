@@ -13,8 +13,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from graphtide.log.connection import ADVICE_SUBJECT
 from graphtide.log.messages import WRITERS_SUBJECT, decode_request
-from graphtide.log.nats.connection import ADVICE_SUBJECT, happens_within
 from graphtide.log.nats.link import Link, Message
 from graphtide.log.nats.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
 from graphtide.node.proxy import registry_reads, wire
@@ -22,6 +22,7 @@ from graphtide.node.proxy.appends import Appends
 from graphtide.node.proxy.connection import Connection
 from graphtide.node.proxy.parties import Lane, Party
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.events import happens_within
 from graphtide.protocol.tokens import Role
 
 MAX_SUBSCRIPTIONS = 32

@@ -12,8 +12,7 @@ import random
 import msgspec
 import uvloop
 
-from graphtide.log.nats.accounts import PROXY_USER
-from graphtide.log.nats.connection import (
+from graphtide.log.connection import (
     PROXIES_SUBJECT,
     REFERRAL_INTERVAL_S,
     SYSTEM_USER,
@@ -22,6 +21,7 @@ from graphtide.log.nats.connection import (
     Referral,
     endpoint_of,
 )
+from graphtide.log.nats.accounts import PROXY_USER
 from graphtide.log.nats.link import HANDSHAKE_S, Endpoint, Link
 from graphtide.node.listener import Caller, Listener, descriptor_limit
 from graphtide.node.logs import log_as_json

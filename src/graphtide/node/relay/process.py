@@ -12,7 +12,7 @@ import msgspec
 import uvloop
 
 from graphtide.client.read.directory import Directory
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata.description import wait_for_description

@@ -6,7 +6,7 @@ from contextlib import aclosing
 import msgspec
 
 from graphtide.client.read.lookup import Counters
-from graphtide.log.nats.connection import Log, NoAnswer
+from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
 from graphtide.metadata.relays import status_subject, watch_relays
 from graphtide.node.listener import Connections

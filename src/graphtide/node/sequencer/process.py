@@ -19,6 +19,7 @@ from pathlib import Path
 
 import uvloop
 
+from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer, connect
 from graphtide.log.cuts import (
     CutReader,
     Trimmed,
@@ -40,8 +41,6 @@ from graphtide.log.messages import (
 )
 from graphtide.log.named_writers import import_bookmarks, list_earlier_streams
 from graphtide.log.nats.accounts import SYNC_USER
-from graphtide.log.nats.connection import RETRY_PAUSE_S, Log, NoAnswer, connect, happens_within
-from graphtide.log.nats.link import Message
 from graphtide.log.nats.streams import CUT_KEY, ORDER, SHARDS, Conflict
 from graphtide.log.nats.syncing import SyncCheck
 from graphtide.log.places import answering_place
@@ -63,6 +62,7 @@ from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.errors import Unauthorized
+from graphtide.protocol.events import happens_within
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
 from graphtide.metadata.description import check_format, end_with_cluster

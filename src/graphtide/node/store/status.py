@@ -2,7 +2,7 @@
 
 import msgspec
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.rpc import canvass
 from graphtide.node.listener import Connections
 

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn
 
-from graphtide.log.nats.connection import connect
+from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.metadata.description import DESCRIPTION_KEY, origin_in

@@ -19,8 +19,7 @@ from typing import Protocol
 import msgspec
 
 from graphtide.dataflow.ports import AuditReport
-from graphtide.log.nats.connection import Log
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import Log, Message
 from graphtide.metadata.topology import Replica
 from graphtide.node.worker.config import Assignment
 

@@ -10,7 +10,7 @@ import time
 from contextlib import nullcontext
 from typing import NoReturn
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.snapshots.copies import BUCKET, reporting_holdings
 from graphtide.snapshots.manifest import Snapshot
 from graphtide.snapshots.saving import Snapshots

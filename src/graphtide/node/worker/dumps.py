@@ -14,8 +14,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from graphtide.log.nats.connection import Log
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import Log, Message
 from graphtide.node.worker.config import Assignment
 from graphtide.protocol.arrays import Float32s, Int64s
 

@@ -10,9 +10,9 @@ import time
 
 from graphtide.dataflow.ports import Garbled
 from graphtide.graph.vertex_cut import Outdated
+from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, read_log_start
 from graphtide.log.messages import Progress, Room
-from graphtide.log.nats.connection import Log
 from graphtide.node.exchange.link import LinkBroken
 from graphtide.node.exchange.mesh import Mesh
 from graphtide.node.exchange.rendezvous import Rendezvous

@@ -11,8 +11,8 @@ from typing import NoReturn
 
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.snapshots import image_bytes
+from graphtide.log.connection import Log
 from graphtide.log.health import Growth, publish_growth
-from graphtide.log.nats.connection import Log
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.snapshots.manifest import Snapshot
 

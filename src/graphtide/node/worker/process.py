@@ -21,8 +21,8 @@ import uvloop
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.kernels.compiling import count_cached_versions
+from graphtide.log.connection import Log, connect
 from graphtide.log.feed import LogFeed, log_readers
-from graphtide.log.nats.connection import Log, connect
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import RolledBack, raise_alarm
 from graphtide.log.rpc import answering

@@ -22,8 +22,8 @@ from typing import Any, NamedTuple, NoReturn
 import msgspec
 
 from graphtide.log.clock import LogClock
+from graphtide.log.connection import NoAnswer
 from graphtide.log.messages import Progress, least_room
-from graphtide.log.nats.connection import NoAnswer
 from graphtide.log.sequencer.admission import REPORT_LIFE_S
 from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.worker.freshness import boot_time_s

@@ -11,7 +11,7 @@ import msgspec
 
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.ports import AuditReport
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.rpc import canvass
 from graphtide.log.sequencer_client import SequencerStatus
 from graphtide.metadata.topology import Topology

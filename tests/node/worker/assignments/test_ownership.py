@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import Member, read_membership
 from graphtide.node.worker.assignments.ownership import Ownership, StartOver

@@ -13,8 +13,7 @@ import pytest
 from graphtide.cluster import programs
 from graphtide.cluster.layout import RunFolder
 from graphtide.cluster.local.options import Options
-from graphtide.log.nats.connection import Log
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import Log, Message
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import Member, set_member
 from graphtide.metadata.topology import Design, change_topology

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from graphtide.log.nats.connection import address_of, connect
+from graphtide.log.connection import address_of, connect
 from graphtide.node.worker.stragglers.diagnosis import Vitals
 from graphtide.node.worker.stragglers.messages import (
     ANSWER_TIMEOUT_S,

@@ -24,7 +24,7 @@ from contextlib import AbstractContextManager
 
 import msgspec
 
-from graphtide.log.nats.connection import MOST_PATIENCE_S, Log, happens_within
+from graphtide.log.connection import MOST_PATIENCE_S, Log
 from graphtide.log.registry import Entry, Registry
 from graphtide.log.rpc import answering, canvass
 from graphtide.metadata.membership import Membership, read_membership, watch_membership
@@ -49,6 +49,7 @@ from graphtide.node.worker.stragglers.messages import (
 )
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.protocol.access import is_loopback
+from graphtide.protocol.events import happens_within
 
 RECONSIDER_S = 4.0  # in which another spare that has reserved the assignment can take it
 

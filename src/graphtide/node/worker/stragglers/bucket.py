@@ -10,7 +10,7 @@ import asyncio
 import logging
 from typing import Literal
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
 from graphtide.metadata.storage import Bucket

@@ -8,7 +8,7 @@ import asyncio
 import time
 from typing import NoReturn, get_args
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.metadata.membership import Member, Membership
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import bucket, links

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import NoReturn
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.node.worker.assignments.ownership import Ownership
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading

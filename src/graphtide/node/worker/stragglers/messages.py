@@ -9,8 +9,7 @@ from contextlib import AbstractContextManager
 
 import msgspec
 
-from graphtide.log.nats.connection import MOST_PATIENCE_S, Log
-from graphtide.log.nats.link import Message
+from graphtide.log.connection import MOST_PATIENCE_S, Log, Message
 from graphtide.log.rpc import answering, canvass, if_answered
 from graphtide.metadata.membership import Member
 from graphtide.node.worker.stragglers.diagnosis import Fault, Vitals

@@ -18,7 +18,7 @@ from typing import NamedTuple, NoReturn, TypeVar
 
 from msgspec.structs import replace
 
-from graphtide.log.nats.connection import Log
+from graphtide.log.connection import Log
 from graphtide.metadata.membership import Member
 from graphtide.node.exchange.rendezvous import Rendezvous
 from graphtide.node.worker.assignments.ownership import Ownership
