@@ -24,17 +24,20 @@ import xxhash
 
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.arrow import (
+    COLUMNS,
     embedding_column,
     not_integers,
     not_numbers,
     ops,
+    our_names,
     refuse_unused,
     updates_from_table,
+    with_our_names,
 )
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import Conventions, merged, require_agreement
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.parquet import ParquetFile, open_parquet, read_rows
+from graphtide.protocol.parquet import ParquetFile, open_parquet, read_rows, watched_columns
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.type_names import no_such_folder, type_folders
 from graphtide.protocol.updates import (
@@ -157,10 +160,14 @@ def read_piece(piece: Piece, schema: Schema) -> Iterator[Batch]:
     """Updates that set the features of the piece's vertices, or add its edges."""
     first_row, width = piece.first_row, _width(piece.table, piece.type, schema)
     with _open(piece.path) as file:
-        columns = _columns_to_read(piece.table, width, file.schema_arrow)
+        found = _with_our_names(file.schema_arrow)
+        theirs = dict(zip(found.names, file.schema_arrow.names, strict=True))
+        columns = [theirs[name] for name in _columns_to_read(piece.table, width, found)]
+        ours = [theirs[name] for name in COLUMNS if name in theirs and name != "type"]
+        columns += watched_columns(file, columns + ours)
         for rows in read_rows(file, columns, piece.row_groups):
             try:
-                batch = _as_batch(pa.table(rows), piece, schema)
+                batch = _as_batch(with_our_names(pa.table(rows)), piece, schema)
             except InvalidRow as bad:
                 raise InvalidRow(first_row + bad.row, bad.reason) from None
             yield batch
@@ -259,7 +266,7 @@ def _open(path: Path) -> Iterator[ParquetFile]:
 
 def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
     with _open(path) as file:
-        metadata, columns = file.metadata, file.schema_arrow
+        metadata, columns = file.metadata, _with_our_names(file.schema_arrow)
     if metadata.num_rows == 0:
         return
     number = type_folders(table, schema).index(path.parent.name) if schema.is_typed else 0
@@ -274,6 +281,10 @@ def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
         if rows >= _PIECE_ROWS or end == metadata.num_row_groups:
             yield Piece(path, table, number, range(first_group, end), first_row, rows)
             first_group, first_row, rows = end, first_row + rows, 0
+
+
+def _with_our_names(columns: pa.Schema) -> pa.Schema:
+    return pa.schema(zip(our_names(columns.names), columns.types, strict=True), columns.metadata)
 
 
 def _recorded_in(columns: pa.Schema) -> Conventions:

@@ -25,9 +25,11 @@ from graphtide.protocol.arrow import (
     COLUMNS,
     NOTICED_COLUMNS,
     OPTIONAL_COLUMNS,
+    our_names,
     refuse_unused,
     updates_from_table,
 )
+from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.conventions import lasting
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import OPS, Update, updates_from_objects
@@ -37,6 +39,7 @@ from graphtide.protocol.parquet import (
     capped_growth,
     open_parquet,
     read_rows,
+    watched_columns,
 )
 from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
@@ -82,6 +85,8 @@ def open_input(path: Path) -> Iterator[Input]:
             file = sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb")
             stack.enter_context(file)
             head = _read_head(file)
+            if path.suffix.lower() == ".parquet" and not head:
+                raise InvalidInput(f"{name} is empty, which no Parquet file is: export it again")
             if head == MAGIC and not file.seekable():  # Parquet's index is at its end
                 pipe, file = file, stack.enter_context(tempfile.TemporaryFile())
                 file.write(head)
@@ -121,13 +126,17 @@ def _folders(name: str) -> list[Path]:
     return list(path.parents)
 
 
-def _partition(
-    name: str, wanted: tuple[str, ...] = OPTIONAL_COLUMNS
-) -> dict[str, int | str | None]:
+def _partition(name: str) -> dict[str, int | str | None]:
     """The columns that a partitioned dataset keeps in its folders' names, such as `kind=3`."""
     names = takewhile(lambda each: "=" in each, (folder.name for folder in _folders(name)))
     pairs = [each.split("=", 1) for each in names][::-1]
-    return {column: _cell(column, text) for column, text in pairs if column in wanted}
+    cells = {unquote(column): text for column, text in pairs}
+    named = zip(cells, our_names(list(cells)), cells.values(), strict=True)
+    return {
+        theirs if ours == "op" else ours: _cell(ours, text)
+        for theirs, ours, text in named
+        if ours in (*OPTIONAL_COLUMNS, "src") or ours not in COLUMNS
+    }
 
 
 def _cell(column: str, text: str) -> int | str | None:
@@ -177,17 +186,22 @@ class _Parquet:
         self.is_ended = False
         with _naming(name):
             parquet = open_parquet(pa.PythonFile(file, mode="r"))
-        columns = [each for each in parquet.schema_arrow.names if each in NOTICED_COLUMNS]
+            names = parquet.schema_arrow.names
+            pairs = zip(names, our_names(names), strict=True)
+            used = [(theirs, ours) for theirs, ours in pairs if ours in NOTICED_COLUMNS]
+            read = [theirs for theirs, _ in used]
+            read += watched_columns(parquet, read)
+        columns = [ours for _, ours in used]
         if not set(columns) & set(COLUMNS):
             raise InvalidInput(f"{name} has none of the columns {', '.join(COLUMNS)}")
         if len(set(columns)) < len(columns):
             raise InvalidInput(f"{name} has two columns of one name, among {columns}")
-        if {"src", "id", "dst"} & set(columns) == {"id", "dst"} and _partition(name, ("src",)):
+        if "dst" in columns and "src" not in columns and "src" in _partition(name):
             raise InvalidInput(f"{name} is partitioned by src: keep that column in the file")
         self._recorded = parquet.schema_arrow
         self._total = parquet.metadata.num_rows
-        self._unread = read_rows(parquet, columns, range(parquet.num_row_groups))
-        self._held = parquet.schema_arrow.empty_table().select(columns)
+        self._unread = read_rows(parquet, read, range(parquet.num_row_groups))
+        self._held = pa.table({})
         self._removed = 0
 
     def fill(self, rows: int) -> int:
@@ -197,7 +211,8 @@ class _Parquet:
             if more is None:
                 self.is_ended = True
             else:
-                self._held = pa.concat_tables([self._held, pa.table(more)])
+                held = [self._held] if len(self._held) else []
+                self._held = pa.concat_tables([*held, pa.table(more)])
         return len(self._held)
 
     def peek(self, rows: int, schema: Schema) -> Batch:
@@ -205,11 +220,12 @@ class _Parquet:
             require_conventions(lasting(schema.conventions), self._recorded)
             table = self._held[:rows]
             for column, cell in _partition(self.name).items():
-                if column not in table.column_names:
+                if column.strip().lower() not in ("src", *our_names(table.column_names)):
                     table = table.append_column(column, pa.repeat(pa.scalar(cell), len(table)))
             try:
                 updates = updates_from_table(table, schema)
-                return check(self._typed_by_folder(updates, table.column_names, schema), schema)
+                columns = our_names(table.column_names)
+                return check(self._typed_by_folder(updates, columns, schema), schema)
             except InvalidRow as bad:
                 raise InvalidRow(self._removed + bad.row, bad.reason) from bad
 
@@ -305,6 +321,8 @@ def _fill_in_partition(objects: list[Update], partition: dict[str, Any], schema:
         column = "kind" if OPS[each.op] <= Op.REMOVE_EDGE else "type"
         if getattr(each, column) is None:
             setattr(each, column, partition.get(column))
+        if OPS[each.op] in (Op.ADD_EDGE, Op.SET_FEATURES):
+            refuse_marked(partition, column == "kind", used=("op", column))
     if any(OPS[each.op] <= Op.REMOVE_EDGE for each in objects):
         refuse_unused(list(partition), schema)
 

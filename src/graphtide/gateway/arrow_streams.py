@@ -15,7 +15,7 @@ def decode(body: bytes, max_rows: int) -> pa.Table:
     """The columns that mean something to us, checked. Raises `InvalidInput`."""
     table = read_stream(body, NOTICED_COLUMNS, max_rows, must_be_plain=True)
     for field in table.schema:
-        if not _is_plain(field.type):
+        if field.name.strip().lower() in NOTICED_COLUMNS and not _is_plain(field.type):
             raise InvalidInput(f"{field.name} may not have the type {field.type}")
     return table
 

@@ -1,11 +1,12 @@
 """Updates and embeddings as Arrow tables. Arrow is slow to import, so import this only when needed.
 
-A table of updates has the columns of `Updates`, of which only `src` (or `id`) must be there. Others
-are ignored, unless they look meant for the model. A cell may be null wherever its row's op ignores
-it. Without `op`, a table with `dst` adds edges, and any other sets features. So the files of a
-graph are tables of updates too.
+A table of updates has the columns of `Updates`, in any letter case, of which only `src` must be
+there. That of a vertex may be called `id`. Others are ignored, unless they look meant for the model
+or mark a row as deleted. A cell may be null wherever its row's op ignores it. Without `op`, a table
+with `dst` adds edges, and any other sets features. So the files of a graph are tables of updates.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -18,6 +19,7 @@ from graphtide.protocol.columns import Coded, Names, Ragged, advice_on_strings, 
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import SEPARATOR
+from graphtide.protocol.unused_columns import refuse_marked_rows
 from graphtide.protocol.updates import Op, Updates
 
 # What PyG and others call a column of edges, and what we do.
@@ -42,8 +44,13 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         table = pa.table(given)
     except (pa.ArrowException, OverflowError, ValueError) as error:
         raise InvalidInput(f"this cannot be made an Arrow table: {error}") from error
+    table = with_our_names(table)
     op, names = ops(table), table.column_names
     is_edge, has_features = op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
+    unused = [at for at, name in enumerate(names) if name not in COLUMNS]
+    refuse_marked_rows(table.select(unused), op == Op.ADD_EDGE, has_features)
+    if "type" in names:  # an edge has no use for it, and Maxwell's says "delete"
+        refuse_marked_rows(table.select([names.index("type")]), op == Op.ADD_EDGE, is_edge & False)
     if is_edge.any():
         refuse_unused(names, schema)
     kind: Names | None = None
@@ -51,15 +58,44 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         kind = (_names if schema.is_typed else integers)(table, "kind", is_edge)
     return Updates(
         op,
-        integers(
-            table, "id" if "id" in names and "src" not in names else "src", np.ones(len(op), bool)
-        ),
+        integers(table, _first_column(names, is_edge), np.ones(len(op), bool)),
         integers(table, "dst", is_edge),
         kind,
         _rows(table, "features", has_features),
         _rows(table, "attributes", is_edge) if "attributes" in names else None,
         _names(table, "type", ~is_edge) if "type" in names else None,
     )
+
+
+def our_names(names: Sequence[str]) -> list[str]:
+    """Warehouses and spreadsheets capitalise names. One that is spelled exactly comes first."""
+    folded = (name.strip().lower() for name in names)
+    return [
+        ours if ours in NOTICED_COLUMNS and ours not in names else name
+        for name, ours in zip(names, folded, strict=True)
+    ]
+
+
+def with_our_names(table: pa.Table) -> pa.Table:
+    """A column `Op` with another tool's words keeps its name, and is judged as their marker."""
+    names = our_names(table.column_names)
+    if "op" in names and "op" not in table.column_names and len(table):
+        at = names.index("op")
+        first = table.column(at)[0].as_py()
+        if not isinstance(first, int) and str(first).lower() not in _OP_NAMES:
+            names[at] = table.column_names[at]
+    return table if names == table.column_names else table.rename_columns(names)
+
+
+def _first_column(names: list[str], is_edge: Bools) -> str:
+    """A table of edges often has a key called `id`, which is not their source."""
+    if "id" not in names:
+        return "src"
+    if "src" not in names and is_edge.any():
+        raise InvalidInput(f"edges need a column src, and id is not taken for it, among {names}")
+    if "src" in names and "dst" not in names:
+        raise InvalidInput("either id or src could name these vertices: keep only one of them")
+    return "src" if "src" in names else "id"
 
 
 def refuse_unused(names: list[str], schema: Schema) -> None:
@@ -84,7 +120,7 @@ def ops(table: pa.Table) -> NDArray[Any]:
     if column is None or column.type not in _TEXT:
         return integers(table, "op", every_row)
     _refuse_nulls("op", column, every_row)
-    numbers = pc.index_in(column.cast(pa.string()), pa.array(_OP_NAMES))
+    numbers = pc.index_in(pc.utf8_lower(column.cast(pa.string())), pa.array(_OP_NAMES))
     refuse_rows(np.asarray(numbers.is_null()), f"op must be one of {', '.join(_OP_NAMES)}")
     return np.asarray(numbers)
 

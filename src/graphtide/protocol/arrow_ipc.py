@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.flatbuffers import Table, root
+from graphtide.protocol.unused_columns import watched
 
 MAX_SCHEMA_BYTES = 4_000_000  # of names and other metadata, counted each time that they are used
 MAX_DECODED_BYTES = 128_000_000
@@ -37,9 +38,9 @@ _STRING_VIEWS = pa.StringViewArray | pa.BinaryViewArray
 def read_stream(
     body: bytes, columns: Collection[str], max_rows: int, *, must_be_plain: bool = False
 ) -> pa.Table:
-    """Those of the `columns` that it has, checked. Raises `InvalidInput`.
+    """Those of the `columns` that it has, and any that could mark a row as deleted, checked.
 
-    A plain stream has no compression and no dictionaries.
+    A plain stream has no compression and no dictionaries. Raises `InvalidInput`.
     """
     try:
         claims = _Claims()
@@ -52,8 +53,8 @@ def read_stream(
                 f"there are {claims.rows:,} rows, and the limit is {max_rows:,}: split it"
             )
         table = pa.ipc.open_stream(body).read_all()
-        table = table.select([at for at, name in enumerate(table.column_names) if name in columns])
         table.validate()
+        table = _narrowed(table, columns)
         _require_room(sum(_decoded_bytes(chunk) for each in table.columns for chunk in each.chunks))
         table.validate(full=True)
     except InvalidInput:
@@ -61,6 +62,17 @@ def read_stream(
     except _UNREADABLE as error:
         raise InvalidInput(f"it is not an Arrow IPC stream: {error}") from error
     return table
+
+
+def _narrowed(table: pa.Table, columns: Collection[str]) -> pa.Table:
+    is_wanted = [name in columns or name.strip().lower() in columns for name in table.column_names]
+    others = watched(table.select(np.flatnonzero(np.logical_not(is_wanted)).tolist()))
+    table = table.select(np.flatnonzero(is_wanted).tolist())
+    return pa.Table.from_arrays(
+        table.columns + others.columns,
+        table.column_names + others.column_names,
+        metadata=table.schema.metadata,
+    )
 
 
 def _messages(body: bytes) -> Iterator[tuple[Table, memoryview]]:

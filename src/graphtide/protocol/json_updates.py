@@ -12,8 +12,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.columns import Ragged, refuse_rows
-from graphtide.protocol.errors import InvalidRow
+from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import NEEDS_KIND, NO_EDGE_TYPES
 from graphtide.protocol.updates import MAX_ID, Op, Updates
@@ -61,6 +62,8 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
         lacks_kind = np.array([row.kind is None for row in rows], np.bool_)
         refuse_rows((op <= Op.REMOVE_EDGE) & lacks_kind, NEEDS_KIND)
     is_plain = not [row for row in rows if row.type is not None or row.attributes is not None]
+    if not is_plain:
+        _refuse_marked_edges(rows)
     return Updates(
         op,
         id_column([row.src for row in rows]),
@@ -70,6 +73,16 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
         None if is_plain else _ragged([as_list(row.attributes) for row in rows]),
         None if is_plain else [row.type for row in rows],
     )
+
+
+def _refuse_marked_edges(rows: Sequence[Update]) -> None:
+    """An edge has no use for `type`, and Maxwell's says "delete"."""
+    for number, row in enumerate(rows):
+        if row.type is not None and OPS[row.op] == Op.ADD_EDGE:
+            try:
+                refuse_marked({"type": row.type}, is_edge=True)
+            except InvalidInput as error:
+                raise InvalidRow(number, str(error)) from None
 
 
 def as_list(attributes: float | list[float] | None) -> list[float] | None:

@@ -12,7 +12,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from graphtide.protocol.change_markers import rule_for
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.unused_columns import watched_names
 
 MAGIC = b"PAR1"
 MAX_READ_BYTES = 64_000_000  # decoded at once, as far as the footer and the dictionaries tell
@@ -21,6 +23,7 @@ MAX_GROWTH_BYTES = 4 << 30  # of a process, while it reads
 _BUFFER_BYTES = 1 << 20
 _MAX_READ_ROWS = 1 << 16
 _VALUE_BYTES = 8
+_MAX_MARKER_BYTES = 1024  # of a row, with its share of the headers. More than that is free text
 # The end of one file's footer, the footer's length, and the start of the next file.
 _JOINT = re.compile(rb"\0...[\0-\3]" + MAGIC + MAGIC, re.DOTALL)
 _JOINT_BYTES = 13
@@ -68,6 +71,18 @@ def capped_growth(size_bytes: int = MAX_GROWTH_BYTES) -> Iterator[None]:
         yield
 
 
+def watched_columns(parquet: ParquetFile, used: list[str]) -> list[str]:
+    """Those others that could mark a row as deleted, and so must be read too."""
+
+    def is_free_text(name: str) -> bool:
+        rule, first = rule_for(name), range(min(1, parquet.num_row_groups))
+        is_long = any(_row_bytes(parquet, each, [name]) > _MAX_MARKER_BYTES for each in first)
+        return is_long and bool(rule and rule.is_for_text)
+
+    names = watched_names(each for each in parquet.schema_arrow if each.name not in used)
+    return [name for name in dict.fromkeys(names) if not is_free_text(name)]
+
+
 def read_rows(
     parquet: ParquetFile, columns: list[str], row_groups: Sequence[int]
 ) -> Iterator[pa.RecordBatch]:
@@ -89,7 +104,7 @@ def _row_bytes(parquet: ParquetFile, number: int, columns: list[str]) -> int:
     """On average, in that row group."""
     group, total = parquet.metadata.row_group(number), 0
     for chunk in _chunks(group) if group.num_rows else ():
-        if (path := chunk.path_in_schema).split(".")[0] in columns:
+        if (path := chunk.path_in_schema) in columns or path.split(".")[0] in columns:
             total += _VALUE_BYTES * chunk.num_values + chunk.total_uncompressed_size
             if chunk.physical_type == "BYTE_ARRAY" and chunk.has_dictionary_page:
                 total += chunk.num_values * parquet.longest_bytes(number, path)

@@ -1,0 +1,128 @@
+"""Columns by which a table of changes, or one with soft deletes, says that a row does not exist.
+
+A row with no `op` of ours is an addition. So a column that we would otherwise ignore must not say
+that the row was deleted, nor that an edge was updated, which would add a second copy. We refuse
+such a row and do not apply it, since only its writer knows which copy it replaces.
+
+No list of tools' columns could be complete. So a column is judged by the words in its name, and one
+that is plainly a marker may hold only what is known to mean "this row exists". Every other column
+of text is still watched for the word "delete" and its like, unless it is named as free text.
+"""
+
+import re
+from collections.abc import Collection, Mapping
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+from graphtide.protocol.errors import InvalidInput
+
+REMEDY = (
+    "Keep only the rows that exist, or give each row an op such as remove_edge. "
+    "If the column means something else, leave it out"
+)
+
+# Cells, as text. Python's `re` and Arrow's RE2 must both understand these.
+_NO = r"f(alse)?|no?|0(\.0*)?|\x00"
+_NOTHING = r"|null|none|nan|nat|n/?a|\\N"
+_NEVER = r"(0000-00-00|0001-01-01|1970-01-01|9999-\d\d-\d\d)([ T].*)?"  # stand-ins for a null time
+_INSERTED = r"\+?i|[acr+]|ins(ert(ed)?)?|add(ed)?|add_edge|created?|read|snapshot|load|refresh|new"
+_UPDATED = r"\+?u|upd(ated?)?|upsert|modif(y|ied)|replace|update[-_ ]?(postimage|after)"
+_DELETED = (
+    r"((soft|hard|row|edge|node|vertex|record)[-_ .]?)?(delet|remov)(ed?|ion|al)"
+    r"([-_ .]?(row|edge|node|vertex|record)s?)?|clear_edges|tombstoned?|retract(ed)?"
+    r"|update[-_ ]?(preimage|before)|-[du]"
+)
+_DELETED_BRIEFLY = (
+    rf"{_DELETED}|.*(delet|remov).*|[d-]|-1|del|rem|rm|drop(ped)?|truncate|inactive|archived"
+    r"|(destroy|discard|trash)(ed)?|(eras|purg)ed?|un(follow|friend|link|subscribe)(e?d)?"
+)
+
+# Names, as lower-case words joined by underscores.
+_FILLER = r"(is|was|has|row|record|edge|sys|meta|metadata|cdc|soft|flag|flg|ind|yn|at|on|ts|date)"
+_COUNTS = re.compile(r"(.*_)?(n|num|number|count|total|rate|can|may|allow|allows|\w+able)(_.*)?")
+_DELETION = re.compile(
+    r".*(delet|remov|tombston|retract|discarded|destroyed|purged|erased|trashed|archived).*"
+    rf"|({_FILLER}_)*(del|inactive|deactivated)(_{_FILLER})*|dbt_valid_to"
+)
+_EXISTENCE = re.compile(rf"(({_FILLER}|fivetran)_?)*(active|current|alive|exists)(_{_FILLER})*")
+_OPERATION = re.compile(
+    r"(.*_)?((op|oper|operation|dml|cdc)(_?(type|code|kind|flag|name))?"
+    r"|(change|mutation)_?(type|code|kind|op)|(row|value)_?kind|(metadata|cdc)_action|mz_diff)"
+)
+_EVENT = re.compile(
+    rf"(({_FILLER}|action|event|change|type|kind|status|state|mode|verb|method|code|name)_?)+"
+)
+_FREE_TEXT = re.compile(
+    r"(.*_)?(note|comment|remark|text|title|description|message|body|content|query|word|term|tag"
+    r"|review|subject|summary|caption|author|user|username|name|url|email)s?"
+)
+_MAX_NAME_LENGTH = 64  # of the end of a name that is looked at, which bounds the patterns' time
+
+
+class Rule(NamedTuple):
+    """What the cells of one column may be. A null is always allowed."""
+
+    pattern: str  # of a whole cell as text, in any letter case, with spaces around it
+    allows: bool  # only the cells that match, or else only those that do not
+    is_for_text: bool = False  # so a column of any other type need not be read
+
+    @property
+    def anchored(self) -> str:
+        return rf"(?is)^\s*(?:{self.pattern})\s*$"
+
+
+@lru_cache(maxsize=4096)
+def rule_for(name: str, is_edge: bool = True) -> Rule | None:
+    """For a column that is not used otherwise. A nested field's name has dots."""
+    own_name = re.split(r"[./]", name[-_MAX_NAME_LENGTH:])[-1]
+    words = "_".join(re.findall(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+", own_name)).lower()
+    is_a_tools = name.startswith("_") or "$" in name
+    if (_DELETION.fullmatch(words) and not _COUNTS.fullmatch(words)) or (
+        is_a_tools and words in ("end_at", "valid_to")
+    ):
+        return Rule(f"{_NOTHING}|{_NO}|{_NEVER}", allows=True)
+    if _EXISTENCE.fullmatch(words):
+        return Rule(_NO, allows=False)
+    if _OPERATION.fullmatch(words):
+        also = "|1" if words == "mz_diff" else ""
+        also += "" if is_edge else f"|{_UPDATED}|set_features"
+        return Rule(f"{_NOTHING}|{_INSERTED}{also}", allows=True)
+    if is_a_tools and words in ("sign", "diff"):
+        return Rule(r"-\d+", allows=False)
+    if _EVENT.fullmatch(words) and words != "name":
+        return Rule(_DELETED_BRIEFLY + f"|{_UPDATED}" * is_edge, allows=False, is_for_text=True)
+    if _FREE_TEXT.fullmatch(words):
+        return None
+    return Rule(_DELETED + "|d" * is_a_tools, allows=False, is_for_text=True)
+
+
+def complaint(name: str, cell: str) -> str:
+    return (
+        f"{name} is {cell[:40]!r}, which may mark a row as deleted or changed, "
+        f"but the row would be added. {REMEDY}"
+    )
+
+
+def refuse_marked(row: Mapping[str, Any], is_edge: bool, used: Collection[str] = ()) -> None:
+    """Raise `InvalidInput` if a row that is about to be added says that it should not be.
+
+    Its values are as JSON, Arrow or PostgreSQL's text give them. The `used` columns are not judged.
+    """
+    fields = [(name, value) for name, value in row.items() if name not in used]
+    while fields:
+        name, value = fields.pop()
+        if isinstance(value, dict):
+            fields += [(f"{name}.{key}", each) for key, each in value.items()]
+        elif (
+            value is not None and not isinstance(value, list) and (rule := rule_for(name, is_edge))
+        ):
+            if rule.is_for_text and not isinstance(value, str | bytes):
+                continue
+            cell = value.decode(errors="replace") if isinstance(value, bytes) else str(value)
+            if bool(_compiled(rule).match(cell)) != rule.allows:
+                raise InvalidInput(complaint(name, cell))
+
+
+@lru_cache
+def _compiled(rule: Rule) -> re.Pattern[str]:
+    return re.compile(rule.anchored)

@@ -1,0 +1,75 @@
+"""The columns of an Arrow table that we do not use, but must watch for marks of change."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from graphtide.protocol.arrays import Bools
+from graphtide.protocol.change_markers import Rule, complaint, rule_for
+from graphtide.protocol.errors import InvalidRow
+
+_TEXT = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
+
+
+def watched_names(fields: Iterable[pa.Field], within: str = "") -> Iterator[str]:
+    """Those that could mark a row as deleted. A struct's fields are named with dots."""
+    for field in fields:
+        if pa.types.is_struct(field.type):
+            yield from watched_names(field.type, f"{within}{field.name}.")
+        elif _is_watched(within + field.name, field.type):
+            yield within + field.name
+
+
+def watched(table: pa.Table) -> pa.Table:
+    """The columns that `watched_names` names."""
+    while any(map(pa.types.is_struct, table.schema.types)):
+        table = table.flatten()
+    fields = enumerate(table.schema)
+    return table.select([at for at, field in fields if _is_watched(field.name, field.type)])
+
+
+def refuse_marked_rows(unused: pa.Table, adds_edge: Bools, sets_features: Bools) -> None:
+    """Raise `InvalidRow` if one of these columns says that such a row should not be added."""
+    table = watched(unused)
+    for is_edge, rows in (True, adds_edge), (False, sets_features):
+        for name, column in zip(table.column_names, table.columns, strict=True):
+            rule = rule_for(name, is_edge)
+            if rule and rows.any() and (is_marked := rows & _breaks(rule, column)).any():
+                row = int(np.argmax(is_marked))
+                cell = _as_text(column[row : row + 1].combine_chunks())[0].as_buffer()
+                raise InvalidRow(row, complaint(name, bytes(cell).decode(errors="replace")))
+
+
+def _is_watched(name: str, found: pa.DataType) -> bool:
+    if pa.types.is_dictionary(found):
+        found = found.value_type
+    if isinstance(found, pa.BaseExtensionType):
+        found = found.storage_type
+    if (rule := rule_for(name)) is None:
+        return False
+    is_scalar = pa.types.is_primitive(found) or pa.types.is_decimal(found)
+    is_scalar = is_scalar and not pa.types.is_null(found) and not pa.types.is_interval(found)
+    return found in _TEXT or (is_scalar and not rule.is_for_text)
+
+
+def _breaks(rule: Rule, column: pa.ChunkedArray) -> Bools:
+    def in_chunk(cells: pa.Array) -> pa.Array:
+        if isinstance(cells, pa.DictionaryArray):
+            return in_chunk(cells.dictionary).take(cells.indices)
+        return pc.match_substring_regex(_as_text(cells), rule.anchored)
+
+    matches = pa.chunked_array(map(in_chunk, column.chunks), pa.bool_())
+    return np.asarray(pc.not_equal(matches, rule.allows).fill_null(False))
+
+
+def _as_text(cells: pa.Array) -> pa.Array:
+    if isinstance(cells, pa.DictionaryArray):
+        return _as_text(cells.dictionary).take(cells.indices)
+    if isinstance(cells, pa.ExtensionArray):
+        return _as_text(cells.storage)
+    if pa.types.is_timestamp(cells.type):  # without its zone, which this machine may not know
+        cells = cells.view(pa.timestamp(cells.type.unit))
+    is_binary = cells.type in (pa.binary(), pa.large_binary())
+    return cells if is_binary else cells.cast(pa.large_string())

@@ -1,0 +1,151 @@
+"""A row that some column marks as deleted is never added, whichever way it comes."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from graphtide.cluster.graph_files import find_pieces, read_piece
+from graphtide.connectors.files import open_input
+from graphtide.gateway import arrow_streams
+from graphtide.protocol.arrow import updates_from_table
+from graphtide.protocol.change_markers import refuse_marked
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.json_updates import Update, updates_from_objects
+from graphtide.protocol.schema import Schema
+
+SCHEMA = Schema(2)
+NOON = datetime(2024, 5, 1, 12, tzinfo=UTC)
+MARKERS: dict[str, list[Any]] = {  # a row that exists, and one that must not be added
+    "Op": ["I", "D"],
+    "__op": ["r", "u"],
+    "__deleted": ["false", "true"],
+    "_fivetran_deleted": [False, True],
+    "_fivetran_active": [True, False],
+    "_ab_cdc_deleted_at": [None, "2024-05-01T12:00:00Z"],
+    "_change_type": ["insert", "update_preimage"],
+    "_CHANGE_TYPE": ["INSERT", "UPSERT"],
+    "_hoodie_operation": ["I", "-U"],
+    "_hoodie_is_deleted": [None, True],
+    "METADATA$ACTION": ["INSERT", "DELETE"],
+    "__$operation": [None, 1],
+    "header__change_oper": ["I", "B"],
+    "operationType": ["insert", "invalidate"],
+    "eventName": ["INSERT", "REMOVE"],
+    "type": ["insert", "delete"],
+    "action": ["click", "D"],
+    "status": ["ok", "Deleted"],
+    "deletedAt": [datetime(1970, 1, 1, tzinfo=UTC), NOON],
+    "ISDELETED": [0, 1],
+    "del_flag": ["N", "Y"],
+    "is_active": [1.0, 0.0],
+    "dbt_valid_to": [None, NOON],
+    "_sign": [1, -1],
+    "source_metadata": [{"is_deleted": False, "lsn": 1}, {"is_deleted": True, "lsn": 2}],
+    "_meta": [{"op": "c"}, {"op": "d"}],
+    "never_heard_of": ["insert", " DELETE "],
+}
+ORDINARY: dict[str, list[Any]] = {
+    "created_at": [NOON, NOON],
+    "_ab_cdc_updated_at": [NOON, None],
+    "op_ts": [NOON, NOON],
+    "note": ["delete", "I deleted it"],
+    "other_text": ["to be deleted soon", None],
+    "grade": ["A", "D"],
+    "action": ["click", "view"],
+    "status": [200, -1],
+    "flag": [True, False],
+    "operator": ["ann", "bob"],
+    "delivered": [True, False],
+    "delta": [-1, 1],
+    "num_deleted_posts": [3, 4],
+    "deleted_items": [[1], [2]],
+    "digest": [b"\xff\xfe", b"\x80"],
+    "place": [{"x": 1.0, "city": "Oslo"}, None],
+}
+
+
+def edges(**others: list[Any]) -> pa.Table:
+    return pa.table({"src": [1, 2], "dst": [3, 3], **others})
+
+
+def as_table(table: pa.Table, _: Path) -> Any:
+    return updates_from_table(table, SCHEMA).src
+
+
+def as_request(table: pa.Table, folder: Path) -> Any:
+    return as_table(arrow_streams.decode(arrow_streams.encode(table), 10), folder)
+
+
+def as_file(table: pa.Table, folder: Path) -> Any:
+    pq.write_table(table, folder / "0.parquet")
+    with open_input(folder / "0.parquet") as source:
+        return source.peek(source.fill(10), SCHEMA).src
+
+
+def as_graph(table: pa.Table, folder: Path) -> Any:
+    (folder / "edges").mkdir(exist_ok=True)
+    pq.write_table(table, folder / "edges/0.parquet")
+    [piece] = find_pieces(folder, SCHEMA)
+    return next(read_piece(piece, SCHEMA)).src
+
+
+def as_records(table: pa.Table, _: Path) -> Any:
+    for row in table.to_pylist():
+        refuse_marked(row, is_edge=True, used=("src", "dst"))
+    return table["src"].to_numpy()
+
+
+WAYS = pytest.mark.parametrize("read", [as_table, as_request, as_file, as_graph, as_records])
+
+
+@WAYS
+def test_a_marked_row_is_refused_and_its_column_named(read: Any, tmp_path: Path) -> None:
+    for name, cells in MARKERS.items():
+        assert read(edges(**{name: cells})[:1], tmp_path).tolist() == [1], name
+        with pytest.raises(InvalidInput, match="may mark a row as deleted") as refusal:
+            read(edges(**{name: cells}), tmp_path)
+        assert name in str(refusal.value)
+
+
+@WAYS
+def test_ordinary_columns_stop_nothing(read: Any, tmp_path: Path) -> None:
+    assert read(edges(**ORDINARY), tmp_path).tolist() == [1, 2]
+
+
+def test_an_updated_vertex_is_set_and_a_deleted_one_is_refused() -> None:
+    vertices = {"id": [1, 2], "features": [[1.0, 2.0]] * 2}
+    assert len(updates_from_table(pa.table(vertices | {"Op": ["I", "U"]}), SCHEMA).src) == 2
+    with pytest.raises(InvalidInput, match="Op is 'D'"):
+        updates_from_table(pa.table(vertices | {"Op": ["I", "D"]}), SCHEMA)
+
+
+def test_a_marked_row_that_removes_its_edge_is_applied() -> None:
+    table = edges(OP=["ADD_EDGE", "REMOVE_EDGE"], is_deleted=[False, True], Kind=[4, 5])
+    updates = updates_from_table(table, SCHEMA)
+    assert (list(updates.op), list(updates.kind)) == ([0, 1], [4, 5])
+
+
+def test_a_marker_in_a_folders_name_counts(tmp_path: Path) -> None:
+    (folder := tmp_path / "_change_type=delete").mkdir()
+    with pytest.raises(InvalidInput, match="_change_type is 'delete'"):
+        as_file(edges(), folder)
+    (folder / "0.jsonl").write_text('{"src": 1, "dst": 2}\n')
+    with open_input(folder / "0.jsonl") as source, pytest.raises(InvalidInput, match="_change_t"):
+        source.peek(source.fill(10), SCHEMA)
+
+
+def test_the_type_of_an_edge_in_json_cannot_say_delete() -> None:
+    with pytest.raises(InvalidInput, match="type is 'delete'"):
+        updates_from_objects([Update(src=1, dst=2, type="delete")], SCHEMA)
+
+
+def test_id_is_not_the_source_of_an_edge() -> None:
+    with pytest.raises(InvalidInput, match="edges need a column src"):
+        updates_from_table(pa.table({"id": [7], "source": [1], "dst": [2]}), SCHEMA)
+    with pytest.raises(InvalidInput, match="either id or src"):
+        updates_from_table(pa.table({"id": [7], "src": [1], "features": [[1, 2]]}), SCHEMA)
+    assert list(updates_from_table(edges(id=[7, 8]), SCHEMA).src) == [1, 2]
