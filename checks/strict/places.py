@@ -1,4 +1,4 @@
-"""Record a fleet, or a cluster elsewhere: python -m checks.strict.places fleet|s3|ray|nats FOLDER
+"""Record a fleet, or a cluster elsewhere: python -m checks.strict.places fleet|s3|ray FOLDER
 
 `checks.strict.checker` judges it.
 """
@@ -23,28 +23,14 @@ import psutil
 from obstore.store import S3Store
 
 from checks.independent import run as independent
-from checks.independent.faults import Failed, _paused, _signal, _workers
+from checks.independent.faults import Failed, _signal, _workers
 from checks.independent.run import Scenario
 from checks.strict import run
-from graphtide.log.nats.setup import server_binary
 from tests.cluster.ray.test_cluster import HEAD, MACHINES, Ray
 
 _COMMAND = [sys.executable, "-m", "graphtide"]
 _KEYS = {"AWS_ACCESS_KEY_ID": "checker", "AWS_SECRET_ACCESS_KEY": "only-for-this-check"}
 _SERVICES = ("master", "volume", "filer", "s3", "admin")
-_THEIR_SERVER = """
-server_name: theirs-{host}
-listen: "{host}:7400"
-max_payload: 8MB
-jetstream {{ store_dir: "{host}", sync_interval: always }}
-cluster {{
-  name: theirs, listen: "{host}:7401"
-  routes: ["nats://10.78.0.1:7401", "nats://10.78.0.2:7401", "nats://10.78.0.3:7401"]
-}}
-accounts {{
-  include "graphtide.conf"
-}}
-"""
 
 
 class OnS3(run.Run):
@@ -223,63 +209,6 @@ class Fleet(run.Run):
         return [*_COMMAND, *map(str, words)]
 
 
-class OnTheirNats(Fleet):
-    """Three NATS servers that someone else runs, three sequencers, and three workers."""
-
-    def record(self) -> None:
-        self._servers: dict[str, subprocess.Popen] = {}
-        try:
-            super().record()
-        finally:
-            for server in self._servers.values():
-                server.kill()
-
-    def status(self) -> dict:
-        """It lists no node that has only a sequencer, but names the active one."""
-        status = super().status()
-        for node in status["nodes"]:
-            if node["name"] == (status["sequencer"] or {}).get("node"):
-                node["leads"] = ["sequencer"]
-        return status
-
-    def kill_their_server(self) -> None:
-        host = self._their_leader()
-        self._servers[host].kill()
-        self._watch(12)
-        self._start_server(host)
-
-    def pause_their_server(self) -> None:
-        with _paused([self._servers[self._their_leader()].pid]):
-            self._watch(12)
-
-    def kill_everything_of_theirs(self) -> None:
-        for server in self._servers.values():
-            server.kill()
-        time.sleep(2)
-        for host in self._servers:
-            self._start_server(host)
-
-    def _their_leader(self) -> str:
-        return self.status()["streams"]["order"]["leader"].removeprefix("theirs-")
-
-    def _plan_nodes(self, common: list[object]) -> None:
-        (self.folder / "nats").mkdir()
-        accounts = subprocess.check_output(self._line("token", "--nats-accounts"))
-        (self.folder / "nats" / "graphtide.conf").write_bytes(accounts)
-        self._nodes = {"gateway": ("10.78.0.9", ["--role", "gateway"])}
-        for n in range(3):
-            self._start_server(f"10.78.0.{n + 1}")
-            name, worker = f"sequencer-{n}", f"worker-{n}"
-            self._nodes[name] = f"10.78.0.{n + 4}", ["--role", "sequencer", "--name", name]
-            self._nodes[worker] = f"10.78.0.{n + 10}", ["--name", worker, *common]
-
-    def _start_server(self, host: str) -> None:
-        folder = self.folder / "nats"
-        (folder / f"{host}.conf").write_text(_THEIR_SERVER.format(host=host))
-        words = [server_binary(), "-c", f"{host}.conf", "-l", f"{host}.log"]
-        self._servers[host] = subprocess.Popen(words, cwd=folder)
-
-
 class OnRay(run.Run):
     """The suite's own Ray: a head, and six machines of one CPU, of which one is free."""
 
@@ -353,16 +282,6 @@ PLACES = {
             resize="--workers 3",
         ),
         OnS3,
-    ),
-    "nats": (
-        Scenario(
-            "--workers 2",
-            [
-                *("kill_their_server", "pause_their_server", "kill_everything_of_theirs"),
-                *("kill sequencer", "pause sequencer", "kill worker"),
-            ],
-        ),
-        OnTheirNats,
     ),
     "fleet": (
         Scenario(

@@ -31,7 +31,7 @@ def test_nodes_of_different_roles_on_one_machine_get_different_names(config, mon
     """A store is listed under its node's name, so two of one name would displace each other."""
     started = []
     monkeypatch.setattr(fleet, "become_node", lambda node, _: started.append(node))
-    roles = ["worker", "sequencer", "relay", "gateway"]
+    roles = ["worker", "relay", "gateway"]
     for role in roles:
         CliRunner().invoke(app, ["node", "--config", str(config), "--role", role, "--port", "0"])
     assert len({node.name for node in started}) == len(roles)
@@ -72,7 +72,7 @@ def test_nothing_is_guarded_by_a_token_that_could_be_guessed(token, config, monk
         words = [*command, "--config", str(config), "--token", token]
         return CliRunner().invoke(app, words).exit_code == 0
 
-    for command in ["node"], ["token", "--nats-accounts"], ["token", "--role", "read"]:
+    for command in ["node"], ["token", "--role", "read"]:
         assert not succeeds(token, *command)
         assert succeeds(new_token(), *command) and succeeds("Zk3q9+Lw1uXo7/hT2mBv0A==", *command)
     assert len(started) == 2

@@ -133,7 +133,6 @@ class FakeWorker(Proxied):
             workers,
             PARTITIONER,
             WIDTH,
-            has_earlier_clients=True,
         )
         super().__init__(server)
         function = SOURCE(self._answer)
@@ -176,7 +175,7 @@ class FakeCluster(dict):
         ).start()
 
     async def start_relay(self):
-        relay = Proxied(RelayServer(TOKEN, has_earlier_clients=True))
+        relay = Proxied(RelayServer(TOKEN))
         relay.server.set_workers([self.replica_set], self.addresses)
         return await relay.start()
 

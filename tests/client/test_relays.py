@@ -11,6 +11,7 @@ from graphtide.node.relay import server
 from graphtide.protocol import reads
 from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, Answer
 from tests.client.fakes import TOKEN, WIDTH, RawClient, fake_cluster, ids_of, on_loop, until
+from tests.keys import PARTITIONER
 
 EVERYWHERE = np.arange(100)  # some of every partition
 NOWHERE = "127.0.0.1", 1
@@ -22,7 +23,7 @@ def relayed_ids(cluster):
 
 async def raw_client(relay):
     client = RawClient(await asyncio.open_connection("127.0.0.1", relay.port))
-    client.writer.write(reads.encode_greeting(TOKEN, 0, ANY_PARTITION))
+    client.writer.write(reads.encode_greeting(TOKEN, 0, ANY_PARTITION, PARTITIONER))
     assert (await client.answer())[0] == Answer.STATUS
     return client
 

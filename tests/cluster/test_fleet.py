@@ -21,11 +21,11 @@ LOG_HOSTS = ["127.0.77.1", "127.0.77.2", "127.0.77.3"]
 class Fleet:
     """Machines that share one configuration file, which names no worker."""
 
-    def __init__(self, root: Path, more_settings: str = "", scheme: str = "nats") -> None:
+    def __init__(self, root: Path, more_settings: str = "", *token_options: str) -> None:
         self.root = root
         [self.port] = free_ports(1)
-        self.urls = [f"{scheme}://{host}:{self.port}" for host in LOG_HOSTS]
-        self.token = succeed(start("token")).strip()
+        self.urls = [f"nats://{host}:{self.port}" for host in LOG_HOSTS]
+        self.token = succeed(start("token", *token_options)).strip()
         self.config = root / "graphtide.toml"
         log = ",".join(self.urls)
         self.config.write_text(f'log = "{log}"\ntoken = "{self.token}"\n{more_settings}')

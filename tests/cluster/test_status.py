@@ -115,7 +115,7 @@ def sound_log(*snapshots, **fields):
     )
     return status.Answers(
         topology=Topology().with_load_begun().with_first_replicas(Design(1, 1, "model", 4), 0),
-        sequencer=SimpleNamespace(crash_looping=(), lacking=""),
+        sequencer=SimpleNamespace(crash_looping=()),
         streams={"order": order},
         caught_up=set(LOG_NAMES),
         verified=set(LOG_NAMES),

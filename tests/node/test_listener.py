@@ -24,6 +24,7 @@ from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
 from graphtide.snapshots.stores.folder import Folder
 from tests.client.fakes import FakeWorker, RawClient, on_loop, until
+from tests.keys import PARTITIONER
 
 HOST, OTHER_HOST = "127.0.0.1", "127.0.0.2"
 STRANGERS = 8
@@ -58,7 +59,7 @@ async def greet(connection, token):
     context = client_context(token)
     streams = asyncio.open_connection(sock=connection, ssl=context, server_hostname=context and "")
     client = RawClient(await streams)
-    client.writer.write(reads.encode_greeting(token, 0, 0))
+    client.writer.write(reads.encode_greeting(token, 0, 0, PARTITIONER))
     return client, await client.answer()
 
 

@@ -27,7 +27,6 @@ from graphtide.graph import blocks
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log import cuts, health, messages, registry
-from graphtide.log.connection import Referral
 from graphtide.log.nats import streams
 from graphtide.log.nats.pings import Echo, Ping
 from graphtide.log.nats.quorum import Presence
@@ -170,7 +169,6 @@ def _log() -> Format:
         "answer": messages.Answer,
         "health": health.HealthReport,
         "proxy refusal": streams.ProxyRefusal,
-        "referral": Referral,
         "worker-status": WorkerStatus,
         "relay-status": RelayStatus,
         "store-status": StoreStatus,

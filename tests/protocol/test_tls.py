@@ -1,7 +1,9 @@
+import os
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 from cryptography import x509
@@ -49,3 +51,11 @@ def test_no_connection_depends_on_the_clock(monkeypatch):
     assert all(
         x509.load_pem_x509_certificate(pem).not_valid_before_utc.year < 1970 for pem in for_nats
     )
+
+
+def test_secrets_are_kept_in_memory_by_a_python_without_memfd_create(monkeypatch) -> None:
+    """As conda-forge's builds are."""
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    with tls.in_memory(b"secret") as descriptor:
+        assert Path(f"/dev/fd/{descriptor}").read_bytes() == b"secret"
+        assert not os.get_inheritable(descriptor)

@@ -10,11 +10,24 @@ from graphtide.cli import options as shared
 from graphtide.cli import parsing
 from graphtide.cli.options import setting
 from graphtide.cluster.settings import LOOPBACK, NodeRole, NodeSettings, find_log_node
+from graphtide.log.connection import NO_FOREIGN_SERVERS
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.tokens import Role, narrow, require_strong
 
+
+def _role(text: str) -> NodeRole:
+    if text == "sequencer":  # which ran beside such servers
+        raise typer.BadParameter(NO_FOREIGN_SERVERS)
+    if text not in list(NodeRole):
+        raise typer.BadParameter(f"{text!r} is not one of {', '.join(NodeRole)}")
+    return NodeRole(text)
+
+
 Host = Annotated[str, setting("host", "The address to listen on, and for others to connect to.")]
-Runs = Annotated[NodeRole, setting("role", "What this node runs.")]
+Runs = Annotated[
+    NodeRole,
+    setting("role", "What this node runs.", parser=_role, metavar=f"[{'|'.join(NodeRole)}]"),
+]
 Port = Annotated[
     int, setting("port", "The first of its ports (default: any free; a gateway's is 7480).", min=0)
 ]
@@ -27,28 +40,20 @@ def token(
     role: Annotated[
         Literal["read", "write"] | None, typer.Option(help="Print the token that may do only this.")
     ] = None,
-    nats_accounts: Annotated[
-        bool,
-        typer.Option("--nats-accounts", help="Print the accounts for NATS servers of your own."),
-    ] = False,
     tls: shared.Tls = None,
     token: shared.Token = None,
     config: shared.ConfigFile = None,
 ) -> None:
     """Print the admin token of a new cluster, or a weaker token of an existing one."""
-    from graphtide.log.nats.accounts import accounts_file
     from graphtide.protocol.certificates import new_admin_token
 
-    if role is None and not nats_accounts:
+    if role is None:
         typer.echo(new_admin_token(is_encrypted=bool(tls)))
         return
     if token is None:
         raise typer.BadParameter("this needs the cluster's token (GRAPHTIDE_TOKEN)")
     require_strong(token)
-    if role is not None:
-        typer.echo(narrow(token, Role[role.upper()]))
-    else:
-        typer.echo(accounts_file(token))
+    typer.echo(narrow(token, Role[role.upper()]))
 
 
 def node(

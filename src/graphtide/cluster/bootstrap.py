@@ -17,7 +17,6 @@ from typing import TypeVar
 
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.processes import server_environment
-from graphtide.cluster.settings import LOG_NAMES
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.connection import connected
 from graphtide.log.nats.setup import create_streams
@@ -193,10 +192,7 @@ def await_stores(access: Access, workers: int, patience: Patience) -> None:
 
     async def count(directory: StoreDirectory) -> int:
         ring = await directory.ring(workers)
-        beside_log = {store.name for store in ring if store.is_beside_log}
-        # Beside someone else's NATS servers, there may never be three.
-        is_ours = beside_log <= set(LOG_NAMES)
-        return len(beside_log if is_ours and workers <= FEW_WORKERS else ring)
+        return sum(store.is_beside_log or workers > FEW_WORKERS for store in ring)
 
     async def watch() -> None:
         nonlocal found

@@ -80,9 +80,8 @@ def _programs(node: NodeSettings, data: Path) -> dict[str, msgspec.Struct]:
     if node.role is NodeRole.WORKER:
         programs["worker"] = _worker(node)
     else:
-        programs["sequencer"] = _sequencer(node, data)
+        programs["sequencer"] = _sequencer(node)
         programs["proxy"] = _proxy(node)
-    if node.role is NodeRole.LOG:
         programs["logserver"] = _log_server(node, data)
     if node.has_store:
         programs["store"] = _store(node, data)
@@ -114,24 +113,20 @@ def _log_server(node: NodeSettings, data: Path) -> ServerConfig:
 
 
 def _proxy(node: NodeSettings) -> ProxyConfig:
-    has_server = node.role is NodeRole.LOG
     return ProxyConfig(
         node=node.name,
         token=node.access.token,
         host=node.host,
         port=node.port,
-        server_port=node.port_at(SERVER_OFFSET) if has_server else 0,
-        log_urls=() if has_server else tuple(node.access.urls),
+        server_port=node.port_at(SERVER_OFFSET),
     )
 
 
-def _sequencer(node: NodeSettings, data: Path) -> SequencerConfig:
+def _sequencer(node: NodeSettings) -> SequencerConfig:
     config = SequencerConfig(
         node=node.name,
         log_urls=tuple(node.access.urls),
         token=node.access.token,
-        has_disk_reports=node.role is NodeRole.LOG,
-        folder=str(data),
         trim_interval_s=min(node.snapshot_interval_s or math.inf, LONGEST_TRIM_INTERVAL_S),
     )
     if is_loopback(node.host):
@@ -151,7 +146,7 @@ def _store(node: NodeSettings, data: Path) -> StoreConfig:
         host=node.host,
         machine=node.machine,
         port=node.port_at(STORE_OFFSET),
-        is_beside_log=node.role is not NodeRole.WORKER,
+        is_beside_log=has_server,
         server_url=f"{node.host}:{node.port_at(SERVER_OFFSET)}" if has_server else None,
     )
 

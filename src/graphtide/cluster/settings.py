@@ -28,7 +28,6 @@ class NodeRole(StrEnum):
     """What a node runs, besides a store."""
 
     LOG = "log"  # a NATS server, a proxy and a sequencer
-    SEQUENCER = "sequencer"  # the last two, beside NATS servers that someone else runs
     WORKER = "worker"
     RELAY = "relay"  # merges the reads of many clients, and has no store
     GATEWAY = "gateway"  # serves HTTP, and has no store

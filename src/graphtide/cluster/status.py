@@ -37,7 +37,6 @@ from graphtide.node.worker.status import (
     warnings_of,
 )
 from graphtide.protocol.access import Access
-from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.snapshots.copies import SnapshotStatus, survey_snapshots
 
@@ -95,7 +94,6 @@ NO_ROSTER = Roster({})
 class Answers(msgspec.Struct):
     """What could be learned over the network."""
 
-    log_nodes: tuple[str, ...] = LOG_NAMES  # none, if someone else runs the NATS servers
     description: Description | None = None
     topology: Topology | None = None
     members: dict[tuple[int, int], Member] = {}
@@ -159,13 +157,8 @@ def is_ready(access: Access, name: str) -> bool:
 
 def _log_has_copies(answers: Answers) -> bool:
     return _amiss_in_log(answers, excused=frozenset()) is None and _all_snapshots(
-        answers, lambda each: each.is_whole() or not _may_be_beside_log(each, answers)
+        answers, lambda each: each.is_whole() or not set(each.stores) & set(LOG_NAMES)
     )
-
-
-def _may_be_beside_log(snapshot: SnapshotStatus, answers: Answers) -> bool:
-    """Beside someone else's NATS servers, the names of the sequencers' nodes are not known."""
-    return bool(set(snapshot.stores) & set(answers.log_nodes or snapshot.stores))
 
 
 def _all_snapshots(answers: Answers, condition: Callable[[SnapshotStatus], bool]) -> bool:
@@ -177,7 +170,7 @@ def _all_snapshots(answers: Answers, condition: Callable[[SnapshotStatus], bool]
 
 def _is_ready(answers: Answers, name: str) -> bool:
     def lets_another_stop(snapshot: SnapshotStatus) -> bool:
-        if name in answers.log_nodes and not snapshot.stores:
+        if name in LOG_NAMES and not snapshot.stores:
             return True  # it is in a bucket, which only workers look at
         return snapshot.is_safe and name not in snapshot.lacking
 
@@ -185,7 +178,7 @@ def _is_ready(answers: Answers, name: str) -> bool:
 
 
 def _has_caught_up(answers: Answers, name: str) -> bool:
-    if name in answers.log_nodes:
+    if name in LOG_NAMES:
         copies = (each and each.is_current.get(name) for each in answers.streams.values())
         return name in answers.caught_up & answers.verified and all(copies)
     worker = next((each for each in answers.workers if each.node == name), None)
@@ -202,8 +195,6 @@ def _amiss(answers: Answers, roster: Roster) -> str | None:
         return amiss
     if answers.sequencer is None:
         return "an active sequencer"
-    if answers.sequencer.lacking:
-        return answers.sequencer.lacking
     if looping := set(answers.sequencer.crash_looping) - roster.excused:
         return f"{min(looping)}, which is in a crash loop"
     if answers.topology is None:
@@ -243,11 +234,11 @@ def _amiss_in_graph(answers: Answers) -> str | None:
 
 
 def _amiss_in_log(answers: Answers, excused: Set[str]) -> str | None:
-    log_nodes = set(answers.log_nodes) - excused
+    log_nodes = set(LOG_NAMES) - excused
     for name, health in answers.streams.items():
         if health is None:
             return f"a leader of the stream {name}"
-        if health.current_copies < len(set(LOG_NAMES) - excused):
+        if health.current_copies < len(log_nodes):
             lagging = sorted(
                 node for node, is_current in health.is_current.items() if not is_current
             )
@@ -308,7 +299,7 @@ def _shared_machines(answers: Answers) -> list[str]:
 def _log_nodes(access: Access, answers: Answers) -> list[NodeStatus]:
     has_bucket = answers.description and not isinstance(answers.description.storage, Stores)
     nodes = []
-    for name, (host, _) in zip(answers.log_nodes, log_addresses(access), strict=False):
+    for name, (host, _) in zip(LOG_NAMES, log_addresses(access), strict=False):
         node = NodeStatus(name=name, roles=["log", "sequencer"], host=host)
         node.problem = answers.health.problems().get(name)
         node.roles += [] if has_bucket else ["store"]
@@ -392,11 +383,7 @@ async def _ask_log(log: Log, answers: Answers) -> None:
 
 
 async def _ask_log_nodes(system: Log, answers: Answers) -> None:
-    try:
-        await if_answered(system.opened())
-    except Unauthorized:  # servers that someone else runs keep their system account to themselves
-        answers.log_nodes = ()
-        return
+    await if_answered(system.opened())
     answers.caught_up, answers.verified = await asyncio.gather(
         caught_up_nodes(system, list(LOG_NAMES)), verified_nodes(system, list(LOG_NAMES))
     )

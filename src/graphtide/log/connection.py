@@ -6,7 +6,7 @@ one timeout and no handshake. A server with a bad network does answer pings, so 
 the log nodes advise everyone which servers to use.
 
 A log node's URL is that of its proxy, which is all that readers and writers ever talk to. An admin
-goes on to the server behind it. Someone else's servers only tell guests where the proxies are.
+goes on to the server behind it.
 
 Once it is bound to a cluster, it uses no new link until that has proved to lead to the same one.
 A link that leads to a later cluster ends it, even while others still lead to its own.
@@ -28,14 +28,18 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
-import msgspec
-
 from graphtide.log.binding import Binding, Origin
 from graphtide.log.lateness import Lateness
 from graphtide.log.nats.link import Endpoint, Handler, Link
 from graphtide.log.nats.link import Message as Message
 from graphtide.protocol.access import Access, Address
-from graphtide.protocol.errors import AnotherCluster, InvalidInput, Unauthorized
+from graphtide.protocol.errors import (
+    AnotherCluster,
+    ClusterError,
+    Error,
+    InvalidInput,
+    Unauthorized,
+)
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.tls import client_context
 from graphtide.protocol.tokens import Role, password, role_claimed
@@ -43,12 +47,16 @@ from graphtide.protocol.tokens import Role, password, role_claimed
 USERS = {Role.READ: "graphtide-read", Role.WRITE: "graphtide-write", Role.ADMIN: "graphtide"}
 SYSTEM_USER = "system"
 ADVICE_SUBJECT = "log.advice"  # the names of the servers to use, while that is not all of them
-PROXIES_SUBJECT = "log.proxies"  # on someone else's servers, where each proxy sends a `Referral`
-REFERRAL_INTERVAL_S = 0.5
 ADVICE_LIFE_S = 0.5  # short: if the fit nodes die, an unfit one must soon be used again
 RETRY_PAUSE_S = 0.03
 MOST_PATIENCE_S = 3.0
+NO_FOREIGN_SERVERS = (
+    "Graphtide no longer runs on NATS servers of your own, where one lost disk could lose "
+    "acknowledged writes. Stop the writers, and run `graphtide backup` with the old release. Then "
+    "start three nodes with `--role log` and a new token, and give the backup to `graphtide init`"
+)
 
+_TOKEN_REFUSED = "the log refused the token"
 _DEFAULT_PORT = 7400
 _RECONNECT_PAUSE_S = 0.25
 _PING_INTERVAL_S = 2.0
@@ -64,13 +72,6 @@ logger = logging.getLogger(__name__)
 
 class NoAnswer(Exception):
     """A request got no usable answer. It may or may not have been acted on."""
-
-
-class Referral(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Where one node's proxy listens."""
-
-    node: str
-    address: Address
 
 
 class Patience:
@@ -145,9 +146,7 @@ class Log:
         self.predecessors: set[Origin] = set()  # earlier clusters that answered beside its own
         self._binding: Binding | None = None
         self._login = (user or USERS[self.role], password(token))
-        self._token = token
         self._behind: dict[Endpoint, Endpoint] = {}  # by proxy, its server
-        self._referred: dict[str, tuple[Address, asyncio.Task[None]]] = {}  # by node
         self._inboxes: dict[Link, str] = {}  # of the open links
         self._current: Link | None = None
         self._moved_at = self._advised_until_s = 0.0
@@ -158,17 +157,18 @@ class Log:
         self._subscriptions: set[_Subscription] = set()
         self._requests: dict[str, _Request] = {}
         self._request_ids = itertools.count()
-        self._first_contact: asyncio.Future[bool] = self._loop.create_future()
+        self._first_contact: asyncio.Future[Error | None] = (
+            self._loop.create_future()
+        )  # the refusal
         self._untried = set(servers)
-        self._lobbies: set[Endpoint] = set()  # each counts as tried once it has given a referral
         self._all_tried = asyncio.Event()  # or waited for long enough
         random.shuffle(servers)  # the first to answer is used, and clients should spread out
         self._reconnectors = [asyncio.create_task(self._keep_linked(each)) for each in servers]
 
     async def opened(self) -> None:
         """Wait until a server has accepted us. Raises `Unauthorized` if one refuses first."""
-        if not await asyncio.shield(self._first_contact):
-            raise Unauthorized("the log refused the token")
+        if refusal := await asyncio.shield(self._first_contact):
+            raise refusal
 
     async def close(self) -> None:
         """End every link. Requests in flight raise `NoAnswer`."""
@@ -364,7 +364,7 @@ class Log:
         """Callers retry whatever fails, so without a warning a refusal would look like silence."""
         now_s = self._loop.time()
         self._error, self._error_at_s = reason, now_s
-        has_logged_in = self._first_contact.done() and self._first_contact.result()
+        has_logged_in = self._first_contact.done() and not self._first_contact.result()
         is_raised = link.unauthorized and not has_logged_in  # by `opened`
         if not is_raised and now_s - self._warned_at_s > _WARNING_INTERVAL_S:
             self._warned_at_s = now_s
@@ -399,14 +399,14 @@ class Log:
         host, port, _ = endpoint
         while True:
             try:
-                link = await self._open_past_proxy(endpoint)
-                is_usable = link.proxy_port or self.role is Role.ADMIN
-                await (self._use if is_usable else self._hear_referrals)(link, endpoint)
+                await self._use(await self._open_past_proxy(endpoint), endpoint)
             except Unauthorized:
-                self._note_first_contact(accepted=False)
+                self._note_first_contact(Unauthorized(_TOKEN_REFUSED))
+            except ClusterError as error:
+                self._note_first_contact(error)
             except ssl.SSLCertVerificationError as error:
                 logger.warning("%s:%d is not of this cluster: %s", host, port, error)
-                self._note_first_contact(accepted=False)
+                self._note_first_contact(Unauthorized(_TOKEN_REFUSED))
             except OSError as error:
                 logger.debug("no link to %s:%d: %r", host, port, error)
             self._note_tried(endpoint)
@@ -438,11 +438,14 @@ class Log:
     async def _open(self, endpoint: Endpoint) -> Link:
         link = Link(*self._login, self._on_error)
         await link.open(endpoint)
+        if link.is_foreign:
+            link.abort()
+            raise ClusterError(NO_FOREIGN_SERVERS)
         return link
 
-    def _note_first_contact(self, accepted: bool) -> None:
+    def _note_first_contact(self, refusal: Error | None) -> None:
         if not self._first_contact.done():
-            self._first_contact.set_result(accepted)
+            self._first_contact.set_result(refusal)
 
     async def _leads_to_own_cluster(self, link: Link) -> bool:
         if self._binding is None:
@@ -461,15 +464,14 @@ class Log:
     async def _use(self, link: Link, endpoint: Endpoint) -> None:
         """Offer a new link to requests until it ends, or stops answering pings."""
         try:
-            self._note_first_contact(accepted=True)
+            self._note_first_contact(None)
             if await self._leads_to_own_cluster(link):
                 self._inboxes[link] = f"_INBOX.{secrets.token_hex(8)}"
                 link.subscribe(f"{self._inboxes[link]}.*", self._on_answer)
                 link.subscribe(ADVICE_SUBJECT, functools.partial(self._take_advice, link))
                 self._move(None, link)
                 self._note_tried(endpoint)
-                referral_s = REFERRAL_INTERVAL_S if self._lobbies & self._untried else 0.0
-                self._loop.call_later(referral_s + _SLOWEST_ADDRESS_S, self._all_tried.set)
+                self._loop.call_later(_SLOWEST_ADDRESS_S, self._all_tried.set)
                 await _until_dead(link)
         finally:
             link.abort()
@@ -478,33 +480,6 @@ class Log:
             for request in self._requests.values():
                 if request.link is link:
                     request.finish(link.error or "the link was lost")
-
-    async def _hear_referrals(self, link: Link, endpoint: Endpoint) -> None:
-        def on_referral(message: Message) -> None:
-            self._follow_referral(message)
-            self._note_tried(endpoint)
-
-        self._lobbies.add(endpoint)
-        try:
-            link.subscribe(PROXIES_SUBJECT, on_referral)
-            await _until_dead(link)
-        finally:
-            link.abort()
-
-    def _follow_referral(self, message: Message) -> None:
-        """Keep a link to that node's proxy, in place of any to its former address."""
-        referral = msgspec.msgpack.decode(message.body, type=Referral)
-        address, reconnector = self._referred.get(referral.node, (None, None))
-        if address == referral.address:
-            return
-        if reconnector:
-            reconnector.cancel()
-        endpoint = Endpoint(*referral.address, client_context(self._token))
-        self._untried.add(endpoint)
-        reconnector = asyncio.create_task(self._keep_linked(endpoint))
-        self._referred[referral.node] = referral.address, reconnector
-        self._reconnectors = [each for each in self._reconnectors if not each.done()]
-        self._reconnectors.append(reconnector)
 
 
 async def connect(urls: Sequence[str], token: str, user: str | None = None) -> Log:
@@ -535,9 +510,7 @@ async def _until_dead(link: Link) -> None:
 
 
 def endpoint_of(url: str, token: str) -> Endpoint:
-    """A `tls://` server is someone else's, and shows a certificate that this machine trusts."""
-    context = ssl.create_default_context() if url.startswith("tls://") else client_context(token)
-    return Endpoint(*address_of(url), context)
+    return Endpoint(*address_of(url), client_context(token))
 
 
 def address_of(url: str) -> Address:
@@ -547,6 +520,8 @@ def address_of(url: str) -> Address:
         port = parts.port or _DEFAULT_PORT
     except ValueError as error:
         raise InvalidInput(f"{url!r} is not a URL: {error}") from error
-    if parts.scheme not in ("nats", "tls") or not parts.hostname:
+    if parts.scheme == "tls":
+        raise InvalidInput(f"{url!r} names a NATS server of your own. {NO_FOREIGN_SERVERS}")
+    if parts.scheme != "nats" or not parts.hostname:
         raise InvalidInput(f"{url!r} is not of the form nats://host:port")
     return parts.hostname, port

@@ -1,7 +1,7 @@
 """What log nodes report about their disks and links, and what follows for the sequencer.
 
 Each log node publishes a report several times a second, on itself and on the nodes that it hears.
-So a node whose server is down is still reported on. Servers that someone else runs publish none.
+So a node whose server is down is still reported on.
 
 Only snapshots let the log be trimmed, so writes must stop while the next ones still fit. A log node
 knows those that it has, and workers report how much larger the next will be.
@@ -101,7 +101,6 @@ class LogHealth:
     def __init__(self) -> None:
         self.is_known = False  # whether there has been a verdict
         self.refusal: str | None = None  # why writes must be refused, if they must
-        self.lacking = ""  # what someone else's servers need before a write is safe
         self.backlog_bytes = 0  # of batches whose growth no worker has reported yet
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
         self._growth: dict[tuple[int, int], tuple[Growth, float]] = {}

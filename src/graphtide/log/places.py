@@ -3,7 +3,6 @@
 A *place* is one folder on one attached disk, under one boot of one kernel, so a copy never runs in
 a place of the original's. A reboot gives a node another place too: the same place proves something,
 and another proves nothing. So a node that cannot identify its disk has a new place at each start.
-Where someone else runs the servers, the sequencers' nodes stand in.
 """
 
 from contextlib import AbstractContextManager

@@ -83,8 +83,7 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     room: int = ANY_ROOM  # for additions
     reason: str = ""  # what holds writes back, or else what limits the room
     crash_looping: tuple[str, ...] = ()  # nodes
-    lacking: str = ""  # as in `Answer`
-    relapsing: tuple[str, ...] = ()  # likewise
+    relapsing: tuple[str, ...] = ()  # as in `Answer`
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -101,6 +100,5 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         answer.room,
         answer.reason,
         answer.crash_looping,
-        answer.lacking,
         answer.relapsing,
     )

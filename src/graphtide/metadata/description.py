@@ -68,11 +68,6 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     def origin(self) -> Origin:
         return Origin(self.identity, self.founded_s)
 
-    @property
-    def has_earlier_clients(self) -> bool:
-        """Whether it may: it was made before format 5, when greetings named no cluster."""
-        return not self.identity
-
 
 def new_identity() -> str:
     return secrets.token_hex(8)

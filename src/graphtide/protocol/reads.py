@@ -80,17 +80,6 @@ def token_digest(token: str, partitioner: Partitioner = UNKEYED) -> bytes:
     return hashlib.sha256(secret.encode()).digest()
 
 
-def accepted_digests(
-    token: str, partitioner: Partitioner, has_earlier_clients: bool
-) -> list[bytes]:
-    """A client of an earlier release, which may outlive an upgrade, names no partitioner.
-
-    In a cluster that no such release made, it can only have come from another cluster.
-    """
-    own = token_digest(token, partitioner)
-    return [own, token_digest(token)] if has_earlier_clients else [own]
-
-
 def encode_greeting(
     token: str, replica: int, partition: int, partitioner: Partitioner = UNKEYED
 ) -> bytes:
@@ -98,12 +87,12 @@ def encode_greeting(
     return GREETING.pack(FORMAT, token_digest(token, partitioner), replica, partition)
 
 
-def objection_to(greeting: bytes, accepted: list[bytes]) -> str | None:
+def objection_to(greeting: bytes, accepted: bytes) -> str | None:
     """Why no server of this cluster would accept this greeting, if none would."""
     found_format, digest, _, _ = GREETING.unpack(greeting)
     if found_format != FORMAT:
         return "this is not Graphtide's read protocol, or not this version"
-    if any(hmac.compare_digest(digest, each) for each in accepted):
+    if hmac.compare_digest(digest, accepted):
         return None
     return "the token is wrong, or this is another cluster"
 

@@ -7,6 +7,7 @@ Without a certificate the contexts are None, which asyncio takes for plain TCP.
 """
 
 import base64
+import ctypes
 import functools
 import hmac
 import os
@@ -22,6 +23,7 @@ from graphtide.protocol.tokens import Role, narrow, password
 _KEY_PREFIX = bytes.fromhex(
     "3041020100301306072a8648ce3d020106082a8648ce3d030107042730250201010420"
 )
+_MFD_CLOEXEC = 1
 ANY_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME: no connection depends on a clock
 
 
@@ -90,7 +92,11 @@ def as_server(connection: socket.socket, token: str) -> socket.socket:
 @contextmanager
 def in_memory(content: bytes) -> Iterator[int]:
     """The descriptor of a file that is on no disk, for secrets that must be read from a path."""
-    with os.fdopen(os.memfd_create("secret"), "wb", buffering=0) as file:
+    # A Python that was built against an old C library, as conda-forge's is, has no os.memfd_create.
+    descriptor = ctypes.CDLL(None, use_errno=True).memfd_create(b"secret", _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    with os.fdopen(descriptor, "wb", buffering=0) as file:
         file.write(content)
         yield file.fileno()
 

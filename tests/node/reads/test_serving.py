@@ -13,7 +13,7 @@ from graphtide.node import listener
 from graphtide.node.worker.threads import cpu_s
 from graphtide.protocol import reads
 from graphtide.protocol.certificates import new_admin_token
-from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.reads import BUSY, BUSY_AFTER_S, MAX_IDS, REQUEST, Answer
 from graphtide.protocol.tls import client_context
 from tests.client.fakes import TOKEN, FakeWorker, RawClient, ids_of, on_loop, until
@@ -39,7 +39,7 @@ async def serving(token):
         )
         clients.append(client)
         if greet:
-            client.writer.write(reads.encode_greeting(token, 0, 0))
+            client.writer.write(reads.encode_greeting(token, 0, 0, PARTITIONER))
             assert (await client.answer())[0] == Answer.STATUS
         return client
 
@@ -60,17 +60,22 @@ def owned_negative_id():
     ("greet", "sent", "reason"),
     [
         (False, b"GET / HTTP/1.1\r\n" * 10, b"protocol"),
-        (False, reads.encode_greeting("guess", 0, 0) + reads.encode_read(OWNED[:1]), b"token"),
+        (
+            False,
+            reads.encode_greeting("guess", 0, 0, PARTITIONER) + reads.encode_read(OWNED[:1]),
+            b"token",
+        ),
         (False, (0, 0, Partitioner.seeded(987)), b"another cluster"),
-        (False, (0, 1), b"partition 0 of replica 0"),
-        (False, (1, 0), b"partition 0 of replica 0"),
+        (False, (0, 0, UNKEYED), b"another cluster"),
+        (False, (0, 1, PARTITIONER), b"partition 0 of replica 0"),
+        (False, (1, 0, PARTITIONER), b"partition 0 of replica 0"),
         (True, REQUEST.pack(MAX_IDS + 1, False, 0, 0), b"limit"),
         (True, b"\xff" * 100, b"limit"),
         (True, reads.encode_read(ids_of(1, 2, 1)), b"another partition"),
         (True, reads.encode_read(owned_negative_id()), b"negative"),
     ],
     ids=[
-        *("http", "token", "cluster", "partition", "replica"),
+        *("http", "token", "cluster", "unkeyed", "partition", "replica"),
         *("size", "garbage", "foreign id", "negative id"),
     ],
 )
@@ -92,7 +97,7 @@ async def test_a_bad_request_is_refused_and_harms_no_other_client(greet, sent, r
 async def test_requests_may_arrive_a_byte_at_a_time(token):
     async with serving(token) as (_, connect):
         client = await connect(greet=False)
-        for byte in reads.encode_greeting(token, 0, 0) + reads.encode_read(OWNED[:2]):
+        for byte in reads.encode_greeting(token, 0, 0, PARTITIONER) + reads.encode_read(OWNED[:2]):
             client.writer.write(bytes([byte]))
             await asyncio.sleep(0.001)
         assert (await client.answer())[0] == Answer.STATUS

@@ -24,6 +24,7 @@ from graphtide.protocol.forks import hide_from_children
 
 MAX_UNSENT_BYTES = 64 << 20
 HANDSHAKE_S = 2.0
+CLUSTER_NAME = "graphtide"  # that the servers of all log nodes have
 
 _END = b"\r\n"
 _HEADER_START = b"NATS/1.0"
@@ -31,6 +32,7 @@ _HEADER_START = b"NATS/1.0"
 _DELIVERY = re.compile(rb"(H)?MSG ([^ ]+) (\d{1,18}) +(?:([^ ]+) +)?(?(1)(\d{1,8}) )(\d{1,8})")
 _MAX_LINE_BYTES = 1 << 16
 _SERVER_NAME = re.compile(rb'"server_name":"([^"]+)"')
+_CLUSTER = re.compile(rb'"cluster":"([^"]+)"')
 _MAX_PAYLOAD = re.compile(rb'"max_payload": ?(\d{1,18})')
 _PROXY_PORTS = re.compile(rb'"proxy_port":(\d{1,5}),"server_port":(\d{1,5})')
 _STATUS = re.compile(rb"NATS/1\.0 (\d{3})")
@@ -80,8 +82,9 @@ class Link(asyncio.Protocol):
         self.closed = asyncio.Event()
         self.unauthorized = False
         self.server_name = b""
+        self.is_foreign = False  # the server is no log node's
         self.proxy_port = 0  # if a proxy has answered, the port that it listens on
-        self.server_port = 0  # and that of the server behind it, if they share a host
+        self.server_port = 0  # and that of the server behind it
         self.error = ""  # why the server is hanging up, if it has said
         self.round_trip_s = 0.0  # of the last ping that was answered
         self._max_payload_bytes = math.inf
@@ -225,6 +228,8 @@ class Link(asyncio.Protocol):
         elif line.startswith(b"INFO "):
             if named := _SERVER_NAME.search(line):
                 self.server_name = named[1]
+            if cluster := _CLUSTER.search(line):
+                self.is_foreign = cluster[1] != CLUSTER_NAME.encode()
             if limit := _MAX_PAYLOAD.search(line):
                 self._max_payload_bytes = int(limit[1])
             if ports := _PROXY_PORTS.search(line):

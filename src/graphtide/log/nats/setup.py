@@ -11,6 +11,7 @@ import msgspec
 
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.accounts import ACCOUNT, streams_account
+from graphtide.log.nats.link import CLUSTER_NAME
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS, Stream, StreamHealth
 from graphtide.log.rpc import if_answered
 from graphtide.protocol.access import Address
@@ -77,7 +78,7 @@ def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles |
             SYSTEM_ACCOUNT: {"users": [{"user": SYSTEM_USER, "password": secret}]},
         },
         "cluster": {
-            "name": "graphtide",
+            "name": CLUSTER_NAME,
             "host": config.host,
             "port": config.route_port,
             "no_advertise": True,

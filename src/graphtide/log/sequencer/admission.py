@@ -99,8 +99,7 @@ class Admission:
 
     @property
     def lacking(self) -> str:
-        """As in `LogHealth`."""
-        return self._health.lacking
+        return ""
 
     def inherit(self, position: int, backlog_bytes: int, room: int, now_s: float) -> None:
         """Go on from what the last sequencer's last cut said."""
@@ -140,7 +139,7 @@ class Admission:
         trimmed = stored_bytes if self.trimmed_bytes is None else self.trimmed_bytes
         if stored_bytes - trimmed > self._max_log_bytes:
             return "the log is full of batches that no snapshot covers"
-        return f"the log needs {self.lacking}" if self.lacking else self._health.refusal
+        return self._health.refusal
 
     def is_open(self, stored_bytes: int, now_s: float) -> bool:
         """Whether to accept writes now."""

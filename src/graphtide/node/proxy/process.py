@@ -7,22 +7,16 @@ client has a link to each node's, and leaves a dead one as it would a dead serve
 
 import asyncio
 import logging
-import random
 
-import msgspec
 import uvloop
 
 from graphtide.log.connection import (
-    PROXIES_SUBJECT,
-    REFERRAL_INTERVAL_S,
     SYSTEM_USER,
     USERS,
     Log,
-    Referral,
     endpoint_of,
 )
-from graphtide.log.nats.accounts import PROXY_USER
-from graphtide.log.nats.link import HANDSHAKE_S, Endpoint, Link
+from graphtide.log.nats.link import HANDSHAKE_S, Link
 from graphtide.node.listener import Caller, Listener, descriptor_limit
 from graphtide.node.logs import log_as_json
 from graphtide.node.proxy import wire
@@ -49,14 +43,14 @@ class Proxy:
 
     def __init__(self, config: ProxyConfig) -> None:
         self._config = config
-        self._servers = [endpoint_of(url, config.token) for url in config.server_urls]
-        self._log = Log(config.server_urls, config.token)
+        server_url = f"{config.host}:{config.server_port}"
+        self._server = endpoint_of(server_url, config.token)
+        self._log = Log([server_url], config.token)
         self._appends = Appends(self._log)
         self._tls = server_context(config.token)
         self._listener = Listener.at("log", config.host, config.port)
         self._parties = Parties(min(MAX_GUESTS, descriptor_limit() // 3))
-        self._port = self._listener.address[1]
-        self._info = wire.info(config.node, self._port, config.server_port)
+        self._info = wire.info(config.node, config.port, config.server_port)
         self._listener.greeting = b"" if self._tls else self._info
 
     async def run(self) -> None:
@@ -64,20 +58,10 @@ class Proxy:
         self._listener.start(self._attend)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._appends.run())
-            if self._config.log_urls:
-                tasks.create_task(self._keep_referring())
             while not self._log.is_replaced.is_set():
                 await asyncio.sleep(_SHEDDING_INTERVAL_S)
                 self._parties.shed()
             raise AnotherCluster
-
-    async def _keep_referring(self) -> None:
-        config = self._config
-        lobby = Log(config.log_urls, config.token, PROXY_USER)
-        referral = msgspec.msgpack.encode(Referral(config.node, (config.host, self._port)))
-        while True:
-            lobby.publish(PROXIES_SUBJECT, referral)
-            await asyncio.sleep(REFERRAL_INTERVAL_S)
 
     async def _attend(self, caller: Caller) -> None:
         """Nothing that a caller sends is logged."""
@@ -99,13 +83,13 @@ class Proxy:
         line = await connection.read_line()
         role = self._role_of(wire.parse_login(line))
         caller.release()  # `Parties` bounds the guests, who must not take the nodes' places
-        server = random.choice(self._servers)
+        server = self._server
         if role is Role.ADMIN:
             async with asyncio.timeout(HANDSHAKE_S):
                 ends = await asyncio.open_connection(server.host, server.port, ssl=server.context)
             await connection.splice(line, *ends)
         else:
-            await self._serve_guest(role, caller.host, connection, server)
+            await self._serve_guest(role, caller.host, connection)
 
     def _role_of(self, login: wire.Login) -> Role:
         role = role_granted(login.password, self._config.token)
@@ -114,14 +98,12 @@ class Proxy:
             raise wire.Violation("Authorization Violation")
         return role
 
-    async def _serve_guest(
-        self, role: Role, host: str, connection: Connection, server: Endpoint
-    ) -> None:
+    async def _serve_guest(self, role: Role, host: str, connection: Connection) -> None:
         login = USERS[Role.ADMIN], password(self._config.token)
         link = Link(*login, lambda _, reason: connection.send(wire.error(reason)))
         guest = Guest(role, connection, link, self._appends)
         with self._parties.joined(role, host, guest) as party:
-            await link.open(server)
+            await link.open(self._server)
             try:
                 await guest.serve(party)
             finally:

@@ -50,7 +50,7 @@ class Server(ABC):
     def __init__(self, token: str, costs: Costs, port: Port) -> None:
         self.pause_ms = 0
         self._port = port
-        self._digests = [reads.token_digest(token)]  # that a greeting may hold
+        self._digest = reads.token_digest(token)  # that a greeting must hold
         self._tls = server_context(token)
         self._costs = costs
         self._loop = asyncio.get_running_loop()
@@ -155,7 +155,7 @@ class Server(ABC):
     def _greet(self, connection: "Connection") -> None:
         greeting = bytes(connection.take(GREETING.size))
         _, _, replica, partition = GREETING.unpack(greeting)
-        objection = reads.objection_to(greeting, self._digests)
+        objection = reads.objection_to(greeting, self._digest)
         if objection := objection or self._objection(replica, partition):
             self._refuse(connection, objection)
         elif not connection.caller.admit():

@@ -85,11 +85,10 @@ class ReadServer:
         partitioner: Partitioner,
         width: int,
         cores: int = 1,
-        has_earlier_clients: bool = False,
     ) -> None:
         self.pause_ms = 0
         self._published = published
-        self._digests = reads.accepted_digests(token, partitioner, has_earlier_clients)
+        self._digest = reads.token_digest(token, partitioner)
         self._tls_context = openssl.server_context(token) if is_encrypted(token) else 0
         self._replica, self._partition = assignment
         self._costs = worker_costs(cores)
@@ -154,7 +153,7 @@ class ReadServer:
                 connection.close()
 
     def _objection(self, greeting: bytes, connection: _Connection) -> str | None:
-        if objection := reads.objection_to(greeting, self._digests):
+        if objection := reads.objection_to(greeting, self._digest):
             return objection
         if GREETING.unpack(greeting)[2:] != (self._replica, self._partition):
             return f"this is partition {self._partition} of replica {self._replica}"

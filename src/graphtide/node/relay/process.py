@@ -36,7 +36,7 @@ async def _run(config: RelayConfig) -> None:
     registry, name = Registry(log), relay_name(config.node, config.number)
     description = await wait_for_description(registry)
     directory = Directory(registry, description.partitioner)
-    server = RelayServer(config.token, description.has_earlier_clients)
+    server = RelayServer(config.token)
     await _follow_once(directory, server)
     port = await server.start(config.host, config.port)
     await set_relay(registry, name, (config.host, port))

@@ -30,8 +30,8 @@ from graphtide.protocol.reads import (
     ID_BYTES,
     UNSURE,
     Answer,
-    accepted_digests,
     relayed_row,
+    token_digest,
 )
 
 HOLD_S = 0.2
@@ -64,11 +64,10 @@ _Send = Callable[[_Read, Answer, bytes], None]
 class RelayServer(Server):
     """Serves every replica set that it is told of, so clients may change over when they like."""
 
-    def __init__(self, token: str, has_earlier_clients: bool = False) -> None:
+    def __init__(self, token: str) -> None:
         super().__init__(token, RELAY_COSTS, "relay")
         self.counters = Counters()
         self._token = token
-        self._has_earlier_clients = has_earlier_clients
         self._desks: dict[int, _Desk] = {}  # by the replica set's first replica
         self._desk_of: dict[Connection, _Desk] = {}
         self.open_ids = 0
@@ -90,9 +89,7 @@ class RelayServer(Server):
         """Relay for these replica sets, and hang up on the clients of any other."""
         old, self._desks = self._desks, {}
         for replica_set in replica_sets:
-            self._digests = accepted_digests(
-                self._token, replica_set.partitioner, self._has_earlier_clients
-            )
+            self._digest = token_digest(self._token, replica_set.partitioner)
             first = replica_set.replicas[0]
             desk = old.pop(first, None) or _Desk(
                 self._token, replica_set, self.counters, self._send

@@ -15,8 +15,6 @@ class SequencerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     node: str
     log_urls: tuple[str, ...]
     token: str
-    has_disk_reports: bool = True  # NATS servers that someone else runs send none
-    folder: str = "."  # of its node. Beside such servers, that stands for where the log runs
     trim_interval_s: float = 5.0
     audit_interval_s: float = AUDIT_INTERVAL_S
     audit_stripes: int = ROUTINE_STRIPES

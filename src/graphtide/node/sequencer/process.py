@@ -15,7 +15,6 @@ import logging
 import math
 import random
 from collections.abc import Iterator
-from pathlib import Path
 
 import uvloop
 
@@ -40,10 +39,7 @@ from graphtide.log.messages import (
     nonce_of,
 )
 from graphtide.log.named_writers import import_bookmarks, list_earlier_streams
-from graphtide.log.nats.accounts import SYNC_USER
 from graphtide.log.nats.streams import CUT_KEY, ORDER, SHARDS, Conflict
-from graphtide.log.nats.syncing import SyncCheck
-from graphtide.log.places import answering_place
 from graphtide.log.record_batches import additions_in, announced_location
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import ALARM_LIFE_S, RolledBack, hearing_alarms, raise_alarm
@@ -56,12 +52,10 @@ from graphtide.metadata.description import end_with_cluster, upgrade_format
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import read_topology, watch_topology
-from graphtide.node.linux import place_of
 from graphtide.node.logs import log_as_json
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
-from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.events import happens_within
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
@@ -70,7 +64,6 @@ TAKEOVER_S = (0.45, 0.65)  # of silence; drawn at random, so that standbys seldo
 
 _LAST_RESORT_S = 1.0  # more, before a node that is unfit to lead takes over
 _TRIM_PATIENCE_INTERVALS = 20  # that trimming waits for workers who are absent or behind
-_SYNC_CHECK_INTERVAL_S = 1.0
 _APPEND_PATIENCE_S = 0.2
 _LONG_GAP_S = 2.0  # between cuts; longer than a failover, which is not to be slowed down
 
@@ -112,18 +105,6 @@ class Sequencer:
                 except Trimmed as error:
                     logger.info("%s: loading a checkpoint", error)
                     self._state = await load_state(self._log)
-
-    async def keep_checking_syncs(self) -> None:
-        """Beside someone else's servers, which send no reports, `run` needs this."""
-        config = self._config
-        system = Log(config.log_urls, config.token, SYNC_USER)
-        with contextlib.suppress(Unauthorized):  # the check then says what to do
-            await system.opened()
-        check = SyncCheck(self._log, system)
-        while True:
-            self._health.lacking = await check.lacking()
-            self._knows_disks.set()
-            await asyncio.sleep(_SYNC_CHECK_INTERVAL_S)
 
     async def _stand_by(self) -> None:
         """Keep the state up to date, until cuts stop coming, or come from an unfit node."""
@@ -308,14 +289,9 @@ class Sequencer:
 async def _run(config: SequencerConfig) -> None:
     log = await connect(config.log_urls, config.token)
     await upgrade_format(Registry(log))
-    async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
-        if not config.has_disk_reports:
-            stack.enter_context(answering_place(log, place_of(Path(config.folder))))
+    async with asyncio.TaskGroup() as tasks:
         tasks.create_task(end_with_cluster(log))
-        sequencer = Sequencer(log, config, await load_state(log))
-        if not config.has_disk_reports:
-            tasks.create_task(sequencer.keep_checking_syncs())
-        await sequencer.run()
+        await Sequencer(log, config, await load_state(log)).run()
 
 
 def main() -> None:

@@ -137,7 +137,6 @@ class WorkerProcess:
             partitioner,
             replica.output_width,
             config.cores,
-            self._description.has_earlier_clients,
         )
         read_address = config.host, await server.start(config.host, config.read_port)
         rendezvous, tree_node = self._rendezvous, ReadIndexNode(config.token)
