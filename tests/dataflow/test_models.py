@@ -134,7 +134,8 @@ def test_the_deepest_sums_that_are_accepted_are_exact(feature):
     """Each of the fourteen goes along 2^16 copies of an edge, there or back."""
     stream = [features([0], [[feature]]), edges(0, 1, 1 << 16)]
     served = serve(save_chain(Chain(1, "both", [SUM] * 14)), stream, np.arange(2))
-    expected = min(feature * 2.0 ** (14 * 16), float(np.finfo(np.float32).max))
+    exact = feature * 2.0 ** (14 * 16)
+    expected = exact if exact <= float(np.finfo(np.float32).max) else np.inf
     assert served.ravel() == pytest.approx([expected, 0], rel=2e-7)
 
 

@@ -155,8 +155,10 @@ def run_update(update: Update, group: Group, count: int, outputs: Floats) -> Non
 def _write_out(
     update: Update, rows: Float64s, row: int, result: int, width: int, outputs: Floats
 ) -> None:
-    is_float32 = size_of(outputs.dtype.type(0)) == 4
-    largest = splat(_LARGEST_FLOAT32 if is_float32 else _LARGEST_FLOAT64)
+    # Hidden rows stay finite even beyond the limit on edges, since the next layer sums them. An
+    # embedding that float32 cannot hold becomes infinite, which no reader takes for a value.
+    is_hidden_float32 = size_of(outputs.dtype.type(0)) == 4 and update.output_step != 0
+    largest = splat(_LARGEST_FLOAT32 if is_hidden_float32 else _LARGEST_FLOAT64)
     for column in range(0, update.output_width, LANES):
         value = _first(load(rows, row, result + column * (column < width)), width - column, 0.0)
         value = maximum(_to_steps(value, update.output_step), splat(0.0) - largest)
