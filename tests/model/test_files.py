@@ -7,7 +7,14 @@ import pytest
 import safetensors.numpy
 
 from graphtide import InvalidInput, Updates
-from graphtide.model.files import load_model, save_chain, stand_in
+from graphtide.model.files import (
+    as_accepted,
+    load_model,
+    read_program,
+    save_chain,
+    save_program,
+    stand_in,
+)
 from graphtide.model.steps import Chain, Smooth
 from graphtide.protocol.updates import check
 from graphtide_lab.checkers.oracle import Oracle
@@ -48,13 +55,67 @@ def test_a_broken_or_unsafe_model_is_refused(data, reason):
         load_model(data)
 
 
+def objects_in(value):
+    if isinstance(value, dict):
+        yield value
+    if isinstance(value, dict | list):
+        for each in value.values() if isinstance(value, dict) else value:
+            yield from objects_in(each)
+
+
+def taken_apart(data):
+    header = json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])
+    return safetensors.numpy.load(data), json.loads(header["__metadata__"]["graphtide"])
+
+
+@pytest.mark.parametrize(
+    "data", [stand_in(), CHAIN, save_program(read_program(CHAIN))], ids=["sage", "chain", "program"]
+)
+def test_an_unknown_key_is_refused_at_any_depth(data):
+    tensors, description = taken_apart(data)
+    for each in list(objects_in(description)):
+        each["retain"] = {"latest": 20}
+        with pytest.raises(InvalidInput, match="unknown field `retain`"):
+            load_model(safetensors.numpy.save(tensors, {"graphtide": json.dumps(description)}))
+        del each["retain"]
+    load_model(safetensors.numpy.save(tensors, {"graphtide": json.dumps(description)}))
+
+
+@pytest.mark.parametrize("convention", [["keep", "the latest 20"], ["edges", "sampled"]])
+def test_an_unknown_convention_is_refused(convention):
+    tensors, description = taken_apart(save_program(read_program(CHAIN)))
+    entry = json.dumps(description | {"conventions": [convention]})
+    with pytest.raises(InvalidInput, match=f"{convention[1]}' is not understood"):
+        load_model(safetensors.numpy.save(tensors, {"graphtide": entry}))
+
+
+@pytest.mark.parametrize(
+    ("metadata", "reason"),
+    [
+        ({"graphtide": json.dumps(DESCRIPTION | {"normalize": True})}, "`normalize`"),
+        ({"graphtide": json.dumps(DESCRIPTION), "keep": "20"}, r"not understood: \['keep'\]"),
+        ({"graphtide": '{"aggr": "sum", ' + json.dumps(DESCRIPTION)[1:]}, "'aggr' twice"),
+    ],
+)
+def test_what_earlier_releases_ignored_is_refused_unless_a_cluster_has_stored_it(metadata, reason):
+    data = safetensors.numpy.save(TENSORS, metadata)
+    with pytest.raises(InvalidInput, match=reason):
+        load_model(data)
+    assert save_program(read_program(as_accepted(data))) == save_program(read_program(stand_in()))
+
+
+def test_the_note_of_which_framework_saved_the_file_is_understood():
+    metadata = {"graphtide": json.dumps(DESCRIPTION), "format": "pt"}
+    assert load_model(safetensors.numpy.save(TENSORS, metadata)).output_width == 16
+
+
 def test_a_feature_limit_that_could_overflow_is_refused():
     with pytest.raises(InvalidInput, match="too large"):
         load_model(stand_in(), feature_limit=1e39)
 
 
 @pytest.mark.parametrize("limit", [2.0**40, 2.0**127])  # the second is over 1e38
-def test_a_large_feature_limit_that_is_accepted_overflows_nothing(limit):
+def test_only_embeddings_that_float32_cannot_hold_overflow(limit):
     random, ids = np.random.default_rng(0), np.arange(30)
     src, dst = random.integers(30, size=(2, 20_000))
     features = random.choice([-limit, limit], (20_000, 16))
@@ -65,8 +126,10 @@ def test_a_large_feature_limit_that_is_accepted_overflows_nothing(limit):
     replica.run_until_quiet()
     oracle.apply(updates)
     reference, largest = oracle.reference(ids), np.finfo(np.float32).max
-    reference.embeddings.clip(-largest, largest, out=reference.embeddings)  # as models.md says
-    assert not reference.wrong(replica.workers[0].read(ids)[1]).any()
+    served, are_too_large = replica.workers[0].read(ids)[1], abs(reference.embeddings) > largest
+    assert are_too_large.any() == (limit > 1e38)
+    assert (served[are_too_large] == np.inf * reference.embeddings[are_too_large]).all()
+    assert not reference.wrong(np.where(are_too_large, reference.embeddings, served)).any()
 
 
 @pytest.mark.parametrize("aggr", [["max", "mean"], ["mean"], ["max"]])

@@ -44,7 +44,7 @@ from graphtide.metadata.topology import (
     watch_topology,
 )
 from graphtide.model.checking import schema_of
-from graphtide.model.files import read_program, stand_in
+from graphtide.model.files import as_accepted, read_program, stand_in
 from graphtide.protocol.conventions import Conventions, lasting
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
@@ -112,7 +112,11 @@ def is_backup(folder: Path) -> bool:
 def conventions_of(folder: Path) -> Conventions:
     """If it is a backup, those of the model that it was serving. Older backups record no others."""
     model = trained_model_in(folder)
-    return schema_of(read_program(model), DEFAULT_FEATURE_LIMIT).conventions if model else ()
+    return (
+        schema_of(read_program(as_accepted(model)), DEFAULT_FEATURE_LIMIT).conventions
+        if model
+        else ()
+    )
 
 
 def trained_model_in(folder: Path) -> bytes | None:

@@ -56,6 +56,7 @@ class Ends(NamedTuple):
 def shapes_of(program: Program) -> list[Shape]:
     """That of each operation's value. Raises `InvalidInput` if the program makes no sense."""
     _check_types(program)
+    _check_conventions(program)
     _require(len(program.operations) <= MAX_OPERATIONS, "it has too many operations")
     shapes: list[Shape] = []
     for number, operation in enumerate(program.operations):
@@ -191,6 +192,11 @@ def _check_types(program: Program) -> None:
     _require(max(feature_widths(program)) > 0, "it takes no features")
     texts = [program.name, *names, *(text for each in edges for text in (each.name, each.reverse))]
     _require(all(map(str.isprintable, texts)), "a name is not printable")
+
+
+def _check_conventions(program: Program) -> None:
+    for name, decision in program.conventions:
+        _require(words.is_known(name, decision), f"{name!r} as {decision!r} is not understood")
 
 
 def _check_outputs(program: Program, shapes: list[Shape]) -> None:

@@ -2,11 +2,13 @@
 
 The entry is JSON. It is a `Program`, with the names of tensors in place of its arrays. In older
 files it is a `Chain`, or it says that the tensors are the `state_dict` of a plain GraphSAGE.
+Metadata that is not understood is refused, since it may ask for another computation.
 """
 
 import json
 import math
-from typing import Any
+from collections import Counter
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -23,7 +25,18 @@ from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 
+_ENTRY = "graphtide"
+_FRAMEWORK = "format"  # an entry in which many tools note their framework, such as "pt"
+
 _Tensors = dict[str, Float64s]
+
+
+class _Sage(msgspec.Struct, forbid_unknown_fields=True):
+    """The entry of a file whose tensors are a plain GraphSAGE's `state_dict`."""
+
+    architecture: Literal["sage"]
+    aggr: Aggregator | tuple[Aggregator, ...]
+    activation: Literal["relu"]
 
 
 def load_model(data: bytes, feature_limit: float = DEFAULT_FEATURE_LIMIT) -> Model:
@@ -37,6 +50,14 @@ def read_program(data: bytes) -> Program:
     """What any model file computes. Raises `InvalidInput` if the file is broken."""
     shapes_of(program := _read(data))
     return program
+
+
+def as_accepted(data: bytes) -> bytes:
+    """For a file that a cluster has stored: the same, without what earlier releases ignored."""
+    description = json.loads(_metadata(data)[_ENTRY])
+    if description["architecture"] == "sage":
+        description = {key: description[key] for key in _Sage.__struct_fields__}
+    return safetensors.numpy.save(safetensors.numpy.load(data), {_ENTRY: json.dumps(description)})
 
 
 def save_program(program: Program) -> bytes:
@@ -75,7 +96,7 @@ def _save(described: Program | Chain) -> bytes:
         return key
 
     description = msgspec.json.encode(described, enc_hook=name).decode()
-    return safetensors.numpy.save(tensors, {"graphtide": description})
+    return safetensors.numpy.save(tensors, {_ENTRY: description})
 
 
 def stand_in(width: int = 16, seed: int = 0, depth: int = 2) -> bytes:
@@ -92,7 +113,7 @@ def stand_in(width: int = 16, seed: int = 0, depth: int = 2) -> bytes:
         for name, (shape, inputs) in shapes.items()
     }
     description = {"architecture": "sage", "aggr": ["mean", "max"], "activation": "relu"}
-    return safetensors.numpy.save(tensors, {"graphtide": json.dumps(description)})
+    return safetensors.numpy.save(tensors, {_ENTRY: json.dumps(description)})
 
 
 def _parse(data: bytes) -> tuple[_Tensors, dict[str, Any]]:
@@ -104,17 +125,33 @@ def _parse(data: bytes) -> tuple[_Tensors, dict[str, Any]]:
             "write one with graphtide.export"
         ) from error
     try:
-        header = json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])
-        description = json.loads(header["__metadata__"]["graphtide"])
+        metadata = _metadata(data)
+        description = json.loads(metadata[_ENTRY], object_pairs_hook=_without_repeats)
         description["architecture"]
+    except InvalidInput:
+        raise
     except (KeyError, TypeError, ValueError, RecursionError) as error:
         raise InvalidInput(
             'the model needs a metadata entry "graphtide", as `graphtide.export` writes it'
         ) from error
+    if others := sorted(metadata.keys() - {_ENTRY, _FRAMEWORK}):
+        raise InvalidInput(f"the model has metadata entries that are not understood: {others}")
     for name, tensor in tensors.items():
         if tensor.dtype.kind != "f" or not np.isfinite(tensor).all():
             raise InvalidInput(f"the model's tensor {name} must hold finite floats")
     return {name: tensor.astype(np.float64) for name, tensor in tensors.items()}, description
+
+
+def _metadata(data: bytes) -> dict[str, str]:
+    """The library reads it only from a path."""
+    header = json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])
+    return dict(header["__metadata__"])
+
+
+def _without_repeats(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    if repeated := [key for key, count in Counter(key for key, _ in pairs).items() if count > 1]:
+        raise InvalidInput(f"the model's description is wrong: it gives {repeated[0]!r} twice")
+    return dict(pairs)
 
 
 def _take(tensors: _Tensors, name: str) -> Float64s:
@@ -124,10 +161,11 @@ def _take(tensors: _Tensors, name: str) -> Float64s:
 
 
 def _read_sage(tensors: _Tensors, description: dict[str, Any]) -> Chain:
-    architecture, activation, aggr = map(description.get, ("architecture", "activation", "aggr"))
+    architecture, activation = description["architecture"], description.get("activation")
     if (architecture, activation) != ("sage", "relu"):
         raise InvalidInput(f"the model is {architecture} with {activation}, not sage with relu")
-    names = msgspec.convert(aggr if isinstance(aggr, list) else [aggr], tuple[Aggregator, ...])
+    aggr = msgspec.convert(description, _Sage).aggr
+    names = (aggr,) if isinstance(aggr, str) else aggr
     first = _take_conv(tensors, "convs.0", names)
     steps: list[Step] = [first]
     while f"{(prefix := f'convs.{len(steps) // 2 + 1}')}.lin_l.weight" in tensors:

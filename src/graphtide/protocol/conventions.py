@@ -6,6 +6,13 @@ they decide one topic differently, so one that is silent, as an older file is, f
 The words are stored: they cannot change.
 """
 
+import re
+from collections.abc import Iterable
+
+import numpy as np
+import xxhash
+
+from graphtide.protocol.arrays import Floats
 from graphtide.protocol.errors import InvalidInput
 
 Conventions = tuple[tuple[str, str], ...]
@@ -15,11 +22,28 @@ SELF_LOOPS, ONCE, TWICE = "self loops", "counted once", "counted twice"
 KINDS, GIVEN, LEFT_OUT = "kinds of edge", "given", "left out"
 FEATURES = "features"  # which parts they have
 TABLES = "tables"  # a digest of the trained rows among the features
+X_ITSELF = "x itself"  # in place of a digest, for an integer x that is only cast
+
+_DECISIONS = {
+    EDGES: rf"{DIRECTED}|{UNDIRECTED}|the reverse of .+|reversed as kind k \+ \d+",
+    SELF_LOOPS: f"{ONCE}|{TWICE}",
+    KINDS: f"{GIVEN}|{LEFT_OUT}",
+    FEATURES: r"none|\d+ of .+",
+    TABLES: f"{X_ITSELF}|those with the digest [0-9a-f]{{16}}",
+}
 
 
 def topic(name: str, type: object) -> str:
     """For one type of vertex or edge, or with None for all of a plain graph."""
     return name if type is None else f"{name} of {type!r}"
+
+
+def is_known(name: str, decision: str) -> bool:
+    """Whether this release knows the topic, and what is decided about it."""
+    return any(
+        (name == known or name.startswith(f"{known} of ")) and re.fullmatch(pattern, decision)
+        for known, pattern in _DECISIONS.items()
+    )
 
 
 def merged(*records: Conventions) -> Conventions:
@@ -33,7 +57,24 @@ def lasting(record: Conventions) -> Conventions:
 
 
 def of_tables(record: Conventions) -> Conventions:
-    return tuple(each for each in record if each not in lasting(record))
+    """Those about tables whose rows belong to one training."""
+    return tuple(each for each in record if each not in lasting(record) and each[1] != X_ITSELF)
+
+
+def table_widths(record: Conventions, type: object) -> list[int]:
+    """Of a type's trained tables, which are the last columns of its features."""
+    if topic(TABLES, type) not in dict(of_tables(record)):
+        return []
+    parts = dict(record).get(topic(FEATURES, type), "")
+    return [int(width) for width in re.findall(r"(\d+) of a table", parts)]
+
+
+def name_rows(tables: Iterable[Floats]) -> str:
+    """The decision about a type's tables, given all the rows of each in turn."""
+    digest = xxhash.xxh3_64()
+    for rows in tables:
+        digest.update(np.ascontiguousarray(rows, np.float32).data)
+    return f"those with the digest {digest.hexdigest()}"
 
 
 def require_agreement(model: Conventions, graph: Conventions, remedy: str) -> None:
