@@ -38,7 +38,7 @@ from graphtide.metadata.topology import (
     read_model,
     watch_topology,
 )
-from graphtide.model.files import load_model
+from graphtide.model.files import as_accepted, load_model
 from graphtide.model.weights import Model
 from graphtide.node import tuning
 from graphtide.node.exchange.rendezvous import Rendezvous
@@ -158,7 +158,7 @@ class WorkerProcess:
         snapshots = Snapshots(
             self._registry, replica.layout, self._storage, partitioner, config.node
         )
-        model_file = await read_model(self._registry, replica.model)
+        model_file = as_accepted(await read_model(self._registry, replica.model))
         model = load_model(model_file, self._description.schema.feature_limit)
         verdict = self._loading_verdict = Verdict(workers, time.monotonic())
         watched = self._log, ownership, self._loading, self._thread, verdict, config.token
