@@ -21,7 +21,8 @@
 #   LOAD_HOSTS              they run the clients, the relays and the oracle, and may start late
 #   WORKERS, SHARES, SEED   and REPLICAS, if there is more than one
 #   WORK, RESULTS           folders
-#   GRAPHTIDE_TOKEN         from `graphtide token`
+#   GRAPHTIDE_TOKEN         from `graphtide token --tls`
+#   GRAPHTIDE_PLAINTEXT     set it to 1 to run without TLS, with a token from `graphtide token`
 #   RAY_PORT                if set, `up --ray` launches the cluster, from the first load machine.
 #                           Then `start` prints GRAPHTIDE_LOG and GRAPHTIDE_TOKEN for later steps.
 #   RAY_AUTH_TOKEN          with RAY_PORT: from `ray get-auth-token --generate`
@@ -72,6 +73,7 @@ import ray, time
 ray.init('$address', logging_level='ERROR')
 while len(ray.nodes()) < $machines: time.sleep(0.5)"
   for host in ${LOG_HOSTS//,/ }; do placed+=(--host "log-$((n++))=$host"); done
+  [[ ${GRAPHTIDE_PLAINTEXT:-} ]] || placed+=(--tls)
   in_background up graphtide up --ray "$address" --dir "$WORK/cluster" "${placed[@]}" \
     --workers "$WORKERS" --replicas "$REPLICAS" --loaders "$WORKERS" --timeout $PATIENCE_S
   until [[ -e $WORK/cluster/loaders.toml ]]; do kill -0 $! && sleep 0.5 || exit 1; done

@@ -10,7 +10,8 @@ Run from the repository's root:
 An update of the standard stream is 25.7 bytes, so the last is 1.5M updates/s. Its snapshots hold
 nothing, but the sequencer trims the log behind them as it does behind real ones.
 
-Across machines, set GRAPHTIDE_TOKEN, and start a new log with this on each of three:
+Across machines, set GRAPHTIDE_TOKEN to what `graphtide token --tls` prints, and start a new log
+with this on each of three:
 
     graphtide node --role log --host HOST --log HOST,HOST,HOST --dir FOLDER
 

@@ -148,7 +148,9 @@ class Fleet(run.Run):
         (tokens := self.folder / "cluster" / "tokens").mkdir(parents=True)
         admin = subprocess.check_output([*_COMMAND, "token"], text=True).strip()
         urls = [f"nats://10.78.0.{number}:7400" for number in (1, 2, 3)]
-        os.environ.update(GRAPHTIDE_LOG=",".join(urls), GRAPHTIDE_TOKEN=admin)
+        os.environ.update(
+            GRAPHTIDE_LOG=",".join(urls), GRAPHTIDE_TOKEN=admin, GRAPHTIDE_PLAINTEXT="1"
+        )
         (tokens.parent / "client.json").write_text(json.dumps({"urls": urls, "token": admin}))
         (tokens / "admin").write_text(admin)
         for role in ("read", "write"):

@@ -2,7 +2,7 @@ image: ""  # built from deploy/Dockerfile, and pushed to a registry of yours
 imagePullSecrets: []
 
 tokenSecret: ""  # a Secret whose key `token` holds what `graphtide token --tls` printed
-tls: true  # whether that token was made with --tls
+tls: true  # false lets the pods run with a token that was made without --tls, and so unencrypted
 
 # Log nodes never share a value of this label, and neither do workers of different replicas.
 topologyKey: kubernetes.io/hostname

@@ -23,8 +23,23 @@ machine, counts `timeout` from then, and cancels a call whose caller hangs up.
 settled by refusing: a named write may get a needless `Overloaded` if it comes within a round trip of its pair's refusal
 at another client, or if it has lasted over 10 s while others were refused.
 
-**What no server can close.** Let the network or a proxy hold a request back until after its repeat was refused, and
+## What no server can close
+
+Let the network or a proxy hold a request back until after its repeat was refused, and
 then deliver it, with any hang-up still to come. Compare a run in which the first request is lost, and the caller tries
 again after the 429, as it is told to. The cluster gets the same bytes at the same times in both, and in the second it
 must apply the write. So it does in the first. The request carries no time that could tell them apart, and clocks are
 not compared. A caller is safe even then if it keeps the refused batch's sequence for its next try.
+
+So a fix has to change one of the proof's two premises: that a 429 is given at all, or that the same bytes may be sent again after it.
+
+| change | why not |
+|---|---|
+| A 429 ends its pair for good, and the next try needs a new sequence | It closes the gap. But every caller that follows our docs sends the same pair again, and would be refused for ever. So would `ingest` and the connectors, whose sequences are offsets. |
+| A 429 carries a ticket, which the next try must show | The same: a try without one has to be taken for the delayed request. |
+| Each attempt carries a number or a deadline, if the caller likes | It does nothing for a caller who leaves it out, and one who knows to send it can as well keep the sequence. A deadline also compares clocks. |
+| Answer 504, "outcome unknown", in place of 429 | It is always true, and so says nothing. The server cannot tell a first attempt from a repeat, so callers would lose "not applied" for the usual refusal too, where no other attempt exists. |
+| Wait before refusing | TCP and proxies put no bound on a delay. |
+
+It is therefore an assumption, which `docs/http.md` states: a 429 speaks for the attempts that have reached a gateway's machine. It takes an attempt that got no answer,
+a refusal of its repeat, a late delivery, and a caller who then gives up the sequence, against the advice. The promise that a pair is applied once never depends on it.

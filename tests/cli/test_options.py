@@ -7,13 +7,18 @@ from typer.testing import CliRunner
 
 from graphtide.cli.main import app
 from graphtide.cluster import fleet
+from graphtide.cluster.loading import loader
+from graphtide.node import tuning
+from graphtide.protocol.certificates import new_admin_token
+from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.tokens import new_token
 
 
 @pytest.fixture
 def config(tmp_path: Path) -> Path:
     path = tmp_path / "graphtide.toml"
-    path.write_text('log = "a,b,c"\ntoken = "t"\ndir = "d"\nhost = "file"\nworkers = 9\nport = 1\n')
+    settings = 'log = "a,b,c"\ntoken = "t"\ndir = "d"\nhost = "file"\nworkers = 9\nport = 1\n'
+    path.write_text(settings + "plaintext = true\n")
     return path
 
 
@@ -85,3 +90,35 @@ def test_a_token_may_keep_the_newline_of_its_file(config, monkeypatch):
         app, ["node", "--config", str(config)], env={"GRAPHTIDE_TOKEN": f"{token}\n"}
     )
     assert started == [token]
+
+
+NEAR, FAR = "127.0.0.1,127.0.0.2,localhost", "127.0.0.1,b,127.0.0.3"
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        f"node --dir d --log {FAR}",
+        f"node --dir d --log {FAR} --role log",
+        f"node --dir d --log {NEAR} --host 0.0.0.0",
+        f"node --dir d --log {NEAR} --host app7 --role gateway",
+        f"init --log {FAR}",
+        f"load --part 0 --graph g --log {FAR}",
+        f"load --part 0 --graph g --log {NEAR} --host w17",
+    ],
+)
+def test_a_fleet_off_loopback_needs_tls_or_to_be_told_plainly(words, monkeypatch):
+    started = []
+    for module, name in (fleet, "become_node"), (fleet, "initialise"), (loader, "load_part"):
+        monkeypatch.setattr(module, name, lambda *arguments: started.append(arguments))
+    monkeypatch.setattr(tuning, "keep_freed_memory", lambda: None)
+
+    def run(token, *more):
+        CliRunner().invoke(app, [*words.split(), "--token", token, *more], catch_exceptions=False)
+
+    with pytest.raises(ClusterError, match=r"token --tls.*--plaintext"):
+        run(new_token())
+    assert not started
+    run(new_token(), "--plaintext")
+    run(new_admin_token(is_encrypted=True))
+    assert len(started) == 2

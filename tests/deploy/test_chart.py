@@ -180,6 +180,13 @@ def test_copies_are_kept_apart_and_only_one_is_evicted_at_a_time(render: Render)
     assert allowed == {"log": 1, "worker-0 worker-1": 1, "gateway": 1}
 
 
+@pytest.mark.parametrize("has_tls", [True, False])
+def test_pods_may_go_unencrypted_only_if_the_values_say_so(render: Render, has_tls: bool) -> None:
+    pods = pods_of(render({} if has_tls else {"tls": False}), "token", Path())
+    allowed = {pod.environment.get("GRAPHTIDE_PLAINTEXT") for pod in pods.values()}
+    assert allowed == {None if has_tls else "true"}
+
+
 def test_the_image_is_built_from_files_that_exist_and_are_let_through() -> None:
     copied = " ".join(re.findall(r"^COPY ([^-].*) \S+$", DOCKERFILE, re.MULTILINE)).split()
     allowed = re.findall("^!(.*)", (ROOT / "deploy/Dockerfile.dockerignore").read_text(), re.M)

@@ -46,6 +46,9 @@ env:
         name: {{ required "set `tokenSecret` to the Secret that holds the admin token" .Values.tokenSecret }}
         key: token
   - {name: GRAPHTIDE_LOG, value: {{ join "," $logs | quote }}}
+  {{- if not .Values.tls }}
+  - {name: GRAPHTIDE_PLAINTEXT, value: "true"}
+  {{- end }}
   {{- range $name, $value := .Values.env }}
   - {name: {{ $name }}, value: {{ $value | quote }}}
   {{- end }}

@@ -87,6 +87,7 @@ def node(
     memory_limit: shared.MemoryLimit = None,
     certificate: shared.CertificateFile = None,
     certificate_key: shared.KeyFile = None,
+    plaintext: shared.Plaintext = False,
     config: shared.ConfigFile = None,
 ) -> None:
     """Run one node in the foreground. A worker takes a vacant partition, or stands by."""
@@ -112,6 +113,8 @@ def node(
     )
     if role is NodeRole.GATEWAY:  # other machines may share the options, but not have the files
         settings = replace(settings, certificate=parsing.certificate(certificate, certificate_key))
+    if not plaintext:  # a gateway with its own certificate does not need the cluster's
+        fleet.require_tls(access, *([] if settings.certificate else [host]))
     fleet.become_node(settings, folder)
 
 
@@ -154,6 +157,7 @@ def init(
     feature_limit: shared.FeatureLimit = None,
     s3: shared.S3 = None,
     s3_option: shared.S3Options = None,
+    plaintext: shared.Plaintext = False,
     timeout: shared.Timeout = 300,
     config: shared.ConfigFile = None,
 ) -> None:
@@ -164,8 +168,11 @@ def init(
     graph = None if loaders else graph  # one file of options may serve `load` too
     options = shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option)
     options = replace(options, loaders=loaders)
+    access = shared.as_admin(log, token)
+    if not plaintext:
+        fleet.require_tls(access)
     with progress_bar() as report:
-        fleet.initialise(shared.as_admin(log, token), options, report, timeout)
+        fleet.initialise(access, options, report, timeout)
     typer.echo("Serving.")
 
 
@@ -186,15 +193,20 @@ def load(
     s3_option: shared.S3Options = None,
     log: shared.LogUrls = None,
     token: shared.Token = None,
+    plaintext: shared.Plaintext = False,
     timeout: Annotated[float, setting("timeout", "Seconds to wait for `init`.")] = 300,
     config: shared.ConfigFile = None,
 ) -> None:
     """Load this machine's part of the graph, together with the other loaders."""
+    from graphtide.cluster import fleet
     from graphtide.cluster.loading.loader import Part, load_part
     from graphtide.node.tuning import keep_freed_memory
 
+    access = shared.as_admin(log, token)
+    if not plaintext:
+        fleet.require_tls(access, host)
     keep_freed_memory()
     bucket = parsing.bucket(graph, s3_option) if graph.startswith("s3://") else None
     source = bucket or Path(graph)
-    load_part(shared.as_admin(log, token), Part(part, source, is_shared, host, scratch), timeout)
+    load_part(access, Part(part, source, is_shared, host, scratch), timeout)
     typer.echo("Loaded.")

@@ -119,10 +119,15 @@ MemoryLimit = Annotated[
         metavar="12GiB",
     ),
 ]
-# Encrypts all traffic. Off because it costs: the exchange took 243 ms of CPU for 147 MB, against
-# 116 over plain TCP, and read p99 was 9.6 to 11.0 ms, against 8.7 to 11.0. Turn it on unless the
-# network is private. See journal/security.md.
+# Encrypts all traffic. Off on loopback because it costs: the exchange took 243 ms of CPU for
+# 147 MB, against 116 over plain TCP, and read p99 was 9.6 to 11.0 ms, against 8.7 to 11.0. Any
+# other address needs it, or --plaintext. See journal/security.md.
 Tls = Annotated[bool | None, setting("tls", "Make a cluster that encrypts its traffic.")]
+# Saves what TLS costs. Off because the admin token then crosses the network as it is. Turn it on
+# only for a network that nobody else can read or write. See journal/tls-off-loopback.md.
+Plaintext = Annotated[
+    bool, setting("plaintext", "Allow a cluster without TLS on addresses other than loopback.")
+]
 CertificateFile = Annotated[
     Path | None, setting("certificate", "A PEM certificate of yours, for the gateway's HTTPS.")
 ]

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from graphtide.cluster.encryption import require_encryption
 from graphtide.cluster.settings import LOG_NAMES, LOOPBACK, NodeRole, NodeSettings
 from graphtide.gateway.config import Certificate
 from graphtide.metadata.storage import Bucket
@@ -98,6 +99,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     # commits then share an interpreter lock; what that costs in speed was not measured. It is for
     # trying Graphtide out. See journal/fitting-in.md.
     compact: bool = False  # each log node's programs share one process
+    plaintext: bool = False  # the operator has allowed it to go without TLS off loopback
     first_name: str | None = None  # keeps `name` when the token changes
     fitted: int = 0  # the `progress` of the topology that its worker nodes are for
     format: int = FOLDER_FORMAT
@@ -135,10 +137,20 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     def access(self) -> Access:
         return Access(urls=self.urls, token=self.token)
 
-    def with_new_token(self) -> "ClusterConfig":
+    def require_tls(self) -> None:
+        """Raise if its traffic would cross a network unencrypted, and that was not allowed."""
+        has_own = self.gateway if self.certificate else None
+        if not self.plaintext:
+            require_encryption(
+                self.token,
+                (node.placement.host for node in self.nodes if node is not has_own),
+                "Give a new cluster --tls, and an existing one `graphtide rotate-tokens --tls`.",
+            )
+
+    def with_new_token(self, *, adds_tls: bool = False) -> "ClusterConfig":
         from graphtide.protocol.certificates import new_admin_token
 
-        token = new_admin_token(is_encrypted(self.token))
+        token = new_admin_token(adds_tls or is_encrypted(self.token))
         return msgspec.structs.replace(self, token=token, first_name=self.name)
 
     def settings_of(self, node: Node, cores: int = 1) -> NodeSettings:

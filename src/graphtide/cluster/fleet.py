@@ -10,6 +10,7 @@ from typing import NoReturn
 from graphtide.cluster import bootstrap, programs
 from graphtide.cluster.bootstrap import Report, report_nothing
 from graphtide.cluster.cores import affordable_cores, allowed_cores, divide_cores
+from graphtide.cluster.encryption import require_encryption
 from graphtide.cluster.layout import NodeFolder
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.local.processes import server_environment
@@ -23,6 +24,15 @@ def default_cores(access: Access, host: str, memory_limit_bytes: int | None) -> 
     """For the only worker of a machine."""
     has_log = any(each == host for each, _ in log_addresses(access))
     return affordable_cores(divide_cores(allowed_cores(), 1, has_log), memory_limit_bytes)
+
+
+def require_tls(access: Access, *own_hosts: str) -> None:
+    """Raise unless the cluster encrypts, or the log and these hosts are all on loopback."""
+    require_encryption(
+        access.token,
+        [*own_hosts, *(host for host, _ in log_addresses(access))],
+        "Stop every node, and give them all a token from `graphtide token --tls`; no data is lost.",
+    )
 
 
 def become_node(node: NodeSettings, path: Path) -> NoReturn:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import re
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 import msgspec
 import pytest
@@ -12,6 +12,7 @@ from graphtide.log.connection import SYSTEM_USER, USERS, Log, NoAnswer, connect
 from graphtide.log.messages import NODES_SUBJECT, WRITERS_SUBJECT, Mark
 from graphtide.log.nats.streams import CHECKPOINTS, ORDER, REGISTRY, SHARDS, STREAMS
 from graphtide.log.registry import Registry
+from graphtide.metadata.topology import MODELS_PREFIX, store_model
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.tokens import Role, narrow
 from tests.log.rig import LogCluster
@@ -63,7 +64,7 @@ def test_nothing_forbidden_is_reached_directly_or_by_having_an_answer_sent_there
 ) -> None:
     async def attack() -> None:
         async with cluster.connected() as admin, connected_as(cluster, role) as guest:
-            revision = await Registry(admin).put("planted", msgspec.msgpack.encode(Mark(0, 1)))
+            await Registry(admin).put("relays.planted", msgspec.msgpack.encode(Mark(0, 1)))
             before, arrived = await extents(admin), []
             with contextlib.ExitStack() as stack:
                 for subject in forbidden:
@@ -71,8 +72,10 @@ def test_nothing_forbidden_is_reached_directly_or_by_having_an_answer_sent_there
                 await extents(admin)  # by which time the subscriptions have spread
                 for subject in forbidden:
                     guest.publish(subject, b"{}", "_INBOX.guest")
-                    guest.publish(REGISTRY.direct, b'{"seq":%d}' % revision, subject)
-                assert await Registry(guest).constant("planted")  # and by this, all was handled
+                    guest.publish(
+                        REGISTRY.direct, b'{"multi_last":["registry.relays.planted"]}', subject
+                    )
+                assert await Registry(guest).constant("relays.planted")  # so all was handled
                 assert await extents(admin) == before
             assert arrived == []
 
@@ -80,20 +83,47 @@ def test_nothing_forbidden_is_reached_directly_or_by_having_an_answer_sent_there
 
 
 @pytest.mark.parametrize("role", [Role.READ, Role.WRITE])
-def test_only_the_registry_is_overheard(cluster: LogCluster, role: Role) -> None:
+def test_only_the_registrys_public_keys_are_overheard(cluster: LogCluster, role: Role) -> None:
     async def listen() -> None:
         async with cluster.connected() as admin, connected_as(cluster, role) as guest:
             heard = []
             with contextlib.ExitStack() as stack:
-                for pattern in (">", "stored.>", SHARDS[0].announcements, REGISTRY.announcements):
+                private = ">", "stored.>", SHARDS[0].announcements, REGISTRY.announcements
+                for pattern in (*private, "stored.registry.models.>", "stored.registry.relays.>"):
                     stack.enter_context(guest.subscription(pattern, heard.append))
                 while not heard:
                     with contextlib.suppress(NoAnswer):
                         await SHARDS[0].append(admin, "parcel", b"private")
-                        await Registry(admin).put("public", b"")
-            assert {message.subject.split(".")[1] for message in heard} == {REGISTRY.name}
+                        await store_model(Registry(admin), b"weights")
+                        await Registry(admin).put("relays.public", b"")
+            assert {message.subject for message in heard} == {"stored.registry.relays.public"}
 
     asyncio.run(listen())
+
+
+@pytest.mark.parametrize("role", [Role.READ, Role.WRITE])
+def test_the_models_weights_are_read_only_by_the_admin(cluster: LogCluster, role: Role) -> None:
+    async def found_by(log: Log, read: Callable[[Log], Awaitable[object]]) -> bool:
+        return b"weights" in repr(await read(log)).encode()
+
+    async def fetch() -> None:
+        async with cluster.connected() as admin, connected_as(cluster, role) as guest:
+            key = MODELS_PREFIX + await store_model(Registry(admin), b"weights")
+            _, revision = await Registry(admin).get(key)
+            for read in [
+                lambda log: REGISTRY.latest(log, [key], 20),
+                lambda log: REGISTRY.latest(log, ["description", key], 20),
+                lambda log: REGISTRY.latest(log, [">"], 20),
+                lambda log: REGISTRY.get(log, revision, 20),
+                lambda log: REGISTRY.scan(log, revision, 1, 20),
+                lambda log: REGISTRY.scan_keys(log, ">", revision, 1, 20),
+                lambda log: REGISTRY.scan_keys(log, f"{MODELS_PREFIX}>", revision, 1, 20),
+            ]:
+                while not await found_by(admin, read):  # one copy may lag
+                    pass
+                assert not await found_by(guest, read)
+
+    asyncio.run(asyncio.wait_for(fetch(), 60))
 
 
 @pytest.mark.parametrize("user", [SYSTEM_USER, USERS[Role.ADMIN], USERS[Role.WRITE]])

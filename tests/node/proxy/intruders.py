@@ -61,7 +61,7 @@ LOGIN_FIELDS = [
 LOGIN_VALUES = [f"%[1]s {MARK}", FORGED_LINE, "GRAPHTIDE", True, -1, {"allow": [">"]}]
 
 LAWFUL = {  # so that nothing but its disguise is wrong with a message
-    REGISTRY.direct: b'{"seq":1}',
+    REGISTRY.direct: b'{"multi_last":["registry.description"]}',
     WRITERS_SUBJECT: encode_request(Enquiry()),
     f"{SHARDS[0].name}.parcel": msgspec.msgpack.encode([record(666)]),
 }
@@ -73,9 +73,9 @@ BAD_BODIES = [
     b"[" * 100_000,
     json.dumps({"seq": 1, "start_time": MARK}).encode(),
     json.dumps({"last_by_subj": MARK}).encode(),
-    json.dumps({"multi_last": [f"{REGISTRY.name}.{MARK} x"]}).encode(),
-    json.dumps({"multi_last": [f"{REGISTRY.name}.{MARK}\n"]}).encode(),
-    json.dumps({"seq": 1, "batch": -1, "next_by_subj": f"{REGISTRY.name}.{MARK}"}).encode(),
+    json.dumps({"multi_last": [f"{REGISTRY.name}.members.{MARK} x"]}).encode(),
+    json.dumps({"multi_last": [f"{REGISTRY.name}.members.{MARK}\n"]}).encode(),
+    json.dumps({"seq": 1, "batch": -1, "next_by_subj": f"{REGISTRY.name}.members.{MARK}"}).encode(),
 ]
 NODES_REQUESTS = [Forget(MARK, erase=True), MoveBookmark(MARK, b"", b"x", is_import=True)]
 BAD_COMMANDS = [

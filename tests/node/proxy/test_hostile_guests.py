@@ -155,11 +155,11 @@ def test_a_reader_cannot_have_large_records_sent_without_a_rest(cluster: LogClus
 
     async def read() -> float:
         async with cluster.connected() as admin:
-            await Registry(admin).put("large", bytes(size_bytes))
+            await Registry(admin).put("relays.large", bytes(size_bytes))
         guest = await connect(cluster.urls[:1], narrow(cluster.token, Role.READ))
         began_s = time.monotonic()
         for _ in range(reads):
-            await Registry(guest).constant("large")
+            await Registry(guest).constant("relays.large")
         await guest.close()
         return time.monotonic() - began_s
 

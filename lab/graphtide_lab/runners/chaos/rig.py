@@ -48,7 +48,7 @@ class Rig:
         if self.network is not None:
             machines = {node: node for node in nodes} | (lodgers or {})
             placements = {node: self.network.placement(machines[node]) for node in nodes}
-            options = replace(options, placements=placements)
+            options = replace(options, placements=placements, plaintext=True)
             for node in nodes:
                 disks.mount_small_disk(self.folder.data(node))
         with reserve_ports(self.folder.config_file, options.node_count) as ports:

@@ -39,6 +39,7 @@ class Options:
     placements: dict[str, Placement] | None = None  # by node name; by default, loopback
     ray: str | None = None  # the address of a Ray cluster to run on
     tls: bool | None = None
+    plaintext: bool | None = None  # whether it may go without TLS, though it is not on loopback
     certificate: Certificate | None = None  # for the gateway to show
     partitioner: Partitioner | None = None  # for repeatable runs; by default, a secret one
 
@@ -130,7 +131,8 @@ class Options:
 
 
 _ALL = [field.name for field in fields(Options)]
-_FIXED = [name for name in _ALL if name not in ("model", "certificate", "memory_limit_bytes")]
+_CHANGEABLE = ["model", "certificate", "memory_limit_bytes", "plaintext"]
+_FIXED = [name for name in _ALL if name not in _CHANGEABLE]
 _RESIZED = ["workers", "cores", "replicas"]
 _COUNTS = ["workers", "replicas", "spares", "relays"]
 _SHAPE = [*_COUNTS, "cores"]
@@ -143,6 +145,7 @@ _SETTINGS = [
     "watchdog",
     "compact",
     "ray",
+    "plaintext",
     "certificate",
     "partitioner",
 ]

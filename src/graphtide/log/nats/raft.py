@@ -46,7 +46,7 @@ class _StorageReport(msgspec.Struct):
 
 async def holdings(system: Log, node: str) -> dict[str, Holding]:
     """What the server called `node` holds of each stream. Raises `NoAnswer`."""
-    answer = await _inspect_server(system, node, "JSZ", account=ACCOUNT, streams=True)
+    answer = await inspect_server(system, node, "JSZ", account=ACCOUNT, streams=True)
     accounts = msgspec.json.decode(answer, type=_StorageReport).data.account_details
     return {each.name: each.state for account in accounts for each in account.stream_detail}
 
@@ -55,7 +55,7 @@ async def raft_groups(system: Log, node: str) -> dict[str, RaftGroup]:
     """The working groups of the server called `node`. Raises `NoAnswer`."""
     groups: dict[str, RaftGroup] = {}
     for account in (SYSTEM_ACCOUNT, ACCOUNT):
-        answer = await _inspect_server(system, node, "RAFTZ", account=account)
+        answer = await inspect_server(system, node, "RAFTZ", account=account)
         groups |= msgspec.json.decode(answer, type=_RaftReport).data.get(account, {})
     return {name: group for name, group in groups.items() if group.state != "CLOSED"}
 
@@ -128,7 +128,7 @@ def _preferring(node: str) -> bytes:
     return msgspec.json.encode({"placement": {"preferred": node}})
 
 
-async def _inspect_server(system: Log, node: str, report: str, **options: object) -> bytes:
+async def inspect_server(system: Log, node: str, report: str, **options: object) -> bytes:
     """One of the reports of the server called `node`, as JSON. Raises `NoAnswer`."""
     query = msgspec.json.encode({"server_name": node, "exact_match": True, **options})
     return (await system.request(f"$SYS.REQ.SERVER.PING.{report}", query, _PATIENCE_S)).body

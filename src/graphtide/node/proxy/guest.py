@@ -165,11 +165,11 @@ class Guest:
 
     def _read_registry(self, body: bytes, reply: str) -> None:
         try:
-            query, has_one_answer = registry_reads.rewrite(body)
+            query = registry_reads.rewrite(body)
         except InvalidInput:
             self._answer(Message(reply, "", _BAD_REQUEST, b""))
         else:
-            question = _Question(REGISTRY.direct, query, reply, has_one_answer)
+            question = _Question(REGISTRY.direct, query, reply, has_one_answer=False)
             self._queue(self._for_registry, question)
 
     def _queue(self, queue: asyncio.Queue[_Question], question: _Question) -> None:

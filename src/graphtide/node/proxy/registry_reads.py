@@ -1,4 +1,8 @@
-"""The reads of the registry that a guest may make. No I/O."""
+"""The reads of the registry that a guest may make. No I/O.
+
+A guest sees only the keys that a client needs to find the workers. The others, such as the models'
+weights, are the admin's. So every read names its keys, and none asks for a record by its number.
+"""
 
 import re
 from typing import Annotated
@@ -9,8 +13,11 @@ from graphtide.log.messages import Count
 from graphtide.log.nats.streams import REGISTRY, SCAN_BYTES
 from graphtide.protocol.errors import InvalidInput
 
+# First words of keys. The last two are the registry's own, which every read or watch asks for.
+PUBLIC = ("description", "lineup", "members", "relays", "barrier", "deleted")
+
 _MAX_KEYS = 1000
-_KEY = rf"{REGISTRY.name}(\.[A-Za-z0-9_-]+)*"
+_KEY = rf"{REGISTRY.name}\.({'|'.join(PUBLIC)})(\.[A-Za-z0-9_-]+)*"
 _PATTERN = rf"{_KEY}(\.>)?"
 _ANNOUNCEMENTS = re.compile(rf"stored\.{_PATTERN}")
 
@@ -19,14 +26,10 @@ _Pattern = Annotated[str, msgspec.Meta(pattern=rf"\A{_PATTERN}\Z", max_length=25
 _Bytes = Annotated[int, msgspec.Meta(ge=1, le=SCAN_BYTES)]
 
 
-class _Get(msgspec.Struct, forbid_unknown_fields=True):
-    seq: Count
-
-
 class _Scan(msgspec.Struct, forbid_unknown_fields=True):
     seq: Count
     batch: Annotated[int, msgspec.Meta(ge=1, le=_MAX_KEYS)]
-    next_by_subj: _Pattern = f"{REGISTRY.name}.>"
+    next_by_subj: _Pattern
     max_bytes: _Bytes = SCAN_BYTES
 
 
@@ -35,20 +38,20 @@ class _Latest(msgspec.Struct, forbid_unknown_fields=True):
     max_bytes: _Bytes = SCAN_BYTES
 
 
-_DECODERS = [msgspec.json.Decoder(kind) for kind in (_Scan, _Latest, _Get)]
+_DECODERS = [msgspec.json.Decoder(kind) for kind in (_Scan, _Latest)]
 
 
-def rewrite(query: bytes) -> tuple[bytes, bool]:
-    """The same query in our own words, and whether it has one answer. Raises `InvalidInput`."""
+def rewrite(query: bytes) -> bytes:
+    """The same query in our own words. Raises `InvalidInput`."""
     for decoder in _DECODERS:
         try:
             decoded = decoder.decode(query)
         except (msgspec.DecodeError, UnicodeDecodeError):
             continue
-        return msgspec.json.encode(decoded), isinstance(decoded, _Get)
-    raise InvalidInput("that is not a read of the registry")
+        return msgspec.json.encode(decoded)
+    raise InvalidInput("that is not a read of the registry's public keys")
 
 
 def is_announcements(pattern: str) -> bool:
-    """Whether a subscription hears of changes to the registry, and of nothing else."""
+    """Whether a subscription hears of changes to public keys, and of nothing else."""
     return _ANNOUNCEMENTS.fullmatch(pattern) is not None
