@@ -113,7 +113,7 @@ def test_a_guest_can_neither_add_nor_end_a_subscription_to_advice(cluster: LogCl
     async def scenario() -> None:
         system = await connect(cluster.urls[:1], cluster.token, SYSTEM_USER)
         reader, writer = await asyncio.open_connection(*addresses(cluster)[0])
-        landmark = "stored.registry.landmark"
+        landmark = "stored.registry.relays.landmark"
         writer.write(intruders.login(cluster.token, Role.READ) + f"SUB {landmark} 0\r\n".encode())
         for commands in "SUB log.advice 1\r\nSUB log.advice 2\r\n", "UNSUB 1\r\nUNSUB 2\r\n":
             writer.write(f"{commands}PING\r\n".encode())
