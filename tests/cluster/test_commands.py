@@ -161,7 +161,8 @@ class TestOneClusterThroughItsLife:
     def test_a_copy_of_a_running_cluster_is_refused(self, folder: Path, tmp_path: Path) -> None:
         for file in filter(Path.is_file, folder.iterdir()):
             shutil.copy(file, tmp_path)
-        assert "another program is using" in refusal("up", "--dir", tmp_path)
+        for flag in "--copy", "--moved":
+            assert "another program is using" in refusal("up", "--dir", tmp_path, flag)
 
     def test_a_current_copy_counts_only_if_its_node_answers_for_it(self, folder: Path) -> None:
         """A server stops at its second line of output until its node reads on, as in an election.

@@ -1,19 +1,30 @@
-"""A copy of a cluster's folder gets an address of its own, and a folder that was moved keeps it."""
+"""A copy of a cluster's folder is refused until its owner says whether it is a copy or a move."""
 
+import json
+import os
+import random
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 import graphtide
-from graphtide.cluster.config import ClusterConfig, load_config, save_config
+from graphtide.client.target import resolve
+from graphtide.cluster import bootstrap
+from graphtide.cluster.config import load_config, save_config
 from graphtide.cluster.layout import ClusterFolder
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.local import copies, ports
+from graphtide.cluster.local import ports
+from graphtide.cluster.local.commands import Arrival
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.programs import supervised
-from tests.cluster.test_commands import Expected, write_graph
+from graphtide.protocol import stamp
+from graphtide.protocol.errors import ClusterError, CopiedFolder
+from tests.cluster.test_commands import Expected, refusal, write_graph
 
 
 def test_a_copy_takes_no_write_that_is_meant_for_the_original(tmp_path):
@@ -23,90 +34,127 @@ def test_a_copy_takes_no_write_that_is_meant_for_the_original(tmp_path):
         stayed = graphtide.connect(original)
     with stayed:
         shutil.copytree(original, copy)
-        with local.running(copy):
-            assert local.status(original).amiss
-            with local.running(original):
+        with local.running(original):
+            with pytest.raises(CopiedFolder):
+                graphtide.connect(copy)
+            with pytest.raises(ClusterError, match="is using this cluster's port"):
+                local.up(copy, arrival=Arrival.MOVED)
+            with local.running(copy, arrival=Arrival.COPY):
                 in_original.write(stayed)
                 in_copy.check_and_write(copy)
                 in_original.check(stayed)
 
 
-def start(path: Path) -> ClusterConfig:
-    """What `up` does to a folder, short of running its nodes."""
-    folder = ClusterFolder.at(path)
-    copies.leave_original_its_address(folder)
-    config = load_config(folder.config_file)
-    ports.keep_ports(folder.config_file, config.ports)
-    for name in config.names:
-        supervised(name, folder.run(name), folder.data(name), {})
-    return config
-
-
-def create(path: Path) -> ClusterConfig:
-    folder, options = ClusterFolder.at(path), Options(relays=1)
-    path.mkdir()
-    with ports.reserve_ports(folder.config_file, options.node_count) as reserved:
-        save_config(options.lay_out(reserved), folder.config_file)
-    return start(path)
-
-
-def are_apart(one: ClusterConfig, other: ClusterConfig) -> bool:
-    return one.token != other.token and not one.ports & other.ports
-
-
 @pytest.fixture
 def shop(tmp_path, monkeypatch) -> Path:
-    """Has reservations of its own, so the machine's other clusters may be on its ports."""
+    """A cluster on which `up` does all that it does to the folder, and starts no node."""
+
+    def start(folder, config, origin, *_):
+        folder.origin_file.write_bytes(msgspec.json.encode(replace(origin, loaded=True)))
+        local._write_credentials(folder, config)
+
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     monkeypatch.setattr(ports, "_is_free", lambda _: True)
+    monkeypatch.setattr(local, "_start", start)
+    monkeypatch.setattr(local, "_end_replacement", lambda *_: None)
+    monkeypatch.setattr(bootstrap, "checked_model", lambda *_: b"")
+    monkeypatch.setattr(bootstrap.Patience, "wait", lambda _, step, __: step.close())
+    local.up(tmp_path / "shop", Options(relays=1))
     return tmp_path / "shop"
 
 
-@pytest.mark.parametrize("lost", ["the reservations", "the run folder"])
-def test_a_copy_is_known_without(shop, lost):
-    original = create(shop)
-    trial = shutil.copytree(shop, shop.with_name("trial"))
-    (trial / "client.json").touch()
-    shutil.rmtree(trial / "cluster.run" if "run" in lost else ports.reservations_folder())
-    own = start(trial)
-    assert are_apart(own, original) and len(own.ports) == len(own.nodes)
-    assert not (trial / "client.json").exists()
-    assert (start(shop), start(trial)) == (original, own)
+def copy_of(folder: Path, name: str, **options) -> Path:
+    time.sleep(0.02)  # a file's times are only as fine as the kernel's tick, and `up` takes seconds
+    return shutil.copytree(folder, folder.with_name(name), **options)
 
 
-@pytest.mark.parametrize("left", ["nothing", "a link", "another cluster"])
-def test_a_folder_that_was_moved_to_another_disk_keeps_its_address(shop, left):
-    before = create(shop)
-    moved = shutil.copytree(shop, shop.with_name("moved"))
-    shutil.rmtree(shop)
-    if left == "a link":
-        shop.symlink_to(moved)
-    elif left == "another cluster":
-        create(shop)
-    assert start(moved) == before
+def amend_origin(folder: Path, **fields) -> None:
+    origin = folder / "origin.json"
+    origin.write_text(json.dumps(json.loads(origin.read_text()) | fields))
 
 
-def test_a_copy_that_is_put_in_the_originals_place_takes_its_address(shop):
-    before = create(shop)
-    aside = shop.rename(shop.with_name("aside"))
-    shutil.copytree(aside, shop)
-    assert start(shop) == before
-    assert are_apart(start(aside), before)
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("has_birth_times", [True, False])
+def test_no_two_folders_ever_lead_to_one_cluster(shop, monkeypatch, has_birth_times, seed):
+    """Names are used again, and so are the inodes of folders that were deleted."""
+    if not has_birth_times:
+        monkeypatch.setattr(stamp, "_STATX_BTIME", 0)
+        local.up(shop.rename(shop.with_name("a")), arrival=Arrival.COPY)
+        shop.with_name("a").rename(shop)
+    dice, names = random.Random(seed), [shop.with_name(name) for name in ("shop", "a", "b", "c")]
+    leads_to = {shop: resolve(shop, None)}  # None for a folder that is to be refused
+    for _ in range(30):
+        folder = dice.choice(sorted(leads_to))
+        other = dice.choice([name for name in names if name != folder])
+        step = dice.choice(["cp", "mv", "mv to another disk", "up"])
+        if step == "up":
+            local.up(folder, arrival=None if leads_to[folder] else Arrival.COPY)
+            leads_to[folder] = leads_to[folder] or resolve(folder, None)
+        else:
+            shutil.rmtree(other, ignore_errors=True)
+            folder.rename(other) if step == "mv" else copy_of(folder, other.name)
+            leads_to[other] = None if step == "cp" else leads_to.pop(folder)
+        if step == "mv to another disk":
+            shutil.rmtree(folder)
+            with pytest.raises(CopiedFolder):
+                local.up(other)
+            if leads_to[other]:
+                local.up(other, arrival=Arrival.MOVED)
+        for each, access in leads_to.items():
+            assert stamp.is_copy(each) if access is None else resolve(each, None) == access
+        clusters = list(filter(None, leads_to.values()))
+        assert len({each.token for each in clusters}) == len(clusters)
 
 
-def test_a_moved_original_keeps_its_address_once_its_copy_has_rotated_the_tokens(shop):
-    original = create(shop)
-    renamed = shop.rename(shop.with_name("renamed"))
-    trial = shutil.copytree(renamed, shop.with_name("trial"))
-    save_config(original.with_new_token(), trial / "cluster.json")
-    start(trial)
-    assert start(renamed) == original
+def test_every_command_refuses_a_copy(shop):
+    trial = copy_of(shop, "trial")
+    for command in "up", "status", "down", "rotate-tokens", "verify", "writers list", "backup b":
+        assert "with --copy to make it" in refusal(*command.split(), "--dir", trial)
+    with pytest.raises(CopiedFolder):
+        graphtide.connect(trial, token="given")
+    local.up(trial, arrival=Arrival.COPY)
+    own, original = (load_config(each / "cluster.json") for each in (trial, shop))
+    assert own.token != original.token and len(own.ports - original.ports) == len(own.nodes)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bugs/copy_of_a_folder_takes_the_originals_writes.md"
-)
-def test_a_copy_is_known_though_the_original_was_moved_since_it_last_ran(shop):
-    original = create(shop)
-    renamed = shop.rename(shop.with_name("renamed"))
-    assert are_apart(start(shutil.copytree(renamed, shop.with_name("trial"))), original)
+def test_a_copy_with_the_originals_inode_is_refused(shop):
+    """As when each is the root of a volume."""
+    trial = copy_of(shop, "trial")
+    amend_origin(trial, inode=trial.stat().st_ino)
+    assert stamp.is_copy(trial)
+
+
+def test_a_change_of_mode_makes_no_copy_where_births_are_known(shop):
+    time.sleep(0.02)
+    (shop / "stamp").chmod(0o640)
+    assert stamp.is_copy(shop) == (len(stamp._times_ns(shop / "stamp")) == 1)
+
+
+def test_an_access_file_that_was_handed_out_leads_to_the_cluster(shop):
+    handed = copy_of(shop / "tokens", "handed")
+    shutil.copy(shop / "client.json", handed)
+    assert resolve(handed, None) == resolve(shop, None)
+
+
+def test_a_copy_that_cannot_be_a_cluster_of_its_own_stays_refused(shop, monkeypatch):
+    linked, torn = copy_of(shop, "linked", copy_function=os.link), copy_of(shop, "torn")
+    config, on_ray = load_config(shop / "cluster.json"), copy_of(shop, "on-ray")
+    save_config(replace(config, ray="auto"), on_ray / "cluster.json")
+    monkeypatch.setattr(ports, "_is_free", lambda port: port not in config.ports)
+    for folder, reason in (linked, "hard links"), (torn, "has stopped"), (on_ray, "on Ray"):
+        with pytest.raises(ClusterError, match=reason):
+            local.up(folder, arrival=Arrival.COPY)
+        assert stamp.is_copy(folder)
+    with pytest.raises(ClusterError, match="needs a cluster's folder"):
+        local.up(shop.with_name("mistyped"), arrival=Arrival.MOVED)
+
+
+@pytest.mark.parametrize("lacks", [{"times_ns": []}, {"times_ns": [], "inode": None}])
+def test_an_earlier_releases_folder_opens_where_it_is_and_its_copy_does_not(shop, lacks):
+    folder, access = ClusterFolder.at(shop), resolve(shop, None)
+    supervised("log-0", folder.run("log-0"), folder.data("log-0"), {})
+    amend_origin(shop, **lacks)
+    with pytest.raises(CopiedFolder):
+        local.up(copy_of(shop, "trial"))
+    local.up(shop)
+    assert resolve(shop.rename(shop.with_name("renamed")), None) == access

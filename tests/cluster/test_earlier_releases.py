@@ -59,7 +59,7 @@ def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name
                 objects_of(bucket).put(str(path.relative_to(objects)), path.read_bytes())
         recorded = snapshots()
         assert recorded
-        stack.enter_context(local.running(folder))
+        stack.enter_context(local.running(folder, arrival=local.Arrival.MOVED))
         with graphtide.connect(folder, seen=writes[-1]["seen"]) as client:
             for sequence, (src, dst) in enumerate(EDGES):
                 expected.oracle.apply(graphtide.Updates([0] * len(src), src, dst, [0] * len(src)))
@@ -69,7 +69,7 @@ def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name
             expected.write(client)
             expected.check(client)
         eventually(lambda: trimmed_position(folder) >= expected.position)
-        if bucket:  # this is a copy of the folder, and the original needs what was recorded
+        if bucket:  # the log has moved, and so may be an image whose original needs those
             eventually(lambda: len(blobs(snapshots() - recorded)) == len(blobs(recorded)))
             replaced = snapshots() - recorded
             with graphtide.connect(folder) as client:

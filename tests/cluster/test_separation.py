@@ -22,7 +22,7 @@ def test_a_copy_that_runs_on_leaves_the_original_its_snapshots(tmp_path):
         with local.running(original, options):
             before = objects()
         shutil.copytree(original, copy)
-        with local.running(copy):
+        with local.running(copy, arrival=local.Arrival.COPY):
             expected.check_and_write(copy)
             eventually(lambda: trimmed_position(copy) >= expected.position)
         assert before and before < objects()

@@ -34,6 +34,8 @@ OTHER_STRUCTS = {
         "_Identified",
         "Update",
         "BackupManifest",
+        "Stamp",
+        "_Launched",
     ),
     *("ServerConfig", "RelayConfig", "SequencerConfig", "StoreConfig", "WorkerConfig"),
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),

@@ -38,6 +38,12 @@ Prefixes = Annotated[
 Watchdog = Annotated[
     bool | None, typer.Option("--watchdog/--no-watchdog", help="Restart dead nodes (the default).")
 ]
+Copy = Annotated[
+    bool, typer.Option("--copy", help="DIR is a copy: give it ports and tokens of its own.")
+]
+Moved = Annotated[
+    bool, typer.Option("--moved", help="DIR was moved from another disk: keep its clients.")
+]
 
 
 def up(
@@ -63,6 +69,8 @@ def up(
     tls: shared.Tls = None,
     certificate: shared.CertificateFile = None,
     certificate_key: shared.KeyFile = None,
+    copy: Copy = False,
+    moved: Moved = False,
     timeout: shared.Timeout = 300,
     config: shared.ConfigFile = None,
 ) -> None:
@@ -72,6 +80,9 @@ def up(
     from graphtide.cluster.layout import ClusterFolder
     from graphtide.cluster.local import commands as local
 
+    if copy and moved:
+        raise typer.BadParameter("give --copy or --moved, not both")
+    arrival = local.Arrival.COPY if copy else local.Arrival.MOVED if moved else None
     graph = None if loaders else graph  # one file of options may serve `load` too
     options = replace(
         shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option),
@@ -96,7 +107,7 @@ def up(
         loaders_file = ClusterFolder.at(folder).loaders_file
         typer.echo(f"Run `graphtide load` on each loader, with {loaders_file} as its --config.")
     with progress_bar() as report:
-        local.up(folder, options, report, timeout)
+        local.up(folder, options, report, timeout, arrival)
     typer.echo(f"Serving. Connect with graphtide.connect({str(folder)!r}).")
     url = load_config(config_file).gateway_url
     typer.echo(f"The HTTP API and the status page are at {url}")

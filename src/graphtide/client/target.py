@@ -8,6 +8,7 @@ import msgspec
 
 from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.errors import InvalidInput, Unauthorized
+from graphtide.protocol.stamp import refuse_copy
 
 Target = str | os.PathLike[str] | Sequence[str]
 
@@ -30,9 +31,10 @@ def resolve(target: Target, token: str | None) -> Access:
 def _read_access(folder: Path) -> Access:
     path = folder / ACCESS_FILE
     try:
+        refuse_copy(folder)
         return msgspec.json.decode(path.read_bytes(), type=Access)
     except PermissionError as error:
-        raise Unauthorized(f"this user may not read {path}") from error
+        raise Unauthorized(f"this user may not read {error.filename}") from error
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInput(
             f"{folder} is neither a folder in which `graphtide up` has finished, "

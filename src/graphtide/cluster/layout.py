@@ -7,6 +7,7 @@
     loaders.toml          with `--loaders`, how they reach the log, until the graph is loaded
     operator.lock         held by whichever command is starting or stopping nodes
     origin.json           which graph the cluster starts from, and whether it has been loaded
+    stamp                 empty; with `origin.json`, it tells this folder from a copy
     crew.json             on Ray, which worker is on which machine
     cluster.run/NAME/     a node's locks, generated settings and output
     nodes/NAME/           a node's data
@@ -19,8 +20,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from graphtide.protocol.files import ORIGIN_FILE
+
 WATCHDOG = "watchdog"
-FORMER_WATCHDOG = "keeper"  # its name in a folder of format 1
 PLACER = "placer"  # which is to nodes on Ray what the watchdog is to those on this machine
 MAX_OUTPUT_BYTES = 32 << 20
 
@@ -128,7 +130,7 @@ class ClusterFolder:
 
     @property
     def origin_file(self) -> Path:
-        return self.path / "origin.json"
+        return self.path / ORIGIN_FILE
 
     @property
     def tokens(self) -> Path:

@@ -1,7 +1,6 @@
-"""Making a copy of a cluster's folder into a cluster of its own, where its snapshots are in S3.
+"""Giving a copy of a cluster's folder an identity of its own, before any of its workers starts.
 
-The copy's log names the original's objects, and whichever of the two saved a snapshot would delete
-the other's. So before any worker of the copy starts, it takes a new identity, and copies them.
+With S3, its log names the original's objects, which the original will delete. Those are copied.
 """
 
 import math
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import change_identity, new_identity
+from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import current_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
@@ -26,6 +26,8 @@ async def separate_from_original(access: Access) -> None:
     async with connected(access) as log:
         registry = Registry(log)
         description = await change_identity(registry, new_identity())
+        if not isinstance(description.storage, Bucket):
+            return
         storage = open_storage(registry, description.storage, access.token)
         for layout in (await current_topology(registry)).without("retiring").layouts:
             catalogue = Catalogue(registry, layout)

@@ -60,5 +60,9 @@ class AnotherCluster(Unauthorized):
         )
 
 
+class CopiedFolder(InvalidInput):
+    """A cluster's folder is a copy, or was moved to another disk, and has not been told which."""
+
+
 class ClusterError(Error):
     """A cluster could not be started, inspected or stopped. The message says what to do."""

@@ -21,9 +21,9 @@ import msgspec
 from graphtide.cluster import bootstrap
 from graphtide.cluster.bootstrap import Report, report_nothing
 from graphtide.cluster.config import ClusterConfig, Node, load_config, save_config
-from graphtide.cluster.layout import FORMER_WATCHDOG, PLACER, WATCHDOG, ClusterFolder
+from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder
 from graphtide.cluster.local import processes
-from graphtide.cluster.local.copies import leave_original_its_address
+from graphtide.cluster.local.copies import Arrival, leave_original_its_address, require_separable
 from graphtide.cluster.local.nodes import LocalNodes, StartingNodes, remove_strays
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.ports import (
@@ -47,9 +47,11 @@ from graphtide.protocol.access import ACCESS_FILE
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.files import write_private
 from graphtide.protocol.formats import FOLDER_FORMAT, NotUpgraded
+from graphtide.protocol.stamp import Stamp, is_copy, new_stamp, refuse_copy
 from graphtide.protocol.tokens import Role, narrow
 
 __all__ = [
+    "Arrival",
     "Options",
     "down",
     "is_untrained",
@@ -66,13 +68,12 @@ DEFAULTS = Options()
 logger = logging.getLogger(__name__)
 
 
-class Origin(msgspec.Struct, frozen=True):
-    """The graph that a cluster starts from."""
+class Origin(Stamp, frozen=True):
+    """The graph that a cluster starts from, and the folder that it belongs in."""
 
     graph: str | None
     loaded: bool
     loaders: int | None = None
-    inode: int | None = None  # of the folder, which a move keeps and a copy does not
 
 
 def up(
@@ -80,18 +81,20 @@ def up(
     options: Options = DEFAULTS,
     report: Report = report_nothing,
     timeout_s: float = 300,
+    arrival: Arrival | None = None,
 ) -> None:
     """Start whatever is not running, and return once the cluster is healthy.
 
+    A folder that was copied, or moved to another disk, is refused unless `arrival` says which.
     If that fails or is interrupted, whatever this call started is stopped again.
     A resize or rollout that `down` cut short is then undone, or finished if it had handed over.
     """
-    folder = ClusterFolder.at(path)
+    folder = ClusterFolder.at(path) if arrival else _own_folder(path)
     try:
         folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         with taking_turns(folder.lock, timeout_s):
             was_stopped = folder.stop_mark.exists()
-            _up(folder, options, report, timeout_s)
+            _up(folder, options, report, timeout_s, arrival)
         if was_stopped:
             _end_replacement(folder, report, timeout_s)
     except OSError as error:
@@ -100,7 +103,7 @@ def up(
 
 def status(path: Path | str) -> ClusterStatus:
     """What is running, and what it says of itself. Takes a few seconds at most."""
-    folder = ClusterFolder.at(path)
+    folder = _own_folder(path)
     config = load_config(folder.config_file)
     found = survey(config.access, _roster(folder, config))
     settled = [*config.log_nodes, config.gateway] if config.ray else config.nodes
@@ -122,7 +125,7 @@ def status(path: Path | str) -> ClusterStatus:
 
 def is_untrained(path: Path | str, timeout_s: float = 300) -> bool:
     """Whether a running cluster serves the stand-in model."""
-    access = load_config(ClusterFolder.at(path).config_file).access
+    access = load_config(_own_folder(path).config_file).access
     topology = bootstrap.ask_topology(access, bootstrap.Patience(timeout_s, report_nothing))
     return topology.serving[0].model == STAND_IN_MODEL
 
@@ -136,6 +139,8 @@ def down(path: Path | str) -> None:
         logger.warning("waiting for another command, which holds %s", folder.lock)
     with exclusive(folder.lock):
         if folder.config_file.exists():
+            if not _is_running(folder):  # what runs in a folder is its own, whatever its stamp
+                _own_folder(path)
             _shut_down(folder)
 
 
@@ -143,7 +148,7 @@ def replace(
     path: Path | str, wish: Wish, report: Report = report_nothing, timeout_s: float = 1800
 ) -> Replica:
     """Resize the cluster or roll out a model, and return a replica that then serves."""
-    folder = ClusterFolder.at(path)
+    folder = _own_folder(path)
     access = load_config(folder.config_file).access
     nodes = LocalNodes(folder, timeout_s)
     patience = bootstrap.Patience(timeout_s, report, nodes.require_up)
@@ -158,7 +163,7 @@ def rotate_tokens(
     Nothing that a node stores depends on a token. So if this is interrupted, `up` brings back the
     cluster with either the old tokens or the new.
     """
-    folder = ClusterFolder.at(path)
+    folder = _own_folder(path)
     load_config(folder.config_file)  # to make no lock where there is no cluster
     with taking_turns(folder.lock, timeout_s):
         _refuse_older_nodes(folder)
@@ -171,29 +176,53 @@ def rotate_tokens(
 
 def start_node(path: Path | str, name: str) -> None:
     """Start one node if it is down, without waiting for it to catch up."""
-    folder = ClusterFolder.at(path)
+    folder = _own_folder(path)
     processes.launch(folder, load_config(folder.config_file), [name])
 
 
 @contextmanager
 def running(
-    path: Path | str, options: Options = DEFAULTS, report: Report = report_nothing
+    path: Path | str,
+    options: Options = DEFAULTS,
+    report: Report = report_nothing,
+    arrival: Arrival | None = None,
 ) -> Iterator[None]:
     """`up` on entry, and `down` on exit."""
-    up(path, options, report)
+    up(path, options, report, arrival=arrival)
     try:
         yield
     finally:
         down(path)
 
 
-def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: float) -> None:
+def _own_folder(path: Path | str) -> ClusterFolder:
+    """Raises `CopiedFolder`."""
+    folder = ClusterFolder.at(path)
+    try:
+        refuse_copy(folder.path)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ClusterError(f"cannot read {folder.origin_file}: {error}") from error
+    return folder
+
+
+def _up(
+    folder: ClusterFolder,
+    options: Options,
+    report: Report,
+    timeout_s: float,
+    arrival: Arrival | None = None,
+) -> None:
     _refuse_older_nodes(folder)
-    origin = _read_origin(folder)
+    origin, patience = _read_origin(folder), bootstrap.Patience(timeout_s, report)
+    if arrival and origin is None:
+        raise ClusterError(f"--{arrival} needs a cluster's folder, and {folder.path} is none")
+    if arrival is Arrival.COPY:
+        require_separable(folder)
     expected_model = None
     if origin is not None and origin.loaded:
         options.check_agrees_with(_existing_options(folder, origin))
         expected_model = read_model_file(options.model) if options.model else None
+        origin = _settle_in(folder, origin, arrival, patience)
         if options.certificate:
             _change_certificate(folder, options.certificate)
         if options.memory_limit_bytes:
@@ -203,11 +232,8 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
             options = options.over(_existing_options(folder, origin))
         origin = _create(folder, options)
 
-    leave_original_its_address(folder)
     config = load_config(folder.config_file)
     keep_ports(folder.config_file, config.ports)
-    if _shares_a_bucket(folder, config, origin):
-        _stop_all(folder)
     missing = [name for name in _names(config) if not processes.is_running(folder.run(name))]
     is_cold = missing == _names(config) and not (config.ray and origin.loaded)
     if is_cold:
@@ -215,9 +241,7 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
         check_free(node.port for node in config.nodes if not config.ray)
     if config.format < FOLDER_FORMAT:  # from here on, older releases refuse the folder
         save_config(msgspec.structs.replace(config, format=FOLDER_FORMAT), folder.config_file)
-    patience = bootstrap.Patience(timeout_s, report)
     try:
-        origin = _settle_in(folder, config, origin, patience)
         if folder.stop_mark.exists():
             config = _withdraw_joining(folder, config, patience)
         _start(folder, config, origin, expected_model, patience)
@@ -233,34 +257,50 @@ def _up(folder: ClusterFolder, options: Options, report: Report, timeout_s: floa
     folder.stop_mark.unlink(missing_ok=True)
 
 
-def _shares_a_bucket(folder: ClusterFolder, config: ClusterConfig, origin: Origin) -> bool:
-    """With the folder that it is a copy of. On Ray, both lead to the same nodes."""
-    is_copy = origin.inode not in (None, folder.path.stat().st_ino)
-    return is_copy and config.bucket is not None and not config.ray
-
-
 def _settle_in(
-    folder: ClusterFolder, config: ClusterConfig, origin: Origin, patience: bootstrap.Patience
+    folder: ClusterFolder, origin: Origin, arrival: Arrival | None, patience: bootstrap.Patience
 ) -> Origin:
-    """Make the cluster this folder's own."""
-    if _shares_a_bucket(folder, config, origin):
-        start_log = partial(processes.ensure_running, folder, config, config.shape.log_names())
+    """Make the cluster this folder's own. The stamp comes last, so a failure leaves it refused."""
+    if arrival is Arrival.COPY:
+        _separate(folder, patience)
+    elif is_copy(folder.path):
+        config = load_config(folder.config_file)
+        if not config.ray and not _is_running(folder):
+            check_free(config.ports)  # or the original is still running
+    elif origin.times_ns:
+        return origin
+    return _save_stamped(folder, origin)
+
+
+def _separate(folder: ClusterFolder, patience: bootstrap.Patience) -> None:
+    _stop_all(folder)  # what an attempt that was killed has left running
+    leave_original_its_address(folder)
+    config = msgspec.structs.replace(load_config(folder.config_file), format=FOLDER_FORMAT)
+    save_config(config, folder.config_file)
+    start_log = partial(processes.ensure_running, folder, config, config.shape.log_names())
+    try:
         separating = separate_from_original(config.access)
-        patience.checking(start_log).wait(separating, lambda: "copying the original's snapshots")
-    settled = msgspec.structs.replace(origin, inode=folder.path.stat().st_ino)
-    if settled != origin:
-        write_private(folder.origin_file, msgspec.json.encode(settled))
-    return settled
+        patience.checking(start_log).wait(separating, lambda: "separating from the original")
+    finally:
+        _stop_all(folder)
+
+
+def _save_stamped(folder: ClusterFolder, origin: Origin) -> Origin:
+    origin = msgspec.structs.replace(origin, **msgspec.structs.asdict(new_stamp(folder.path)))
+    write_private(folder.origin_file, msgspec.json.encode(origin))
+    return origin
+
+
+def _is_running(folder: ClusterFolder) -> bool:
+    names = _names(load_config(folder.config_file))
+    return any(processes.is_running(folder.run(name)) for name in names)
 
 
 def _refuse_older_nodes(folder: ClusterFolder) -> None:
     """Nodes of this release must not start beside those of one with other formats."""
     if not folder.config_file.exists():
         return
-    config = load_config(folder.config_file)
-    names = [*_names(config), FORMER_WATCHDOG]
-    is_running = any(processes.is_running(folder.run(name)) for name in names)
-    if is_running and config.format < FOLDER_FORMAT:
+    if load_config(folder.config_file).format < FOLDER_FORMAT and _is_running(folder):
         raise NotUpgraded(
             f"an older release of Graphtide is running in {folder.path}. To upgrade the cluster, "
             "which cannot be undone, run `graphtide down` and then `graphtide up`"
@@ -331,9 +371,7 @@ def _create(folder: ClusterFolder, options: Options) -> Origin:
     else:
         folder.model_file.unlink(missing_ok=True)
     graph = str(options.graph.resolve()) if options.graph else None
-    origin = Origin(graph, loaded=False, loaders=options.loaders)
-    write_private(folder.origin_file, msgspec.json.encode(origin))
-    return origin
+    return _save_stamped(folder, Origin(graph, loaded=False, loaders=options.loaders))
 
 
 def _discard(folder: ClusterFolder) -> None:
@@ -433,7 +471,7 @@ def _stop_all(folder: ClusterFolder) -> None:
 def _stop(folder: ClusterFolder, names: list[str]) -> None:
     """The watchdog goes first, or it would restart the others."""
     if WATCHDOG in names:
-        processes.stop([folder.run(WATCHDOG), folder.run(FORMER_WATCHDOG)])
+        processes.stop([folder.run(WATCHDOG)])
     processes.stop([folder.run(name) for name in names if name != WATCHDOG])
 
 

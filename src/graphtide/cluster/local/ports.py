@@ -64,14 +64,6 @@ def keep_ports(owner: Path, kept: Collection[int]) -> None:
                 link.symlink_to(owner)
 
 
-def owners_of(ports: Iterable[int]) -> set[Path]:
-    """The files that these blocks were last reserved for, which may be gone."""
-    reservations = reservations_folder()
-    with exclusive(reservations / "lock"):
-        links = (reservations / str(port) for port in ports)
-        return {link.readlink() for link in links if link.is_symlink()}
-
-
 def check_free(first_ports: Iterable[int]) -> None:
     """Raise if something, such as a copy of the cluster, listens on a stopped cluster's port."""
     for port in itertools.chain.from_iterable(map(_block, first_ports)):

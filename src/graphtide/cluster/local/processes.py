@@ -13,7 +13,7 @@ import psutil
 from graphtide.cluster import programs
 from graphtide.cluster.config import ClusterConfig
 from graphtide.cluster.cores import cores_of, cpus_of
-from graphtide.cluster.layout import FORMER_WATCHDOG, PLACER, WATCHDOG, ClusterFolder, RunFolder
+from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder, RunFolder
 from graphtide.cluster.locks import claimant, is_held, shared
 from graphtide.protocol.errors import ClusterError
 
@@ -46,8 +46,7 @@ def node_processes(run: RunFolder) -> list[psutil.Process]:
     try:
         supervisor = psutil.Process(pid)
         # The watchdog's children are nodes in their own right.
-        is_watchdog = run.name in (WATCHDOG, FORMER_WATCHDOG)
-        descendants = [] if is_watchdog else supervisor.children(recursive=True)
+        descendants = [] if run.name == WATCHDOG else supervisor.children(recursive=True)
         return [supervisor, *filter(_is_alive, descendants)]
     except psutil.NoSuchProcess:
         return []

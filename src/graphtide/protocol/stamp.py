@@ -1,0 +1,87 @@
+"""Telling a cluster's folder from a copy of it, which has the same addresses and tokens.
+
+`up` makes an empty file in the folder, and records what no copy can be given: the folder's inode,
+and when the kernel made that file. Renaming the folder keeps both, and so does a bind mount.
+Whether a folder that lacks them is a copy or was moved to another disk, only its owner knows.
+"""
+
+import ctypes
+import os
+import struct
+from pathlib import Path
+
+import msgspec
+
+from graphtide.protocol.errors import CopiedFolder
+from graphtide.protocol.files import ORIGIN_FILE
+
+STAMPED_FILE = "stamp"
+
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX = struct.Struct("I76xqI164x")  # which fields are known; the birth's seconds and nanoseconds
+
+
+class Stamp(msgspec.Struct, frozen=True, kw_only=True):
+    """The part of `ORIGIN_FILE` that says which folder it was written in."""
+
+    inode: int | None = None  # of the folder; `4293658` and earlier recorded none
+    times_ns: tuple[int, ...] = ()  # of `STAMPED_FILE`; `7adf3aaf` and earlier recorded none
+
+
+class _Launched(msgspec.Struct):
+    data: str  # the node's folder, `nodes/NAME` within the cluster's
+
+
+def new_stamp(folder: Path) -> Stamp:
+    """The file is made anew, since a copy's may be a hard link to the original's."""
+    (folder / STAMPED_FILE).unlink(missing_ok=True)
+    (folder / STAMPED_FILE).touch(0o600)
+    return Stamp(inode=folder.stat().st_ino, times_ns=_times_ns(folder / STAMPED_FILE))
+
+
+def is_copy(folder: Path) -> bool:
+    """False if it holds no cluster, as when only the access file was handed to a client."""
+    try:
+        stamp = msgspec.json.decode((folder / ORIGIN_FILE).read_bytes(), type=Stamp)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    try:
+        if stamp.inode is None:
+            return not _is_where_it_last_ran(folder)
+        if stamp.inode != folder.stat().st_ino:
+            return True
+        return bool(stamp.times_ns) and {*stamp.times_ns}.isdisjoint(
+            _times_ns(folder / STAMPED_FILE)
+        )
+    except FileNotFoundError:
+        return True
+
+
+def refuse_copy(folder: Path) -> None:
+    """Raises `CopiedFolder`."""
+    if is_copy(folder):
+        raise CopiedFolder(
+            f"{folder} is a copy of a cluster's folder, or was moved here from another disk, and "
+            f"still has the original's addresses and tokens. Run `graphtide up --dir {folder}` "
+            "with --copy to make it a cluster of its own, or with --moved if the original will "
+            "never run again. To connect to the original, use a folder with only its client.json"
+        )
+
+
+def _times_ns(path: Path) -> tuple[int, ...]:
+    """When it last changed, which every file system knows, and its birth if that is known.
+
+    `chown -R` changes the first and not the second. Python has no call that gives the second.
+    """
+    found = ctypes.create_string_buffer(_STATX.size)
+    if statx := getattr(ctypes.CDLL(None), "statx", None):
+        statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, found)
+    known, seconds, nanoseconds = _STATX.unpack(found.raw)
+    birth_ns = seconds * 10**9 + nanoseconds if known & _STATX_BTIME else 0
+    return tuple(filter(None, [path.stat().st_ctime_ns, birth_ns]))
+
+
+def _is_where_it_last_ran(folder: Path) -> bool:
+    """Releases up to `4293658` recorded nothing else about the folder."""
+    plan = (folder / "cluster.run" / "log-0" / "plan.json").read_bytes()
+    return Path(msgspec.json.decode(plan, type=_Launched).data).parent.parent == folder.resolve()
