@@ -188,6 +188,15 @@ def test_the_loaded_graph_and_each_method_of_the_client(rig: TypedRig) -> None:
         client.read([7, MAX_TYPED_ID + 1], type="buyer")
 
 
+def test_a_removal_finds_an_undirected_edge_in_either_order_or_is_counted(rig: TypedRig) -> None:
+    before = local.status(rig.folder).missed_removals
+    rig.write(Updates(Op.ADD_EDGE, [1, 1], [11, 12], "knows"))
+    rig.write(Updates(Op.REMOVE_EDGE, [11, 11, 1], [1, 1, 13], "knows"))
+    rig.check_all_is_there()
+    assert local.status(rig.folder).missed_removals == before + 2
+    assert "graphtide_missed_removals_total" in Curl(rig.folder).get("/metrics").body.decode()
+
+
 def test_http_and_status(rig: TypedRig) -> None:
     curl, edge = Curl(rig.folder), {"src": "1", "dst": 2, "kind": BUYS, "attributes": 1.5}
     written = curl.post("/v1/write", {"updates": [edge, {"op": 3, "src": 3, "type": "seller"}]})

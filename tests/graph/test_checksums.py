@@ -100,11 +100,14 @@ def test_a_negative_zero_in_a_loaded_graph_is_no_fault():
     assert take_image(graph, 0).features.tolist() == [[1, 0, 0]]
 
 
-@pytest.mark.xfail(reason="journal/bugs/spoiled_snapshot_outlives_its_audit.md", strict=True)
-def test_a_fault_in_the_copy_alone_is_found():
-    copy = snapshots.ImageCopy(churned(TIMED), 0)
+@each_schema
+@pytest.mark.parametrize(
+    "array", range(6), ids=["ids", "features", "lengths", "neighbours", "entries", "attributes"]
+)
+@pytest.mark.parametrize("bit", [0, 30])
+def test_a_fault_in_the_copy_alone_is_found(schema, array, bit):
+    copy = snapshots.ImageCopy(churned(schema), 0)
     copy.advance()
-    _, copied_features, *_ = copy.arrays
-    copied_features[0, 0] += 1
+    copy.arrays[array].view(np.int32).reshape(-1)[0] ^= 1 << bit
     with pytest.raises(Spoiled):
         next(filter(None, iter(copy.advance, 0)))

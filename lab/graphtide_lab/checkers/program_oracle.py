@@ -40,12 +40,23 @@ class Multigraph:
                 self.edges = Counter({e: n for e, n in self.edges.items() if src not in e[:2]})
             else:
                 given = tuple(next(attributes) for _ in range(self._attribute_width(kind)))
+                is_missing = op == Op.REMOVE_EDGE and (src, dst, kind, given) not in self.edges
+                if is_missing and self._is_undirected(kind):
+                    src, dst = dst, src
                 self._change((src, dst, kind, given), 1 if op == Op.ADD_EDGE else -1)
 
     def _change(self, edge: tuple[int, int, int, Numbers], copies: int) -> None:
         self.edges[edge] += copies
         if self.edges[edge] <= 0:
             del self.edges[edge]
+
+    def _is_undirected(self, kind: int) -> bool:
+        types = self.program.edge_types
+        return (
+            types[kind].is_undirected
+            if types
+            else ("edges", "undirected") in self.program.conventions
+        )
 
     def _width(self, vertex: int) -> int:
         types = self.program.vertex_types

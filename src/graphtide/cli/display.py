@@ -58,6 +58,8 @@ def print_status(status: ClusterStatus) -> None:
     console.print(_headline(status))
     for warning in _warnings(status):
         console.print(warning, soft_wrap=True)
+    if status.missed_removals:
+        console.print(f"removals that found no such edge: {status.missed_removals:,}")
     for line in _model_lines(status.model) if status.model else ():
         console.print(Text(line), soft_wrap=True)
     console.print(table)

@@ -32,6 +32,7 @@ from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.worker.status import (
     WorkerStatus,
     gather_status,
+    missed_removals,
     shared_machines,
     stragglers_of,
     warnings_of,
@@ -61,6 +62,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     amiss: str | None  # the first thing that the cluster lacks to serve, and to survive a fault
     warnings: list[str] = []  # as from `warnings_of`, and replicas in transition
     skipped: tuple[int, ...] = ()  # the positions of acknowledged batches that were not applied
+    missed_removals: int = 0  # of edges that were not there, since the workers started
     log_has_copies: bool  # three of every stream and of its snapshots: another log node may be lost
     shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     model: ModelSummary | None = None
@@ -124,6 +126,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
         warnings=skipped_warnings(answers.skipped)
         + warnings_of(answers.sequencer, answers.workers)
         + _replacements(answers.topology),
+        missed_removals=missed_removals(answers.workers),
         log_has_copies=_log_has_copies(answers),
         shared_machines=_shared_machines(answers),
         model=summarise_model(answers.topology, description.schema if description else None),

@@ -309,6 +309,7 @@ class Worker:
             for part in self._repartition.reconcile(routed) if self._repartition else [routed]:
                 self.graph.apply(*part, self._changes, is_symmetric=not self._repartition)
                 self.counters.records += len(part.records)
+        self.counters.missed_removals = self.graph.missed_removals
         self._agreed_to, self.position = end, max(end, self.position)
         if self._repartition and self.position >= self._repartition.whole_at:
             self._repartition = None

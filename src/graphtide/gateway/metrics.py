@@ -33,6 +33,7 @@ class _Measure(NamedTuple):
 _COUNTERS = (
     _Measure("updates", "counters.updates", "Updates taken from the log."),
     _Measure("records", "counters.records", "Records applied: one for each end of an edge."),
+    _Measure("missed_removals", "counters.missed_removals", "Removals that found no such edge."),
     _Measure("windows", "counters.windows", "Windows published."),
     _Measure("window_seconds", "timings.window_s", "Time spent in windows."),
     _Measure("dense_passes", "counters.dense_passes", "Layers recomputed whole."),

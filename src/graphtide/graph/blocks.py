@@ -163,6 +163,32 @@ def _is_sparse(blocks: Blocks, head: int) -> bool:
 
 
 @inline
+def fresh_cells_for(blocks: Blocks, allocator: Int64s, head: int, copies: int) -> int:
+    """The most cells of its arena that adding so many copies takes, or if negative removing them.
+
+    A hash table may be a large part of the pool, so it asks only for what it is sure to need.
+    """
+    order, length = order_of(head), length_of(head)
+    if not is_hashed(blocks, head):
+        return 2 << order
+    if copies > 0 and length >= capacity_of(blocks, order):
+        order += 1
+    elif copies < 0 and _is_sparse(blocks, head - min(-copies, length)):
+        order -= 1
+    else:
+        return 0
+    return 0 if _smallest_free(allocator, order) < ORDERS else 1 << order
+
+
+@inline
+def _smallest_free(allocator: Int64s, order: int) -> int:
+    """The lowest order from this one on of which a block is free, or `ORDERS`."""
+    while order < ORDERS and not allocator[order]:
+        order += 1
+    return order
+
+
+@inline
 def _free(blocks: Blocks, allocator: Int64s, start: int, order: int) -> None:
     blocks.pool[start], allocator[order] = allocator[order], start
     allocator[FREE_BLOCKS + order] += 1
@@ -174,9 +200,7 @@ def _allocate(blocks: Blocks, allocator: Int64s, order: int) -> int:
 
     A larger free block is split if need be, or lists that shrink together would double the pool.
     """
-    found = order
-    while found < ORDERS and not allocator[found]:
-        found += 1
+    found = _smallest_free(allocator, order)
     if found < ORDERS:
         start: int = allocator[found]
         following = allocator[found] = blocks.pool[start]
@@ -270,6 +294,12 @@ def _find(blocks: Blocks, head: int, arc: Arc, room: int) -> int:
             return at
         cell = (cell + 1) & ((1 << order_of(head)) - 1)
     return 0
+
+
+@inline
+def has_arc(blocks: Blocks, head: int, arc: Arc) -> bool:
+    """Whether the list has a copy of it."""
+    return _find(blocks, head, arc, 0) != 0
 
 
 @kernel

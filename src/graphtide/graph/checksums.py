@@ -71,10 +71,15 @@ class Checksums:
         arguments = (self.sums, numbers, bits, places.astype(np.int64, copy=False), sign)
         self._pool.share(len(numbers), _ROWS_AT_ONCE, _note_rows, *arguments)
 
-    def note_lists(self, blocks: Blocks, numbers: slice, sign: int) -> None:
+    def note_lists(self, blocks: Blocks, numbers: Int64s, sign: int) -> None:
         """All arcs in these lists."""
-        arguments = (self.sums, blocks, numbers.start, sign)
-        self._pool.share(numbers.stop - numbers.start, _LISTS_AT_ONCE, _note_lists, *arguments)
+        arguments = (self.sums, blocks, numbers, sign)
+        self._pool.share(len(numbers), _LISTS_AT_ONCE, _note_lists, *arguments)
+
+    def note_copies(self, copied: Blocks, numbers: Int64s, lengths: Int64s, sign: int) -> None:
+        """The same, where the lists' entries follow each other in the pool of `copied`."""
+        arguments = (self.sums, copied, numbers, np.append(0, lengths.cumsum()), sign)
+        self._pool.share(len(numbers), _LISTS_AT_ONCE, _note_copies, *arguments)
 
 
 @inline
@@ -103,16 +108,32 @@ def note_arc(sums: Sums, thread: int, blocks: Blocks, number: int, arc: Arc, cop
     _add(sums, thread, number, _term_of(blocks, arc), copies)
 
 
+@inline
+def _total_of(blocks: Blocks, start: int, stop: int) -> np.uint64:
+    total = np.uint64(0)
+    for at in range(start, stop):
+        copies = np.uint64(blocks.pool[at] & MAX_COPIES)  # a hole has none
+        total += _term_of(blocks, arc_at(blocks, at)) * copies
+    return total
+
+
 @kernel
-def _note_lists(work: Work, sums: Sums, blocks: Blocks, first: int, sign: int) -> None:
+def _note_lists(work: Work, sums: Sums, blocks: Blocks, numbers: Int64s, sign: int) -> None:
     for some in claims(work):
         for i in some:
-            prefetch_list(blocks, blocks.heads[first + min(i + _AHEAD, some.stop - 1)], 64)
-            head, total = blocks.heads[first + i], np.uint64(0)
-            for at in range(start_of(head), stop_of(blocks, head)):
-                copies = np.uint64(blocks.pool[at] & MAX_COPIES)  # a hole has none
-                total += _term_of(blocks, arc_at(blocks, at)) * copies
-            _add(sums, work.thread, first + i, total, sign)
+            prefetch_list(blocks, blocks.heads[numbers[min(i + _AHEAD, some.stop - 1)]], 64)
+            head = blocks.heads[numbers[i]]
+            total = _total_of(blocks, start_of(head), stop_of(blocks, head))
+            _add(sums, work.thread, numbers[i], total, sign)
+
+
+@kernel
+def _note_copies(
+    work: Work, sums: Sums, copied: Blocks, numbers: Int64s, starts: Int64s, sign: int
+) -> None:
+    for some in claims(work):
+        for i in some:
+            _add(sums, work.thread, numbers[i], _total_of(copied, starts[i], starts[i + 1]), sign)
 
 
 @kernel

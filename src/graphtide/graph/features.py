@@ -50,12 +50,12 @@ class PlainFeatures:
 
     def __init__(self, width: int, pool: Pool) -> None:
         self.rows = Rows(np.zeros(padded(width), np.float32), pool)
-        self._width, self._pool, self._checksums = width, pool, Checksums(pool)
+        self._width, self._pool, self.checksums = width, pool, Checksums(pool)
 
     def extend_to(self, count: int) -> None:
         """Make room for so many numbers."""
         self.rows.extend_to(count)
-        self._checksums.extend_to(count)
+        self.checksums.extend_to(count)
 
     def write(self, numbers: Int64s, features: Float32s) -> None:
         """Set them. Where a vertex repeats, its last features stay."""
@@ -64,8 +64,8 @@ class PlainFeatures:
         rows[:, self._width :] = 0
         last = last_places(numbers)
         changing = numbers[last]
-        self._checksums.note_rows(changing, self.rows.array, changing, -1)
-        self._checksums.note_rows(changing, rows, last, 1)
+        self.checksums.note_rows(changing, self.rows.array, changing, -1)
+        self.checksums.note_rows(changing, rows, last, 1)
         self.rows.write(numbers, rows)
 
     def restore(self, numbers: Int64s, features: Float32s) -> bool:
@@ -75,7 +75,7 @@ class PlainFeatures:
             self.rows.array[numbers[some], : self._width] = features[some]
             return bool(np.isfinite(features[some]).all())
 
-        self._checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
+        self.checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
         return all(self._pool.map(len(numbers), _ROWS_AT_ONCE, copy))
 
     def clear(self, numbers: Int64s) -> None:
@@ -100,7 +100,7 @@ class PlainFeatures:
 
     def are_intact(self, numbers: slice, owned: Int64s) -> bool:
         """Whether the `owned` among these are as they were set. See `Checksums.are_zero`."""
-        left = self._checksums.copy()
+        left = self.checksums.copy()
         left.note_rows(owned, self.rows.array, owned, -1)
         return left.are_zero(numbers)
 
@@ -115,13 +115,13 @@ class EncodedFeatures:
         self.rows = Rows(encoder.blanks, pool)
         self._widths, self._encoder, self._index, self._pool = widths, encoder, index, pool
         self._tables = [_Table(width) for width in widths.of_types or (widths.unit,)]
-        self._slots, self._checksums = Column(np.int32), Checksums(pool)
+        self._slots, self.checksums = Column(np.int32), Checksums(pool)
         self._dearest = max(widths.widest, encoder.blanks.shape[1])
 
     def extend_to(self, count: int) -> None:
         self.rows.extend_to(count)
         self._slots.extend_to(count)
-        self._checksums.extend_to(count)
+        self.checksums.extend_to(count)
 
     def write(self, numbers: Int64s, features: Float32s) -> None:
         for vertex_type, some, rows, starts in self._laid_out(numbers, features):
@@ -146,7 +146,7 @@ class EncodedFeatures:
         return self._slots.array.take(numbers).astype(np.bool_)
 
     def are_intact(self, numbers: slice, owned: Int64s) -> bool:
-        left = self._checksums.copy()
+        left = self.checksums.copy()
         for vertex_type, some in self._by_type(owned):
             self._take_away(left, vertex_type, some)
         return left.are_zero(numbers)
@@ -169,8 +169,8 @@ class EncodedFeatures:
             self._clear(vertex_type, numbers[~are_set])
             numbers, features = numbers[are_set], features[are_set]
         if len(numbers):
-            self._take_away(self._checksums, vertex_type, numbers)
-            self._checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
+            self._take_away(self.checksums, vertex_type, numbers)
+            self.checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
             new = numbers[slots[numbers] == 0]
             slots[new] = table.allocate(len(new))
             table.rows.array[slots[numbers]] = features
@@ -180,7 +180,7 @@ class EncodedFeatures:
 
     def _clear(self, vertex_type: int, numbers: Int64s) -> None:
         """For distinct vertices."""
-        self._take_away(self._checksums, vertex_type, numbers)
+        self._take_away(self.checksums, vertex_type, numbers)
         slots = self._slots.array[numbers]
         self._tables[vertex_type].free(slots[slots != 0])
         self._slots.array[numbers] = 0

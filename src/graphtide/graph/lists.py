@@ -31,6 +31,8 @@ from graphtide.graph.blocks import (
     add,
     copy_attributes,
     first_cell,
+    fresh_cells_for,
+    has_arc,
     is_hashed,
     is_same_block,
     length_of,
@@ -61,6 +63,9 @@ from graphtide.kernels.threads import (
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
 
 MAX_POOL_CELLS = 1 << (63 - START_SHIFT)
+ARENA_CELLS = 1 << 16  # the most that a thread takes from the pool before it needs them
+# A flag in the key of a removal: if there is no such arc, take one with the other side in its tag.
+EITHER_SIDE = 1 << TAG_BITS + 31
 ARCS_IN_A_SLICE = 1 << 17  # for each core
 
 _AHEAD = 16
@@ -233,7 +238,7 @@ class Lists:
         self._make_room()
 
     def change(self, arcs: Arcs) -> None:
-        """Add or remove each arc, in order for each list. Leaves in `copies` what changed."""
+        """Add or remove each arc, in order for each list. Leaves in `arcs` what changed."""
         done, count = np.zeros(self._threads.cores, np.int64), len(arcs.copies)
         assert arcs.attributes.size == count * self.attribute_width
         while True:
@@ -249,7 +254,7 @@ class Lists:
     def are_intact(self, numbers: slice) -> bool:
         """Whether these lists hold what was put in them. See `Checksums.are_zero`."""
         left = self.checksums.copy()
-        left.note_lists(self.blocks, numbers, -1)
+        left.note_lists(self.blocks, np.arange(numbers.start, numbers.stop), -1)
         return left.are_zero(numbers)
 
     def lengths(self, lists: Int64s) -> Int64s:
@@ -338,7 +343,7 @@ def _reserve(blocks: Blocks, books: _Bookkeeping, lengths: Int64s) -> int:
 def _has_room(blocks: Blocks, books: _Bookkeeping, allocator: Int64s, cells: int) -> bool:
     """Give the allocator a new arena if it needs one, and say whether the pool reaches its end."""
     if allocator[ARENA_STOP] - allocator[ARENA_START] < cells:
-        size = max(2 * cells, books.top[0] >> 9)
+        size = max(cells, min(max(2 * cells, books.top[0] >> 9), ARENA_CELLS))
         allocator[ARENA_START] = fetch_add(books.top, 0, size)
         allocator[ARENA_STOP] = allocator[ARENA_START] + size
     return allocator[ARENA_STOP] <= len(blocks.pool)  # type: ignore[no-any-return]
@@ -361,7 +366,11 @@ def _prefetch_for(blocks: Blocks, arcs: Arcs, i: int) -> None:
 
 @inline
 def _change_one(blocks: Blocks, books: _Bookkeeping, allocator: Int64s, arcs: Arcs, i: int) -> None:
-    number, arc, copies = arcs.vertices[i], arc_of(arcs, i), arcs.copies[i]
+    number, copies, takes_either = arcs.vertices[i], arcs.copies[i], arcs.keys[i] & EITHER_SIDE
+    if takes_either:
+        arcs.keys[i] ^= EITHER_SIDE
+        arcs.keys[i] ^= not has_arc(blocks, blocks.heads[number], arc_of(arcs, i))
+    arc = arc_of(arcs, i)
     before = blocks.heads[number]
     shared = is_same_block(books.published[number], before)
     shared = shared and before != 0 and not is_hashed(blocks, before)
@@ -402,7 +411,8 @@ def _change(
             if arcs.copies[i] > 0 and length_of(blocks.heads[number]) >= longest:
                 done[shard.number] = _TOO_LONG  # the length would spill into the head's order
                 return added
-            if not _has_room(blocks, books, allocator, 2 << order_of(blocks.heads[number])):
+            cells = fresh_cells_for(blocks, allocator, blocks.heads[number], arcs.copies[i])
+            if not _has_room(blocks, books, allocator, cells):
                 done[shard.number] = i
                 return added
             _change_one(blocks, books, allocator, arcs, i)

@@ -18,13 +18,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.graph.blocks import NUMBER_SHIFT, TAG_BITS
+from graphtide.graph.blocks import TAG_BITS
 from graphtide.graph.changes import WORKER_BITS, Changes
 from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import HUB, OWNED, SPLIT, Hubs
 from graphtide.graph.index import FREE, Index, look_up
-from graphtide.graph.lists import MAX_POOL_CELLS, Arcs, Filter, Lists
+from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS, MAX_VERTICES
+from graphtide.graph.lists import EITHER_SIDE, Arcs, Filter, Lists
 from graphtide.graph.records import (
     DETAIL,
     NEIGHBOUR,
@@ -33,9 +34,11 @@ from graphtide.graph.records import (
     TAG_MASK,
     VERTEX,
     LastRemovals,
+    Undirected,
     attributes_of,
     featured_ids,
     ops_of,
+    takes_either_side,
 )
 from graphtide.graph.rows import Rows
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
@@ -49,9 +52,6 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
-MAX_VERTICES = 1 << (63 - NUMBER_SHIFT)  # mirrors included
-MAX_NEIGHBOURS = 100_000_000  # entries of one list
-MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
 RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
 
 _AHEAD = 16
@@ -107,6 +107,8 @@ class Partition:
         self.leaving, self.edits = self.split_owned, 0  # of the split list
         self.gathered: Partition | None = None  # with all edges of the owned vertices in `leaving`
         self.owned_count = self._swept_to = self._unswept = 0
+        self.missed_removals = 0  # of edges that were not there. Each counts at one worker
+        self._undirected = Undirected.of(self.schema)
         self.feature_rows = 0  # that the owned vertices' features take in an image
         # Each is told of vertices before their lists or features change. While there is any, no
         # number is released.
@@ -205,11 +207,13 @@ class Partition:
         return of_hubs + sum(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, in_short_lists))
 
     def fullness(self) -> dict[str, float]:
-        """The fraction that is used of each limit that no amount of memory would lift."""
+        """The fraction that is used of each limit that no amount of memory would lift.
+
+        The pool of lists has a limit too, which needs a reserve: see `graphtide.dataflow.reserve`.
+        """
         hubs = self.hubs.vertices.array
         return {
             "vertices": len(self.index) / MAX_VERTICES,
-            "arcs": self.lists.cells / MAX_POOL_CELLS,
             "neighbours": int(self.lists.lengths(hubs).max()) / MAX_NEIGHBOURS,
             "degree": int(self.hubs.degrees.array[self.hubs.owned].max(initial=0)) / MAX_DEGREE,
         }
@@ -383,11 +387,14 @@ class Partition:
             attributes = attributes_of(records, width)[:, np.newaxis]
             np.add(attributes, np.float32(0), out=by_record)  # which leaves no negative zero
         pairs = np.empty(len(records) * has_mirrors, np.int64)
-        placing = (self.vertices, self.worker, records, ends, arcs, pairs)
-        self.pool.share(len(records), _RECORDS_AT_ONCE, _place, *placing)
+        are_counted = np.empty(len(records), np.bool_)
+        placing = (self.vertices, self.worker, self._undirected, records, ends, arcs, pairs)
+        self.pool.share(len(records), _RECORDS_AT_ONCE, _place, *placing, are_counted)
         if has_mirrors:
             changes.introduced.append(pairs.take(np.flatnonzero(pairs != 0)))
         self.change_arcs(arcs, changes)
+        are_counted &= arcs.copies[:: 1 + has_mirrors] == 0
+        self.missed_removals += int(np.count_nonzero(are_counted))
 
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
         numbers = distinct(self.index.find(ids))
@@ -455,20 +462,27 @@ def _place(
     work: Work,
     vertices: Vertices,
     worker: int,
+    undirected: Undirected,
     records: Int64s,
     ends: Int64s,
     arcs: Arcs,
     introductions: Int64s,
+    are_counted: Bools,
 ) -> None:
     """Turn each record into the arc into its vertex, and the arc into its neighbour if that has no
-    record here. An arc that is not wanted has no copies, and an introduction that is not is 0."""
+    record here. An arc that is not wanted has no copies, and an introduction that is not is 0.
+
+    Of an edge removal's two records, one is counted if it finds nothing: the outranked end's, or
+    else the source's.
+    """
     flags, masters, priorities = vertices
     for some in claims(work):
         for i in some:
             vertex, neighbour, detail = ends[2 * i], ends[2 * i + 1], records[i, DETAIL]
             op, tag = detail >> OP_SHIFT & OP_MASK, detail & TAG_MASK
             copies = (1 - 2 * op) * ((op <= Op.REMOVE_EDGE) & (vertex != 0) & (neighbour != 0))
-            at = i
+            tag |= EITHER_SIDE * takes_either_side(undirected, detail)
+            at, lead = i, 0
             if len(introductions):
                 for end in ends[2 * min(i + _AHEAD, some.stop - 1) :][:2]:
                     prefetch(priorities, end)
@@ -483,3 +497,4 @@ def _place(
                 introductions[i] = (vertex << WORKER_BITS | masters[neighbour]) * is_needed
             arcs.vertices[at], arcs.copies[at] = vertex * (copies != 0), copies
             arcs.keys[at] = neighbour << TAG_BITS | tag
+            are_counted[i] = (op == Op.REMOVE_EDGE) & (2 * lead + (tag & 1) > 0)

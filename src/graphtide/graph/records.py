@@ -5,17 +5,22 @@ edge in the same order, so both decide alike whether a removal finds a copy, wit
 
     detail  | position: 51 | op: 2 | loop: 1 | kind: 8 | side: 1 |      tag = the last three
 
-The side is 1 where the vertex is the edge's src, so (a, b) and (b, a) stay different edges.
+The side is 1 where the vertex is the edge's src, so (a, b) and (b, a) stay different edges. For an
+undirected kind, a removal that finds no (a, b) takes a (b, a), which both owners also decide alike.
 The loop bit marks a self loop, which some models leave out.
 
 Where edges have attributes, every record has further columns, each with two of them as float32.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from graphtide.graph.blocks import TAG_BITS
 from graphtide.graph.index import Index
+from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
+from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.updates import Op
 
 VERTEX, NEIGHBOUR, DETAIL = range(3)
@@ -26,6 +31,27 @@ TAG_MASK = (1 << TAG_BITS) - 1
 OP_SHIFT = TAG_BITS
 OP_MASK = 3
 POSITION_SHIFT = OP_SHIFT + 2
+
+
+class Undirected(NamedTuple):
+    """Which removals find an edge in either order, as kernels see it."""
+
+    by_kind: Bools
+    after: int  # a position
+
+    @staticmethod
+    def of(schema: Schema) -> "Undirected":
+        return Undirected(np.isin(range(KINDS), schema.undirected_kinds), schema.undirected_after)
+
+
+@inline
+def takes_either_side(undirected: Undirected, detail: int) -> bool:
+    """Whether a record with this detail is such a removal."""
+    return (  # type: ignore[no-any-return]
+        (detail >> OP_SHIFT & OP_MASK == Op.REMOVE_EDGE)
+        & undirected.by_kind[detail >> 1 & KINDS - 1]
+        & (detail >> POSITION_SHIFT > undirected.after)
+    )
 
 
 def ops_of(records: Int64s) -> Int64s:

@@ -2,7 +2,9 @@
 
 An image is copied a slice at a time while the graph goes on changing. A vertex that is about to
 change is copied first, out of turn, so all of the image is of the position at which it was begun.
-Then the graph is compared with its checksums, since a fault in it would spread with the image.
+Then the graph and the image are each compared with the checksums, since a fault in either would
+spread with the image. An image names only the neighbours that it has arcs from, so it does not have
+the id of a removed vertex, though that may keep its number for a while.
 
 An image has only the lists of owned vertices. Restoring gives every list its final size before its
 first entry, so none is ever moved. The mirrors' lists are the reverse of the owned ones.
@@ -45,8 +47,9 @@ from graphtide.protocol.formats import UnknownFormat
 
 _ENTRIES_AT_ONCE = 1 << 18  # for each thread
 _CELLS_IN_A_SLICE = 1 << 20  # of 8 bytes, for each thread: a few milliseconds
-_WORDS_FOR_A_VERTEX = 6  # two in an image, and the rest while it is copied
+_WORDS_FOR_A_VERTEX = 8  # two in an image, and the rest while it is copied
 _CELLS_FOR_A_LOOK_UP = 32  # of an id: so many take about as long to copy
+_CELLS_FOR_A_NAME = 4  # likewise, of the id that an entry's number stands for
 _LISTS_AT_ONCE = 256
 _AHEAD = 32
 
@@ -68,13 +71,17 @@ class ImageCopy:
             np.empty(len(self._vertices), np.int64),
             np.empty((graph.feature_rows, graph.widths.unit), np.float32),
             np.empty(len(self._vertices), np.int64),
-            np.empty(self._numbers + len(more_ids), np.int64),
+            np.full(self._numbers + len(more_ids), FREE),
             np.empty(entries, np.int64),
             graph.split_list.pack(),
             empty_attributes(entries, graph.widths.attributes),
             graph.widths.of_types,
         )
-        self._image.neighbour_ids[self._numbers :] = more_ids
+        self._more_ids, self._order = more_ids.copy(), np.empty(len(self._vertices), np.int64)
+        # Of all that the image should hold. The running sums of lists include the mirrors', so the
+        # lists are added as they are copied, and the check of the graph vouches for them.
+        self._checksums = graph.raw_features.checksums.copy()
+        self._note_entries(split, of_split, 1)
         place = self._write(split, of_split.lengths)
         place.entries[:], place.attributes[:] = of_split.entries, of_split.attributes
         self._slices = self._copy_in_slices()
@@ -105,21 +112,50 @@ class ImageCopy:
             self._copy(at + np.flatnonzero(self._is_left[at:stop]))
             at = stop
             yield None
-        # A number that was free may have an id by now. No entry refers to it, so it does no harm.
-        for at in range(0, self._numbers, cells):
-            _copy_on_threads(
-                graph.pool, graph.ids[at:], image.neighbour_ids[: self._numbers][at : at + cells]
-            )
+        image = image._replace(
+            vertex_ids=image.vertex_ids[: self._written],
+            features=image.features[: self._rows_written],
+            lengths=image.lengths[: self._written],
+        )
+        for at in range(0, len(image.entries), entries // _CELLS_FOR_A_NAME):
+            some = image.entries[at : at + entries // _CELLS_FOR_A_NAME]
+            naming = (some, graph.ids[: self._numbers], self._more_ids, image.neighbour_ids)
+            graph.pool.share(len(some), _ENTRIES_AT_ONCE, _name_neighbours, *naming)
             yield None
         for each in filter(None, (graph, graph.gathered)):
             yield from _check_in_slices(each, cells)
+        yield from self._check_image(image, vertices, entries)
         graph.watchers.remove(self._copy_before_change)
-        used = slice(self._written)
-        yield image._replace(
-            vertex_ids=image.vertex_ids[used],
-            features=image.features[: self._rows_written],
-            lengths=image.lengths[used],
-        )
+        yield image
+
+    def _check_image(self, image: Image, vertices: int, entries: int) -> Iterator[None]:
+        """In slices of about so many vertices or entries. No number has been released meanwhile."""
+        graph, starts, at, row = self._graph, np.append(0, image.lengths.cumsum()), 0, 0
+        _require_intact(starts[-1] == len(image.entries) and image.lengths.min(initial=0) >= 0)
+        while at < self._written:
+            stop = min(at + vertices, starts.searchsorted(starts[at] + entries), self._written)
+            numbers, ids = self._order[at:stop], image.vertex_ids[at:stop]
+            _require_intact(np.array_equal(graph.ids.take(numbers), ids))
+            cells = slice(starts[at], starts[stop])
+            lists = Entries(image.lengths[at:stop], image.entries[cells], image.attributes[cells])
+            self._note_entries(numbers, lists, -1)
+            first_rows = row + graph.widths.starts(ids)
+            for vertex_type, some in graph.widths.group(ids):
+                rows = graph.widths.by_start(image.features, vertex_type)[first_rows[some]]
+                self._checksums.note_rows(numbers[some], rows, np.arange(len(some)), -1)
+            at, row = stop, row + graph.widths.rows_for(ids)
+            yield None
+        _require_intact(self._checksums.are_zero(slice(0, self._numbers)))
+        own, more = np.split(image.neighbour_ids, [self._numbers])
+        for names, ids in ((own, graph.ids[: len(own)]), (more, self._more_ids)):
+            for at in range(0, len(names), entries):
+                named = names[at : at + entries]
+                _require_intact(((named == ids[at : at + entries]) | (named == FREE)).all())
+                yield None
+
+    def _note_entries(self, vertices: Int64s, lists: Entries, sign: int) -> None:
+        copied = self._graph.lists.blocks._replace(pool=lists.entries, attributes=lists.attributes)
+        self._checksums.note_copies(copied, vertices, lists.lengths, sign)
 
     def _copy_before_change(self, vertices: Int64s) -> None:
         places, are_owned = places_in(self._vertices, distinct(vertices))
@@ -132,6 +168,7 @@ class ImageCopy:
         is_live = graph.lists.lengths(vertices) > 0
         is_live[~is_live] = graph.raw_features.are_set(vertices[~is_live])
         vertices = vertices[is_live]
+        self._checksums.note_lists(graph.lists.blocks, vertices, 1)
         graph.lists.gather(vertices, into=self._write(vertices, graph.lists.lengths(vertices)))
         self._is_left[places] = False
 
@@ -140,7 +177,7 @@ class ImageCopy:
         graph, image, first = self._graph, self._image, self._entries_written
         rows = slice(self._written, self._written + len(vertices))
         image.vertex_ids[rows], image.lengths[rows] = graph.ids.take(vertices), lengths
-        first_row = self._rows_written
+        self._order[rows], first_row = vertices, self._rows_written
         self._rows_written += graph.widths.rows_for(image.vertex_ids[rows])
         graph.raw_features.read(vertices, image.features[first_row : self._rows_written])
         self._written, self._entries_written = rows.stop, first + lengths.sum()
@@ -154,9 +191,13 @@ def _check_in_slices(graph: Partition, cells: int) -> Iterator[None]:
     of_each = _CELLS_FOR_A_LOOK_UP + graph.width + graph.lists.cells // count
     size = NUMBERS_IN_A_RUN * (1 + cells // of_each // NUMBERS_IN_A_RUN)
     for first in range(0, count, size):
-        if not graph.is_intact(slice(first, min(first + size, len(graph.ids)))):
-            raise Spoiled("the graph has changed by itself: this machine's memory may have failed")
+        _require_intact(graph.is_intact(slice(first, min(first + size, len(graph.ids)))))
         yield None
+
+
+def _require_intact(is_intact: bool | np.bool_) -> None:
+    if not is_intact:
+        raise Spoiled("the graph has changed by itself: this machine's memory may have failed")
 
 
 def image_bytes(graph: Partition) -> int:
@@ -201,8 +242,17 @@ def _kept_entries(graph: Partition, split: Int64s) -> Entries:
     return Entries(lengths, entries[is_kept], select_attributes(attributes, is_kept))
 
 
-def _copy_on_threads(pool: Pool, source: Int64s, target: Int64s) -> None:
-    pool.map(len(target), _CELLS_IN_A_SLICE, lambda some: np.copyto(target[some], source[some]))
+@kernel
+def _name_neighbours(
+    work: Work, entries: Int64s, ids: Int64s, more_ids: Int64s, names: Int64s
+) -> None:
+    """A number that is out of range is a fault, which the checksums find."""
+    for some in claims(work):
+        for i in some:
+            prefetch(names, entries[min(i + _AHEAD, some.stop - 1)] >> NUMBER_SHIFT)
+            number = entries[i] >> NUMBER_SHIFT
+            if 0 <= number < len(names) and names[number] == FREE:
+                names[number] = ids[number] if number < len(ids) else more_ids[number - len(ids)]
 
 
 def restore(graph: Partition, image: Image) -> None:

@@ -14,7 +14,6 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK, attributes_of, with_attributes
 from graphtide.graph.vertex_cut import LONGEST_LIST, Outdated, Ranks, SplitList, are_among
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.schema import Schema
 
 
 def edges_of(graph: Partition, ids: Int64s) -> Int64s:
@@ -27,7 +26,7 @@ def edges_of(graph: Partition, ids: Int64s) -> Int64s:
 
 def keep_gathered(graph: Partition, edges: Int64s) -> None:
     """Keep all edges of the owned vertices that are leaving, in a small partition of their own."""
-    schema = Schema(1, attribute_width=graph.widths.attributes)  # it is given no features
+    schema = graph.schema._replace(width=1, vertex_types=(), edge_types=())  # it has no features
     shape = graph.workers, graph.worker, graph.partitioner
     graph.gathered = Partition(schema, *shape, pool=graph.pool)
     _add_edges(graph.gathered, edges, Changes())

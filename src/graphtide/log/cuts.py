@@ -146,6 +146,20 @@ async def locate(log: Log, position: int, log_start: LogStart) -> Cut | None:
     return best
 
 
+async def last_position(log: Log) -> int:
+    """Where the log ends while no sequencer leads. It asks the stream's leader, not any copy."""
+    while True:
+        try:
+            stream = await ORDER.health(log)
+            for index in range(stream.last_sequence, max(1, stream.first_sequence) - 1, -1):
+                if cut := decode_cut((await ORDER.get_from_leader(log, index)).body, index):
+                    return cut.end
+            return (await read_log_start(log)).position
+        except NoAnswer as error:
+            logger.debug("asking again where the log ends: %s", error)
+            await asyncio.sleep(RETRY_PAUSE_S)
+
+
 async def _last_index(log: Log) -> int:
     while True:
         try:

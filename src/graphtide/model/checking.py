@@ -30,7 +30,7 @@ from graphtide.model.program import (
 from graphtide.protocol import conventions as words
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import KINDS, MAX_VERTEX_TYPES, Schema
+from graphtide.protocol.schema import KINDS, MAX_VERTEX_TYPES, Schema, undirected_kinds
 from graphtide.protocol.type_names import triple
 
 MAX_WIDTH = 1 << 15  # of any value
@@ -131,6 +131,7 @@ def schema_of(program: Program, feature_limit: float) -> Schema:
         tuple(sorted(weighted)),
         needs_kinds,
         words.merged(shown, program.conventions),
+        undirected_kinds(program.edge_types, program.conventions),
     )
 
 

@@ -7,7 +7,7 @@ lists need no further column for either.
 
 from typing import NamedTuple
 
-from graphtide.protocol.conventions import Conventions
+from graphtide.protocol.conventions import EDGES, UNDIRECTED, Conventions
 
 DEFAULT_FEATURE_LIMIT = 1e4
 KINDS = 256
@@ -46,6 +46,8 @@ class Schema(NamedTuple):
     weighted_kinds: tuple[int, ...] = ()  # whose first attribute is a weight, and is not negative
     needs_kinds: bool = False  # a plain graph's model tells kinds apart, so 0 is no safe default
     conventions: Conventions = ()
+    undirected_kinds: tuple[int, ...] = ()  # whose edges a removal finds in either order
+    undirected_after: int = 0  # a position. Older releases wrote the log up to there, without that
 
     @property
     def is_typed(self) -> bool:
@@ -55,3 +57,19 @@ class Schema(NamedTuple):
     def type_widths(self) -> tuple[int, ...]:
         """Of each type's embeddings. A cluster's description keeps those of its first model."""
         return tuple(each.output_width for each in self.vertex_types)
+
+    def with_removals_of(self, graph: "Schema") -> "Schema":
+        """Replicas may have different models, but what a removal finds is the same in all."""
+        return self._replace(
+            undirected_kinds=graph.undirected_kinds, undirected_after=graph.undirected_after
+        )
+
+
+def undirected_kinds(edge_types: tuple[EdgeType, ...], decided: Conventions) -> tuple[int, ...]:
+    """Given what `export` decided from an example.
+
+    Without one, a plain graph's edges carry messages both ways, but (a, b) is not (b, a).
+    """
+    if edge_types:
+        return tuple(kind for kind, each in enumerate(edge_types) if each.is_undirected)
+    return tuple(range(KINDS)) if (EDGES, UNDIRECTED) in decided else ()

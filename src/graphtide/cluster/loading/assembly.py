@@ -20,6 +20,7 @@ from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, TAG_BITS
 from graphtide.graph.columns import last_places
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE, Index
+from graphtide.graph.limits import require_room
 from graphtide.graph.lists import NO_ATTRIBUTES, Entries
 from graphtide.graph.records import ATTRIBUTES, TAG_MASK, attributes_of, ops_of
 from graphtide.graph.widths import Widths
@@ -109,7 +110,7 @@ def assemble(
     vertex_ids = [each.vertex_ids for each in numbered]
     features = [each.features for each in numbered]
     numbered.clear()
-    return Image(
+    image = Image(
         0,
         _join(vertex_ids),
         _join(features),
@@ -120,6 +121,8 @@ def assemble(
         _join(attributes),
         widths.of_types,
     )
+    require_room(image)
+    return image
 
 
 def _number(

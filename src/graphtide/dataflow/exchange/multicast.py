@@ -27,7 +27,8 @@ from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
 from graphtide.graph.blocks import NUMBER_SHIFT, Blocks, length_of, prefetch_list, start_of, stop_of
 from graphtide.graph.changes import WORKER_BITS
 from graphtide.graph.hubs import OWNED, SPLIT
-from graphtide.graph.partition import MAX_VERTICES, Partition, Vertices
+from graphtide.graph.limits import MAX_VERTICES
+from graphtide.graph.partition import Partition, Vertices
 from graphtide.graph.rows import Rows
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch

@@ -268,6 +268,7 @@ class WorkerProcess:
             self._registry, self._storage, replica.layout, partition, partitioner, self._loading
         )
         await asyncio.wrap_future(compiling)
+        model = model._replace(schema=model.schema.with_removals_of(self._description.schema))
         unmeasured = Tuning(budget=Budget(size_bytes=0))  # a batch at a time, until it is measured
         build = partial(Worker, tuning=unmeasured, partitioner=partitioner, pool=self._thread.pool)
         building = self._thread.submit(partial(build, model, partition, replica.workers, start))
