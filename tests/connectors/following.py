@@ -23,7 +23,10 @@ from graphtide.cli.writers import forget
 from graphtide.cluster.backup import MODEL, back_up
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.ports import reserve_ports
+from graphtide.connectors.follow import Options, open_destination
+from graphtide.connectors.sources import GRAPH, list_sources
 from graphtide.log.named_writers import CLAIM_PREFIX, list_writers
+from graphtide.log.sequencer.sources import SOURCE_PREFIX
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
 from tests.connectors import zombie
@@ -85,7 +88,7 @@ def as_an_earlier_release(rig: Rig) -> Iterator[None]:
     async def claims() -> set[str]:
         async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
             names = (each.name for each in await list_writers(log))
-            return {name for name in names if name.startswith(CLAIM_PREFIX)}
+            return {name for name in names if name.startswith((CLAIM_PREFIX, SOURCE_PREFIX))}
 
     others = asyncio.run(claims())
     yield
@@ -140,13 +143,25 @@ class Connector:
         self.process.wait()
 
 
+def sources_in(rig: Rig) -> list[str]:
+    connection = connected(access(rig.folder, None, None), Role.ADMIN)
+    with open_destination(connection, Options(batch_rows=1)) as destination:
+        return list_sources(destination)
+
+
 class Connectors:
+    """Tests share clusters, so a mapping without `beside` names what was there before the test."""
+
     def __init__(self, rig: Rig, folder: Path) -> None:
         self._rig, self._folder = rig, folder
+        self.beside = [GRAPH, *sources_in(rig)]
         self.started: list[Connector] = []
 
     def start(self, mapping: str, *words: object, can_pause: bool = False) -> Connector:
         stem = self._folder / f"connector-{len(self.started)}"
+        if "beside =" not in mapping:
+            line = f"beside = {json.dumps(self.beside)}\n"
+            mapping = re.sub(r"\[(kafka|postgres)]\n", lambda header: header[0] + line, mapping)
         self.started.append(Connector(self._rig, stem, mapping, *words, can_pause=can_pause))
         return self.started[-1]
 

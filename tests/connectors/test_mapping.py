@@ -53,8 +53,11 @@ def test_the_mappings_in_the_docs_are_right(
 ) -> None:
     monkeypatch.setenv("KAFKA_PASSWORD", "k")
     monkeypatch.setenv("DB_PASSWORD", "d")
-    page = (Path(__file__).parents[2] / "docs" / "connectors.md").read_text()
-    kafka, typed, sasl, postgres = (each.text for each in blocks(page) if each.language == "toml")
+    docs = Path(__file__).parents[2] / "docs"
+    pages = (docs / "connectors.md").read_text() + (docs / "kafka.md").read_text()
+    found = [each.text for each in blocks(pages) if each.language == "toml"]
+    kafka, typed, postgres = found[:3]
+    sasl = next(each for each in found if "sasl.password" in each)
     (tmp_path / "kafka.toml").write_text(kafka.replace(KAFKA, KAFKA + sasl))
     (tmp_path / "postgres.toml").write_text(postgres)
     (tmp_path / "typed.toml").write_text(f"{typed}[postgres]")

@@ -57,7 +57,7 @@ class Sender:
         self.position = 0  # the highest that was acknowledged
         paced_rows = int(rows_per_s * PACED_BATCH_S) + 1 if rows_per_s else batch_rows
         self.batch_rows = min(batch_rows, paced_rows)
-        self._writer = LogWriter(log)
+        self._writer = LogWriter(log, keeps_bookmarks=True)
         self._rows_per_s = rows_per_s
         self._due_s = 0.0
 

@@ -83,7 +83,9 @@ def open_destination(
         description = await read_description(Registry(log))
         restored = description.founding.followed if description.founding else ()
         sender = Sender(log, options.batch_rows, options.rows_per_s)
-        return Destination(loop, sender, description.schema, dead_letters, restored)
+        founding = description.founding  # which the oldest clusters did not record
+        is_loaded = founding is None or (founding.graph, founding.loaders) != (None, None)
+        return Destination(loop, sender, description.schema, dead_letters, restored, is_loaded)
 
     with ExitStack() as stack:
         path = options.dead_letters

@@ -28,6 +28,7 @@ from graphtide.connectors.files import Input
 from graphtide.log.connection import Log
 from graphtide.log.messages import checksum
 from graphtide.log.named_writers import move_bookmark, read_bookmark
+from graphtide.log.sequencer.sources import FILE_PREFIX
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, encode, most_updates
@@ -262,4 +263,4 @@ def _decoded(encoded: bytes) -> Bookmark:
 
 
 def writer_name(input_name: str) -> str:
-    return f"ingest.{xxhash.xxh3_128_hexdigest(input_name.encode(errors='backslashreplace'))}"
+    return FILE_PREFIX + xxhash.xxh3_128_hexdigest(input_name.encode(errors="backslashreplace"))

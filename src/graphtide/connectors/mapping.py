@@ -87,6 +87,7 @@ class Mapping:
     connector: Literal["kafka", "postgres"]
     settings: dict[str, str]
     sources: dict[str, list[Entry]]  # by topic or table
+    beside: tuple[str, ...] = ()  # the cluster's other sources, which have other rows than these
 
 
 _BEFORE_PASSWORD = re.compile(r"postgres(ql)?://[^:@/]*:")
@@ -100,6 +101,11 @@ def read_mapping(path: Path) -> Mapping:
         return _mapping(tomllib.loads(path.read_text()))
     except (OSError, ValueError, InvalidInput) as error:
         raise InvalidInput(f"{path}: {error}") from error
+
+
+def has_edges(entries: list[Entry]) -> bool:
+    """Whether it matters if their source is applied twice."""
+    return not all(isinstance(entry, Vertices) for entry in entries)
 
 
 def check_mapping(mapping: Mapping, schema: Schema) -> None:
@@ -116,6 +122,8 @@ def check_mapping(mapping: Mapping, schema: Schema) -> None:
 
 
 def _mapping(document: dict[str, Any]) -> Mapping:
+    if "beside" in document:
+        raise InvalidInput("`beside` belongs in the [kafka] or [postgres] section")
     _refuse_unknown(document, {"kafka", "postgres", *_SECTIONS})
     if ("kafka" in document) == ("postgres" in document):
         raise InvalidInput("there must be either a [kafka] or a [postgres] section")
@@ -134,7 +142,12 @@ def _mapping(document: dict[str, Any]) -> Mapping:
         raise InvalidInput("there are no [[edges]], [[vertices]] or [[updates]]")
     for name, shared in sources.items():
         _check_sharing(name, shared)
-    return Mapping(connector, _settings(msgspec.convert(document[connector], dict)), sources)
+    settings = msgspec.convert(document[connector], dict)
+    try:
+        beside = msgspec.convert(settings.pop("beside", ()), tuple[str, ...])
+    except msgspec.ValidationError as error:
+        raise InvalidInput(f"`beside` is a list of names: {error}") from error
+    return Mapping(connector, _settings(settings), sources, beside)
 
 
 def _entry(fields: dict[str, Any], form: type[Entry], connector: str) -> Entry:

@@ -90,6 +90,7 @@ class Destination:
     schema: Schema
     dead_letters: DeadLetters | None
     restored: tuple[str, ...] = ()  # sources that the graph held part of when it was loaded
+    is_loaded: bool = False  # whether the cluster began with a graph, or may have
     updates: int = 0
     bad_records: int = 0
 

@@ -21,12 +21,13 @@ HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
 MAX_BATCHES_PER_RECORD = 256
 MAX_WRITER_LENGTH = 200
 MAX_BOOKMARK_BYTES = 256
+MAX_SOURCES = 1000  # of edges. Their names fit in one request, and in one answer.
 MAX_SEQUENCE = 2**63 - 1
 ANY_ROOM = 2**62  # additions, while no worker has said how many it can take
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 WriterName = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_WRITER_LENGTH)]
-
+SourceName = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_WRITER_LENGTH - 10)]
 BookmarkBytes = Annotated[bytes, msgspec.Meta(max_length=MAX_BOOKMARK_BYTES)]
 
 
@@ -85,6 +86,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     identity: Identity
     # The log's clock was at least this when the call began. None if no other call has its identity.
     began_ms: Count | None = None
+    is_bookmarked: bool = False  # only such a batch may use a name that has a bookmark
 
 
 class Commit(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -141,7 +143,24 @@ class MoveBookmark(msgspec.Struct, frozen=True, array_like=True, tag=6):
     abandons: Count | None = None
 
 
-Request = Commit | Withdraw | Enquiry | Probe | Mark | Forget | MoveBookmark
+class AddSources(msgspec.Struct, frozen=True, array_like=True, tag=20):
+    """Record these sources, unless one is a new source of edges and there are others than `known`.
+
+    Either way, the answer lists the sources of edges that there were.
+    """
+
+    sources: Annotated[dict[SourceName, bool], msgspec.Meta(max_length=MAX_SOURCES)]  # has edges
+    known: list[WriterName]
+
+
+class Inherit(msgspec.Struct, frozen=True, array_like=True, tag=21):
+    """Take over some of the writers of a backup, and drop those that an earlier load has left."""
+
+    load: Count  # the number of the layout that the graph is being loaded into
+    writers: bytes  # an encoded sequencer state
+
+
+Request = Commit | Withdraw | Enquiry | Probe | Mark | Forget | MoveBookmark | AddSources | Inherit
 
 
 class Verdict(IntEnum):
@@ -154,6 +173,7 @@ class Verdict(IntEnum):
     FORGOTTEN = 4  # the identity is too old to tell whether it was applied
     WITHDRAWN = 5  # of a claim: perhaps since its call began, which is then refused too
     NO_ROOM = 6  # for another writer's name, or for the tombstone of one
+    TAKEN = 7  # a name is used either with a bookmark or without, and this is the other way
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -189,8 +209,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     crash_looping: tuple[str, ...] = ()  # nodes
     writers: int = 0  # that have lately tried to commit, and so share the log
     is_full: bool = False  # the log has no room, even for record batches that are never committed
-    lacking: str = ""  # what someone else's servers need before a write is safe
     relapsing: tuple[str, ...] = ()  # nodes whose workers keep dying, though they catch up
+    sources: tuple[str, ...] = ()  # for `AddSources`
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
@@ -231,6 +251,7 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     has_size_limits: bool = False  # before format 5, larger batches were acknowledged and applied
     previous_ms: int = 0  # the `clock_ms` of the cut before, which tells it from any other
     abandoned: dict[str, int] = {}  # by writer in `bookmarks`: no more sequences up to this apply
+    inherited: Inherit | None = None  # before all else
 
     @property
     def first_batch(self) -> int:
@@ -278,7 +299,9 @@ def subject_for(request: Request) -> str:
     """Where to send the request."""
     if isinstance(request, MoveBookmark) and request.is_import:
         return NODES_SUBJECT
-    return NODES_SUBJECT if isinstance(request, Probe | Mark | Forget) else WRITERS_SUBJECT
+    return (
+        NODES_SUBJECT if isinstance(request, Probe | Mark | Forget | Inherit) else WRITERS_SUBJECT
+    )
 
 
 def encode_request(request: Request) -> bytes:

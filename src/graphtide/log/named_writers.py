@@ -26,11 +26,12 @@ from graphtide.log.messages import (
 )
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.checkpoints import read_state
+from graphtide.log.sequencer.sources import SOURCE_PREFIX
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import TOO_MANY_NAMES
-from graphtide.protocol.errors import Overloaded
+from graphtide.protocol.errors import InvalidInput, Overloaded
 
 ALIAS_PREFIX = "ingest-alias."  # of a name that never writes, and whose bookmark is a writer's name
 CLAIM_PREFIX = "claim/"  # the same, of a connector's edges. It outlasts that writer.
@@ -49,11 +50,16 @@ async def read_bookmark(log: Log, writer: str) -> bytes:
 async def move_bookmark(
     log: Log, writer: str, old: bytes, new: bytes, abandons: int | None = None
 ) -> bytes:
-    """As `MoveBookmark`. Returns what it is then, or raises `Overloaded`."""
+    """As `MoveBookmark`. Returns what it is then, or raises `Overloaded` or `InvalidInput`."""
     move = MoveBookmark(writer, old, new, abandons=abandons)
     [outcome] = (await ask_until_answered(log, move)).outcomes
     if outcome.verdict is Verdict.NO_ROOM:
         raise Overloaded(TOO_MANY_NAMES)
+    if outcome.verdict is Verdict.TAKEN:
+        raise InvalidInput(
+            f"a client has written under the name {writer!r}, which `ingest` needs. Give that "
+            "client another name, and then run `graphtide writers forget --erase` on this one"
+        )
     return outcome.bookmark
 
 
@@ -128,7 +134,10 @@ class NamedWriter(NamedTuple):
     @property
     def is_connector(self) -> bool:
         """A quiet source does not write, however healthy it is, and needs its bookmark."""
-        return self.name.startswith(CLAIM_PREFIX) or followed_source(self.name) is not None
+        return (
+            self.name.startswith((CLAIM_PREFIX, SOURCE_PREFIX))
+            or followed_source(self.name) is not None
+        )
 
 
 def followed_source(writer: str) -> str | None:
@@ -141,7 +150,7 @@ def followed_source(writer: str) -> str | None:
 
 async def list_writers(log: Log) -> list[NamedWriter]:
     """In order of name."""
-    state = await _current_state(log)
+    state = await current_state(log)
     writers, aliases = dict(state.named_writers()), defaultdict[str, tuple[str, ...]](tuple)
     for name in [name for name in writers if name.startswith(ALIAS_PREFIX)]:
         owner = writers[name].bookmark.decode(errors="replace")
@@ -175,7 +184,7 @@ async def forget_aliases(log: Log) -> None:
     sees them all. And a link is dropped only once it has seen that nothing leads there.
     """
     while True:
-        chains = _Chains(await _current_state(log))
+        chains = _Chains(await current_state(log))
         detours = chains.detours()
         await _ask_all(log, detours or chains.unreachable())
         if not detours:
@@ -220,11 +229,11 @@ class _Chains:
 
 async def forgotten_among(log: Log, names: Iterable[str]) -> set[str]:
     """Those that have a tombstone."""
-    tombstones = (await _current_state(log)).tombstones
+    tombstones = (await current_state(log)).tombstones
     return {name for name in names if tombstones.highest_sequence(name) >= 0}
 
 
-async def _current_state(log: Log) -> SequencerState:
+async def current_state(log: Log) -> SequencerState:
     """It reads the log, so that a long list of writers does not hold up the sequencer."""
     return await read_state(log, (await ask_until_answered(log, Enquiry())).clock_ms)
 

@@ -238,7 +238,9 @@ class _Write:
 class LogWriter:
     """Many writes may be in flight. Those that overlap in time may be ordered either way."""
 
-    def __init__(self, log: Log) -> None:
+    def __init__(self, log: Log, keeps_bookmarks: bool = False) -> None:
+        """One that `keeps_bookmarks` may write under the names that have one, and no other may."""
+        self._keeps_bookmarks = keeps_bookmarks
         window = CongestionWindow()
         self._gate = _Gate(log, window)
         self._uploader = Uploader(log, window)
@@ -337,6 +339,11 @@ class LogWriter:
                 return outcome.position
             elif outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, claim.identity)
+            elif outcome.verdict is Verdict.TAKEN:
+                raise InvalidInput(
+                    f"the writer's name {claim.identity.writer!r} belongs to `graphtide ingest`, "
+                    "whose batches would be taken for repeats of these: use another name"
+                )
             elif outcome.verdict is Verdict.NO_ROOM:
                 return await self._refuse(write, TOO_MANY_NAMES)
             elif outcome.verdict is Verdict.WITHDRAWN:
@@ -348,7 +355,8 @@ class LogWriter:
     def _claim(self, write: _Write, slot: int) -> Claim:
         write.began_ms = max(write.began_ms, self._gate.clock.earliest_ms(write.began_s))
         write.identity = write.identity or self._new_identity()
-        return Claim(slot, write.identity, None if write.is_automatic else write.began_ms)
+        began_ms = None if write.is_automatic else write.began_ms
+        return Claim(slot, write.identity, began_ms, self._keeps_bookmarks)
 
     async def _refuse(self, write: _Write, reason: str | None = None) -> int:
         """Refuse the write, unless it turns out to have been applied."""

@@ -10,20 +10,16 @@ from pathlib import Path
 import pytest
 
 from graphtide.cli.writers import forget
-from graphtide.connectors.claims import claim_names
-from graphtide.connectors.mapping import Edges
 from graphtide.connectors.postgres.connection import connect, read_url
-from graphtide.protocol.schema import Schema
 from tests.cluster.waiting import eventually
 from tests.connectors.following import (
     Connector,
     as_an_earlier_release,
     graph_of,
     open_connectors,
-    restored_from,
 )
 from tests.connectors.postgres.shop import EDGES, VERTICES, Shop, views
-from tests.e2e.rig import WIDTH, Rig, open_rig
+from tests.e2e.rig import Rig, open_rig
 
 OTHER_WRITES = "CREATE TABLE IF NOT EXISTS other (n int); INSERT INTO other SELECT generate_series"
 
@@ -110,85 +106,55 @@ def test_a_forged_copy_is_not_applied(shop: Shop) -> None:
     shop.assert_in_step(shop.start())
 
 
-def test_a_restored_cluster_does_not_copy_the_tables_again(shop: Shop, tmp_path: Path) -> None:
-    shop.kill(shop.follow())
-    shop.drop_slot()
-    (folder := tmp_path / "restored").mkdir()
-    with restored_from(shop.rig, folder) as restored, open_connectors(restored, folder) as others:
-        assert "restored from a backup" in shop.refusal(others.start(shop.mapping()))
-        renamed = others.start(with_another_slot(shop))
-        assert "restored from a backup" in renamed.last_words()
-        assert graph_of(restored, shop.ids) == shop.tables()
-
-
 def with_another_slot(shop: Shop, entries: str = EDGES + VERTICES) -> str:
     return shop.mapping(entries).replace(f'slot = "{shop.slot}"', f'slot = "{shop.slot}_b"')
 
 
-@pytest.mark.parametrize(
-    ("migration", "table"),
-    [
-        ("SELECT", "public.views"),
-        ("ALTER TABLE views RENAME TO seen", "seen"),
-        (
-            """ALTER TABLE views RENAME TO old; CREATE TABLE views AS TABLE old;
-            ALTER TABLE views REPLICA IDENTITY FULL""",
-            "views",
-        ),
-    ],
-    ids=["same", "renamed", "made again"],
-)
-def test_another_slot_does_not_copy_the_same_edges(shop: Shop, migration: str, table: str) -> None:
-    shop.kill(shop.follow())
-    before = shop.graph()
-    shop.run(migration)
-    renamed = shop.connectors.start(with_another_slot(shop, EDGES.replace("views", table)))
-    assert f"already has edges of {table}, from postgres/{shop.slot}," in renamed.last_words()
-    assert shop.graph() == before
-    assert not shop.run("SELECT FROM pg_replication_slots WHERE slot_name = 'SLOT_b'")
+def beside(last_words: str) -> str:
+    """The line that a refusal says to add."""
+    return last_words.splitlines()[-1] + "\n"
 
 
-@pytest.mark.parametrize(
-    ("first", "migration", "second"),
-    [
-        (EDGES, "ALTER TABLE views RENAME a TO fan", EDGES.replace('"a"', '"fan"')),
-        (EDGES, "SELECT", EDGES.replace("views", "month_1")),
-        (EDGES.replace("views", "month_1"), "SELECT", EDGES),
-    ],
-    ids=["renamed column", "partition", "parent"],
-)
-def test_another_slot_does_not_copy_the_same_edges_under_other_names(
-    shop: Shop, first: str, migration: str, second: str
-) -> None:
-    shop.kill(shop.follow(entries=first))
+def test_another_slot_with_edges_must_name_the_first(shop: Shop) -> None:
+    shop.kill(shop.follow(entries=EDGES.replace("views", "month_1")))
     shop.drop_slot()
     before, old = shop.graph(), shop.slot
-    shop.run(migration)
     shop.slot += "_b"
-    words = shop.refusal(shop.connectors.start(shop.mapping(second)))
-    assert "already has edges of" in words and f"from postgres/{old}," in words
-    assert shop.graph() == before
+    mapping = shop.mapping(EDGES.replace("views", "month_2") + VERTICES)
+    words = shop.refusal(shop.connectors.start(mapping))
+    assert f"may already have edges from postgres/{old}." in words
+    assert shop.graph() == before and not shop.has_slot()
+    shop.assert_in_step(shop.connectors.start(mapping + beside(words)))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/connector_claims_miss_other_names.md"
-)
-def test_another_slot_knows_a_column_that_was_renamed_before_the_first_claimed_its_number(
-    shop: Shop,
-) -> None:
+def test_a_slot_without_edges_neither_names_others_nor_is_named(shop: Shop) -> None:
+    features = shop.connectors.start(with_another_slot(shop, VERTICES) + "beside = []")
+    eventually(lambda: features.check_running() or "streaming changes" in features.output())
+    shop.assert_in_step(shop.follow(entries=EDGES))
+    features.kill()
+    drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+    eventually(lambda: shop.run(f"{drop} WHERE slot_name = 'SLOT_b' AND NOT active"))
+
+
+def test_of_two_slots_that_begin_together_one_is_refused_and_dropped(shop: Shop) -> None:
+    """Both have passed the first check by the time that they make their slots."""
+    both = "SELECT slot_name FROM pg_replication_slots WHERE slot_name IN ('SLOT', 'SLOT_b')"
+    with shop.server.connect() as blocker, blocker.transaction():
+        blocker.execute("SELECT txid_current()")  # a new slot waits for this
+        rivals = [shop.start(), shop.connectors.start(with_another_slot(shop))]
+        eventually(lambda: len(shop.run(both)) == 2)
+    [loser] = eventually(lambda: [each for each in rivals if each.process.poll() is not None])
+    assert "is a new source of edges" in loser.last_words()
+    [(shop.slot,)] = shop.run(both)
+    shop.assert_in_step(rivals[rivals[0] is loser])
+
+
+def test_a_slot_whose_writer_was_erased_does_not_copy_its_edges_again(shop: Shop) -> None:
     shop.kill(shop.follow())
     shop.drop_slot()
-    [(system, oid)] = shop.run(
-        "SELECT system_identifier::text, 'views'::regclass::oid FROM pg_control_system()"
-    )
-    source = [(system, shop.slot), oid, "numbered"]
-    numbered = claim_names("postgres", source, [Edges(src="3", dst="4")], Schema(WIDTH))
-    forget(list(numbered), shop.rig.folder, erase=True)  # as the last release leaves a slot
-    before = shop.graph()
-    shop.run("ALTER TABLE views RENAME a TO fan")
-    shop.slot += "_b"
-    shop.catches_up(shop.connectors.start(shop.mapping(EDGES.replace('"a"', '"fan"'))))
-    assert shop.graph() == before
+    forget([f"postgres/{shop.slot}"], shop.rig.folder, erase=True)
+    assert f"may already have edges from postgres/{shop.slot}." in shop.refusal()
+    assert shop.graph() == shop.tables()
 
 
 PARENT = """DROP TABLE views; CREATE TABLE views AS SELECT v(1)::int8 AS a, v(2) AS b;
@@ -211,47 +177,18 @@ def test_rows_of_a_table_that_inherits_are_left_out_only_if_the_mapping_says_so(
     assert shop.graph() == expected
 
 
-def test_a_slot_of_an_earlier_release_goes_on_without_what_inherits_and_says_so(shop: Shop) -> None:
+def test_a_slot_of_an_earlier_release_stops_for_what_inherits_and_must_be_named(shop: Shop) -> None:
     shop.run(PARENT)
     with as_an_earlier_release(shop.rig):
         shop.kill(shop.follow())
-    shop.run(CHILD.format("recent", "views"))
-    assert shop.follow().output().count("recent inherits from views") == 1
-
-
-def test_each_partition_may_have_a_slot_of_its_own(shop: Shop) -> None:
-    shop.kill(shop.follow(entries=EDGES.replace("views", "month_1")))
-    shop.drop_slot()
-    shop.slot += "_b"
-    shop.assert_in_step(shop.follow(entries=EDGES.replace("views", "month_2") + VERTICES))
-
-
-def test_another_slot_does_not_copy_the_edges_that_only_an_earlier_release_followed(
-    shop: Shop,
-) -> None:
-    with as_an_earlier_release(shop.rig):
-        shop.kill(shop.follow())
     renamed = shop.connectors.start(with_another_slot(shop))
-    eventually(lambda: renamed.process.poll() or "streaming changes" in renamed.output())
-    assert shop.graph() == shop.tables()
-    assert f"from postgres/{shop.slot}, which has not run since" in renamed.last_words()
-    shop.drop_slot()
-    assert "no longer has the changes" in shop.refusal()  # but it has taken its claims
-    text = with_another_slot(shop, EDGES.replace("}", ", kind = 1}"))
-    shop.slot += "_b"
-    assert shop.catches_up(shop.connectors.start(text))
-
-
-@pytest.mark.parametrize("kind", [0, 1], ids=["excused", "other edges"])
-def test_another_slot_may_follow_the_same_table(shop: Shop, kind: int) -> None:
-    shop.kill(shop.follow())
-    shop.drop_slot()
-    before = shop.graph().edges
-    text = with_another_slot(shop, EDGES.replace("}", f", kind = {kind}}}") + VERTICES)
-    shop.slot += "_b"
-    connector = shop.connectors.start(text + ("" if kind else f'apply_again = "{shop.slot}"'))
-    assert shop.catches_up(connector), connector.output()
-    assert shop.graph().edges.total() == 2 * before.total()
+    assert f"may already have edges from postgres/{shop.slot}." in renamed.last_words()
+    expected = shop.tables()
+    shop.run(CHILD.format("recent", "views"))
+    assert "recent inherits from views" in shop.refusal()
+    mapping = shop.mapping(EDGES.replace("views", "ONLY views") + VERTICES) + "beside = []"
+    assert shop.catches_up(shop.connectors.start(mapping))
+    assert shop.graph() == expected
 
 
 @pytest.mark.parametrize("has_overtaken", [False, True])

@@ -11,6 +11,7 @@ from graphtide.log.messages import (
     MAX_BOOKMARK_BYTES,
     MAX_WRITER_LENGTH,
     WRITERS_SUBJECT,
+    AddSources,
     Claim,
     Commit,
     Enquiry,
@@ -324,10 +325,13 @@ def test_a_slot_that_holds_no_batch_gets_no_position():
     assert verdicts(step(leader, 0)) == [Verdict.MISSING, Verdict.DONE, Verdict.MISSING]
 
 
-def commit_as(leader, offset, writers):
+def commit_as(leader, offset, writers, is_bookmarked=False):
     location = Location(0, offset, 1, 100)
     leader.note_stored(location, 0)
-    claims = [Claim(slot, Identity(name, 10 * offset + slot)) for slot, name in enumerate(writers)]
+    claims = [
+        Claim(slot, Identity(name, 10 * offset + slot), None, is_bookmarked)
+        for slot, name in enumerate(writers)
+    ]
     leader.receive("r", Commit(location, claims, 0), 0)
 
 
@@ -375,9 +379,10 @@ def test_a_bookmark_moves_by_compare_and_set_once_the_old_ones_are_imported():
 def test_a_sequence_is_either_applied_or_abandoned_for_good(is_commit_first, is_same_cut):
     leader, proposals = new_leader([]), []
     leader.has_all_bookmarks = True
+    leader.receive("first", MoveBookmark("w", b"", b"large"), 0)
     requests = [
-        lambda: leader.receive("move", MoveBookmark("w", b"", b"smaller", abandons=10), 0),
-        lambda: commit_as(leader, 1, "w"),
+        lambda: leader.receive("move", MoveBookmark("w", b"large", b"smaller", abandons=10), 0),
+        lambda: commit_as(leader, 1, "w", is_bookmarked=True),
     ]
     for send in requests[:: -1 if is_commit_first else 1]:
         send()
@@ -386,12 +391,37 @@ def test_a_sequence_is_either_applied_or_abandoned_for_good(is_commit_first, is_
     outcomes = {to: answer.outcomes[0] for each in proposals for to, answer in each.answers}
     verdict = Verdict.DONE if is_commit_first else Verdict.FORGOTTEN
     assert outcomes["r"].verdict is verdict
-    assert outcomes["move"].bookmark == (b"" if is_commit_first else b"smaller")
+    assert outcomes["move"].bookmark == (b"large" if is_commit_first else b"smaller")
 
     successor = new_leader([each.cut for each in proposals])
     successor.receive("r", Withdraw(Identity("w", 10)), 0)
-    commit_as(successor, 2, "w")
+    commit_as(successor, 2, "w", is_bookmarked=True)
     assert verdicts(step(successor, 0)) == [verdict, Verdict.DONE]
+
+
+@pytest.mark.parametrize("is_same_cut", [False, True])
+def test_a_name_is_used_either_with_a_bookmark_or_without(is_same_cut):
+    leader = new_leader([])
+    leader.has_all_bookmarks = True
+    commit_as(leader, 1, "c")
+    leader.receive("r", MoveBookmark("i", b"", b"1"), 0)
+    first = [] if is_same_cut else verdicts(step(leader, 0))
+    leader.receive("r", MoveBookmark("c", b"", b"1"), 0)
+    commit_as(leader, 2, "ic")
+    done, taken = Verdict.DONE, Verdict.TAKEN
+    assert first + verdicts(step(leader, 0)) == [done, done, taken, taken, done]
+
+
+def test_of_two_new_sources_in_one_cut_the_second_hears_of_the_first():
+    leader = new_leader([])
+    leader.has_all_bookmarks = True
+    for name, has_edges in ("a", True), ("b", True), ("features", False), ("a", True):
+        leader.receive("r", AddSources({name: has_edges}, []), 0)
+    leader.receive("r", AddSources({"b": True}, ["a"]), 0)
+    sent = step(leader, 0).answers + step(leader, 0).answers
+    answers = [(each.outcomes[0].verdict, each.sources) for _, each in sent]
+    done = Verdict.DONE, ("a",)
+    assert answers == [(Verdict.DONE, ()), (Verdict.AGAIN, ("a",)), done, done, done]
 
 
 def test_a_writer_can_neither_import_nor_forget_nor_store_a_large_bookmark():

@@ -6,7 +6,6 @@ transaction that made it so, and therefore differs even if it has been changed a
 The query takes no lock on the tables, so it neither waits for a migration nor holds one up.
 """
 
-import logging
 from typing import NamedTuple
 
 import msgspec
@@ -57,8 +56,6 @@ _NEVER_HAD_A_ROW = """
     SELECT count(*) FROM pg_class
     WHERE oid = ANY(%s::oid[]) AND relfilenode IN (0, oid) AND pg_relation_size(oid) = 0
 """
-
-logger = logging.getLogger(__name__)
 
 
 class ShapeChanged(Error):
@@ -136,8 +133,6 @@ class Catalogue:
         self.tables = tables
         named = {entry.table or "": table.oid for table in tables for entry in table.mapper.entries}
         self._oids = {bare_name(name): oid for name, oid in named.items()}
-        self._needs_children: bool | None = None  # until it is known
-        self._warning = ""
         self._query = sql.SQL(_SHAPE).format(
             oids=[table.oid for table in tables],
             names=list(self._oids),
@@ -145,11 +140,6 @@ class Catalogue:
             columns=[name for table in tables for name in table.mapper.columns],
             publication=publication,
         )
-
-    def watch_children(self, are_needed: bool) -> None:
-        """Unless they are needed, a table that inherits and is not mapped gets only a warning."""
-        self._needs_children = are_needed
-        self.shape()
 
     def shape(self) -> Shape:
         """Raises `SourceError` if some changes would never be sent."""
@@ -166,8 +156,13 @@ class Catalogue:
                 f"{unlogged[0]} is unlogged or foreign, so its changes are not sent. Detach it, "
                 f"or run: ALTER TABLE {unlogged[0]} SET LOGGED"
             )
-        if shape.left_out and self._needs_children is not None:
-            self._report_left_out(*shape.left_out[0])
+        if shape.left_out:
+            parent, child = shape.left_out[0]
+            raise SourceError(
+                f"{child} inherits from {parent}, and its rows would be left out. Before the first "
+                f"copy, map it too. Or give table = 'ONLY {parent}', and if you need those rows, "
+                "follow them by another slot"
+            )
         return shape
 
     def require_unchanged(self, old: Shape) -> Shape:
@@ -179,18 +174,6 @@ class Catalogue:
         if old.difference(new._replace(parts=kept)) or not self._never_had_a_row(added):
             raise ShapeChanged(old.difference(new))
         return new
-
-    def _report_left_out(self, parent: str, child: str) -> None:
-        problem = (
-            f"{child} inherits from {parent}, and its rows would be left out. Before the first "
-            f"copy, map it too. Or give table = 'ONLY {parent}', and if you need those rows, "
-            "follow them by another slot"
-        )
-        if self._needs_children:
-            raise SourceError(problem)
-        if problem != self._warning:
-            logger.warning("%s", problem)
-        self._warning = problem
 
     def _never_had_a_row(self, oids: list[int]) -> bool:
         return self.database.execute(_NEVER_HAD_A_ROW, [oids]).fetchone() == (len(oids),)

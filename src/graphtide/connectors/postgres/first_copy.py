@@ -10,21 +10,23 @@ bookmark too. So it also shows whose the slot is, until the bookmark holds the d
 
 import logging
 import secrets
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from hashlib import sha256
 from typing import Any
 
 from psycopg import sql
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
+from graphtide.connectors.mapping import has_edges
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.sums import NO_ROWS, added
-from graphtide.connectors.postgres.table_claims import TableClaims
 from graphtide.connectors.postgres.tables import Table, check_published, publish, read_rows, reading
 from graphtide.connectors.rows import BatchBuilder
+from graphtide.connectors.sources import NotAdmitted, admit, list_sources, require_beside
 from graphtide.connectors.streams import (
+    BEGINNING,
     BadRecord,
     Destination,
     SourceError,
@@ -53,30 +55,49 @@ logger = logging.getLogger(__name__)
 
 class FirstCopy:
     def __init__(
-        self, catalogue: Catalogue, slot: Slot, stream: Stream, destination: Destination
+        self,
+        catalogue: Catalogue,
+        slot: Slot,
+        stream: Stream,
+        destination: Destination,
+        beside: Collection[str],
     ) -> None:
         self._catalogue, self._database = catalogue, catalogue.database
         self._slot = slot
         self._stream = stream
         self._destination = destination
+        self._beside = beside
+        self._has_edges = any(has_edges(table.mapper.entries) for table in catalogue.tables)
         self._name = f"{slot.name}_copy"
         self._table: sql.Composable = sql.Identifier(self._name)
 
-    def complete(self, tables: TableClaims) -> None:
+    def complete(self) -> None:
         """Do whatever is left of it. Until a row has been sent, each try starts afresh."""
         if self._stream.bookmarked[0] == 0:
-            tables.check()
+            self._require_beside()
+            self._admit(has_edges=False)  # or a copy that fails would count as a source of edges
             self._claim()
             self._make()
-        tables.take()  # also for a copy that an earlier release made
-        if self._stream.bookmarked[0] == 0:
             self._apply(self._index())
-        elif self._find_own() and (index := self._index()):
+            return
+        self._admit(self._has_edges)  # for a slot that an earlier release began
+        if self._find_own() and (index := self._index()):
             lsn = index[0][1]
             if self._stream.applied >= (lsn, 0):
                 self._drop()
             elif self._stream.bookmarked[0] >= lsn - 1:  # or it was staged for a later slot
                 self._apply(index)
+
+    def _require_beside(self) -> None:
+        """If the cluster knows the slot and has no bookmark, an admin has forgotten its writer."""
+        name, others = self._stream.writer, set(list_sources(self._destination))
+        if self._stream.bookmarked > BEGINNING:
+            others.discard(name)
+        if self._has_edges:
+            require_beside(self._destination, name, others, self._beside)
+
+    def _admit(self, has_edges: bool) -> None:
+        admit(self._destination, {self._stream.writer: has_edges}, self._beside)
 
     def _claim(self) -> None:
         """Move the bookmark, which stops any process that still holds an earlier copy."""
@@ -115,7 +136,11 @@ class FirstCopy:
         logger.info("copying the tables")
         try:
             self._stage(most, *self._slot.create())
-        except BadRecord:  # often a mistake in the mapping, and no reason to keep the server's log
+            self._admit(self._has_edges)
+        except (
+            BadRecord,
+            NotAdmitted,
+        ):  # often the mapping's fault: no reason to keep the server's log
             self._slot.drop()
             self._drop()
             raise

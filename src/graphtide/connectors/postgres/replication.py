@@ -13,7 +13,6 @@ from contextlib import closing
 import msgspec
 import psycopg
 
-from graphtide.connectors.claims import APPLY_AGAIN
 from graphtide.connectors.mapping import Mapping
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.comparison import require_same_history, require_same_rows
@@ -24,7 +23,6 @@ from graphtide.connectors.postgres.memo import memo_of, remember, split_transact
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
-from graphtide.connectors.postgres.table_claims import TableClaims
 from graphtide.connectors.postgres.tables import Table, check_published, find_tables
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
@@ -45,14 +43,15 @@ class PostgresSource:
     lag_unit = "bytes"
 
     def __init__(self, mapping: Mapping, destination: Destination) -> None:
-        if mapping.settings.keys() - {"accept_difference", APPLY_AGAIN} != {"url", "slot"}:
-            raise InvalidInput("[postgres] needs a url and a slot, and nothing else")
+        if mapping.settings.keys() - {"accept_difference"} != {"url", "slot"}:
+            raise InvalidInput(
+                "[postgres] needs a url and a slot. It may have beside and accept_difference too"
+            )
         self._settings, self._slot = read_url(mapping.settings["url"]), mapping.settings["slot"]
         if not re.fullmatch(r"[a-z_][a-z0-9_]{0,57}", self._slot):
             raise InvalidInput("a slot's name is up to 58 small letters, digits and underscores")
         self._accepted = mapping.settings.get("accept_difference")
-        self._applies_again = mapping.settings.get(APPLY_AGAIN) == self._slot
-        self._sources = mapping.sources
+        self._sources, self._beside = mapping.sources, mapping.beside
         self._destination = destination
         self._has_connected = False
         self._has_streamed = False
@@ -105,11 +104,7 @@ class PostgresSource:
             raise SourceError(lack)
         [(system, _, log_end, name)] = replication.execute("IDENTIFY_SYSTEM")
         with closing(self._open_stream(msgspec.json.encode([system, name]), tables)) as stream:
-            claims = TableClaims(
-                self._destination, stream, (system, name), catalogue, self._applies_again
-            )
-            catalogue.watch_children(claims.covers_children())
-            FirstCopy(catalogue, slot, stream, self._destination).complete(claims)
+            FirstCopy(catalogue, slot, stream, self._destination, self._beside).complete()
             require_same_history(slot, tables, stream, lsn_number(log_end))
             splits = split_transactions(stream)  # before a comparison renews the memo's shape
             follower = self._check_shape(catalogue, slot, stream)
@@ -143,11 +138,6 @@ class PostgresSource:
             stream = Stream(self._destination, writer, source, origin, msgspec.json.encode(pooled))
         except OtherSource as error:
             raise refusal from error
-        if stream.is_restored:
-            raise SourceError(
-                f"this cluster was restored from a backup that holds what {source} had sent, and "
-                "a new copy would double that. Follow a new slot into an empty cluster"
-            )
         mapping = checksum(msgspec.json.encode(entries))
         if stream.bookmarked[0] and memo_of(stream).mapping not in (0, mapping):
             raise refusal

@@ -23,6 +23,8 @@ from graphtide.log.flow_control import FEW_WRITERS, Census, Crowd
 from graphtide.log.messages import (
     HEARTBEAT_S,
     MAX_BATCHES_PER_RECORD,
+    MAX_SOURCES,
+    AddSources,
     Answer,
     Claim,
     Commit,
@@ -30,6 +32,7 @@ from graphtide.log.messages import (
     Enquiry,
     Forget,
     Identity,
+    Inherit,
     Location,
     Mark,
     MoveBookmark,
@@ -44,7 +47,8 @@ from graphtide.log.messages import (
     Withdraw,
 )
 from graphtide.log.sequencer.admission import Admission
-from graphtide.log.sequencer.state import SequencerState, is_session
+from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
+from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 
 STORED_LIFE_S = 15.0  # after which an uncommitted record batch may be trimmed
@@ -55,6 +59,7 @@ MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
 
+_ROOM_FOR_A_LIST = 2 * MAX_SOURCES  # of sources or of inherited writers, in outcomes
 _LEAST_PAUSE_S = 0.001  # each cut adds a millisecond to the log's clock, which must not run fast
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
@@ -117,7 +122,7 @@ _Decidable = Commit | Withdraw | Enquiry | Probe | Forget | MoveBookmark
 
 class _Queued(NamedTuple):
     reply: ReplyTo
-    request: _Decidable
+    request: _Decidable | AddSources | Inherit
     arrived_s: float
 
 
@@ -125,6 +130,7 @@ class _Decision(NamedTuple):
     reply: ReplyTo
     outcomes: list[Outcome]
     is_enquiry: bool = False
+    sources: tuple[str, ...] = ()
 
 
 @dataclass
@@ -136,6 +142,7 @@ class _Draft:
     room: int  # for additions
     additions: int = 0
     positions: dict[Identity, int] = field(default_factory=dict)
+    writers: set[str] = field(default_factory=set)  # of the runs
     runs: list[Run] = field(default_factory=list)
     placements: list[Placement] = field(default_factory=list)
     withdrawn: dict[Identity, None] = field(default_factory=dict)  # a set that keeps its order
@@ -143,6 +150,8 @@ class _Draft:
     bookmarks: dict[str, bytes] = field(default_factory=dict)
     abandoned: dict[str, int] = field(default_factory=dict)
     forgotten: list[Forget] = field(default_factory=list)
+    inherited: Inherit | None = None
+    sources: set[str] | None = None  # of edges, once a request has needed them
 
     def place(self, identity: Identity) -> int:
         """Give the write the next position."""
@@ -156,6 +165,7 @@ class _Draft:
             last.count += 1
         else:
             self.runs.append(Run(identity.writer, identity.sequence, 1))
+            self.writers.add(identity.writer)
         return self.end
 
 
@@ -204,7 +214,10 @@ class Leader:
         """Queue a request. If too many wait it is dropped, and its sender will repeat it."""
         if len(self._requests) + len(self._marks) >= MAX_QUEUED:
             return
-        if isinstance(request, MoveBookmark) and not (self.has_all_bookmarks or request.is_import):
+        is_import = isinstance(request, MoveBookmark) and request.is_import
+        if isinstance(request, MoveBookmark | AddSources) and not (
+            self.has_all_bookmarks or is_import
+        ):
             return
         if self._claims + _claims_of(request) > MAX_QUEUED_CLAIMS:
             return
@@ -261,10 +274,11 @@ class Leader:
             previous_ms=state.clock_ms,
             has_size_limits=True,
             abandoned=draft.abandoned,
+            inherited=draft.inherited,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
-        hold_s = self._crowd.hold_s({run.writer for run in cut.runs}, len(draft.positions), now_s)
+        hold_s = self._crowd.hold_s(draft.writers, len(draft.positions), now_s)
         answer = functools.partial(
             Answer,
             clock_ms=cut.clock_ms,
@@ -275,12 +289,11 @@ class Leader:
             crash_looping=self._admission.crash_looping,
             writers=self._census.count(now_s),
             is_full=self._admission.why_full(self._stored_bytes) is not None,
-            lacking=self._admission.lacking,
             relapsing=self._admission.relapsing(now_s),
         )
         answers = [
-            (reply, answer(outcomes, usage=usage if enquires else None))
-            for reply, outcomes, enquires in decided
+            (reply, answer(outcomes, usage=usage if enquires else None, sources=sources))
+            for reply, outcomes, enquires, sources in decided
         ]
         return Proposal(cut, answers)
 
@@ -317,10 +330,22 @@ class Leader:
             if self._is_early(queued, now_s):
                 early.append(queued)
                 continue
+            request = queued.request
+            if isinstance(request, AddSources | Inherit) and room < _ROOM_FOR_A_LIST:
+                self._requests.appendleft(queued)
+                break
+            if isinstance(request, AddSources):
+                decided.append(self._add_sources(queued.reply, request, draft))
+                room -= _ROOM_FOR_A_LIST
+                continue
+            if isinstance(request, Inherit):
+                self._inherit(request, draft, now_s)
+                decided.append(_Decision(queued.reply, [Outcome(Verdict.DONE)]))
+                break  # a cut has room for one
             abandoned = len(draft.abandoned)
-            outcomes = self._decide(queued.request, draft)
-            decided.append(_Decision(queued.reply, outcomes, isinstance(queued.request, Enquiry)))
-            self._claims -= _claims_of(queued.request)
+            outcomes = self._decide(request, draft)
+            decided.append(_Decision(queued.reply, outcomes, isinstance(request, Enquiry)))
+            self._claims -= _claims_of(request)
             room -= len(outcomes) + len(draft.abandoned) - abandoned  # each repeats a name
         self._urgent = len(self._requests) + len(self._marks)
         self._requests.extend(early)
@@ -354,7 +379,8 @@ class Leader:
 
     def _recall(self, identity: Identity, draft: _Draft) -> Outcome | None:
         """None if the write has certainly not been applied."""
-        if position := draft.positions.get(identity) or self._state.position_of(identity):
+        position = draft.positions.get(identity) or self._state.position_of(identity)
+        if position is not None:
             return Outcome(Verdict.DONE, position)
         is_abandoned = identity.sequence <= draft.abandoned.get(identity.writer, -1)
         is_too_old = is_abandoned or self._state.has_forgotten(identity)
@@ -365,7 +391,9 @@ class Leader:
         unclaimed = dict(enumerate(self._additions_in(commit.location)))  # additions, by slot
         for claim in commit.claims:
             identity, additions = claim.identity, unclaimed.get(claim.slot, 0)
-            if outcome := self._recall(identity, draft):
+            if self._bookmark_of(identity.writer, draft) and not claim.is_bookmarked:
+                outcomes.append(Outcome(Verdict.TAKEN))
+            elif outcome := self._recall(identity, draft):
                 outcomes.append(outcome)
             elif self._may_predate_a_refusal(claim):
                 outcomes.append(Outcome(Verdict.WITHDRAWN))
@@ -398,10 +426,18 @@ class Leader:
         if self._state.is_new_name(writer):
             draft.new_names.add(writer)
 
+    def _bookmark_of(self, writer: str, draft: _Draft) -> bytes:
+        return draft.bookmarks.get(writer, self._state.bookmark_of(writer))
+
+    def _has_written(self, writer: str, draft: _Draft) -> bool:
+        return writer in draft.writers or self._state.has_written(writer)
+
     def _move_bookmark(self, move: MoveBookmark, draft: _Draft) -> Outcome:
-        current = draft.bookmarks.get(move.writer, self._state.bookmark_of(move.writer))
+        current = self._bookmark_of(move.writer, draft)
         if current != move.old or current == move.new or is_session(move.writer):
             return Outcome(Verdict.DONE, bookmark=current)
+        if not (current or move.is_import) and self._has_written(move.writer, draft):
+            return Outcome(Verdict.TAKEN)
         if not self._has_room_for(move.writer, draft):
             return Outcome(Verdict.NO_ROOM)
         if move.abandons is not None:
@@ -411,6 +447,36 @@ class Leader:
         self._note_name(move.writer, draft)
         draft.bookmarks[move.writer] = move.new
         return Outcome(Verdict.DONE, bookmark=move.new)
+
+    def _add_sources(self, reply: ReplyTo, request: AddSources, draft: _Draft) -> _Decision:
+        if draft.sources is None:  # once for each cut, since it looks at every name
+            named = self._state.named_writers()
+            bookmarks = {name: writer.bookmark for name, writer in named if writer.bookmark}
+            draft.sources = sources_of_edges(bookmarks | draft.bookmarks)
+        known = tuple(sorted(draft.sources)[:MAX_SOURCES])
+        after = draft.sources | {name for name, has_edges in request.sources.items() if has_edges}
+        records = {
+            SOURCE_PREFIX + name: HAS_EDGES if name in after else HAS_FEATURES
+            for name in request.sources
+        }
+        new_names = draft.new_names | set(filter(self._state.is_new_name, records))
+        is_growing = after != draft.sources
+        if (is_growing and len(after) > MAX_SOURCES) or not all(
+            self._state.has_room_for(name, len(new_names) - 1) for name in records
+        ):
+            verdict = Verdict.NO_ROOM
+        elif is_growing and not draft.sources.issubset(request.known):
+            verdict = Verdict.AGAIN
+        else:
+            verdict, draft.sources, draft.new_names = Verdict.DONE, after, new_names
+            draft.bookmarks |= records
+        return _Decision(reply, [Outcome(verdict)], sources=known)
+
+    def _inherit(self, request: Inherit, draft: _Draft, now_s: float) -> None:
+        """The clock goes on from the backup's, so that its automatic writers expire as before."""
+        clock_s = decode_state(request.writers).clock_ms / 1000
+        self._clock_origin_s = min(self._clock_origin_s, now_s - clock_s)
+        draft.inherited = request
 
     def _forget(self, request: Forget, draft: _Draft) -> Outcome:
         tombstones = len(self._state.tombstones) + len(draft.forgotten)

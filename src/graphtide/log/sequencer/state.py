@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from graphtide.log.messages import ANY_ROOM, Cut, Forget, Identity, Run
+from graphtide.log.messages import ANY_ROOM, Cut, Forget, Identity, Inherit, Run
 from graphtide.log.sequencer.tombstones import Tombstones
 from graphtide.protocol.formats import with_log_format, without_log_format
 
@@ -90,7 +90,11 @@ class Writer(msgspec.Struct, array_like=True):
         if sequence < self.sequences[run]:
             run = bisect_right(self.sequences, sequence) - 1
         into_run = sequence - self.sequences[run]
-        return self.positions[run] + into_run if 0 <= into_run < self.counts[run] else None
+        return max(0, self.positions[run] + into_run) if 0 <= into_run < self.counts[run] else None
+
+    def at_position_zero(self) -> "Writer":
+        """For a restored cluster. Its runs end before position 0, which counts as being there."""
+        return msgspec.structs.replace(self, positions=array("q", (-each for each in self.counts)))
 
     def add(self, run: Run, position: int) -> None:
         """Remember a run of new sequences, which begins at `position`."""
@@ -136,6 +140,7 @@ class SequencerState(msgspec.Struct):
     runs: int = 0  # of all writers
     withdrawals: int = 0  # at least as many as are in `withdrawn_ms`
     all_withdrawn_ms: int = 0  # the time of the newest that was dropped, for its age or for room
+    inherited_by: int = -1  # the number of the last load that has handed over a backup's writers
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -195,6 +200,10 @@ class SequencerState(msgspec.Struct):
         writer = self._writer(name)
         return writer.bookmark if writer else b""
 
+    def has_written(self, name: str) -> bool:
+        writer = self._writer(name)
+        return writer is not None and writer.writes > 0
+
     def withdrawn_at_ms(self, identity: Identity) -> int:
         """The write has not been withdrawn later than this."""
         withdrawn_ms = self.withdrawn_ms.get(identity.writer, {}).get(identity.sequence, 0)
@@ -211,6 +220,8 @@ class SequencerState(msgspec.Struct):
             return
         if (cut.index, cut.start) != (self.index, self.position):
             raise RuntimeError(f"cut {cut.index} does not follow position {self.position}")
+        if cut.inherited:
+            self._inherit(cut.inherited, cut.clock_ms)
         position = cut.first_batch
         for run in cut.runs:
             self._remember(run, position, cut.clock_ms)
@@ -231,6 +242,7 @@ class SequencerState(msgspec.Struct):
         self.backlog_bytes, self.room = cut.backlog_bytes, cut.room
         entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)
         self.cut_bytes += _BYTES_PER_CUT + _BYTES_PER_ENTRY * entries
+        self.cut_bytes += len(cut.inherited.writers) if cut.inherited else 0
         self.marks += cut.mark is not None
         if cut.forgotten:
             self._forget(cut.forgotten)
@@ -261,6 +273,23 @@ class SequencerState(msgspec.Struct):
 
     def _pop(self, name: str) -> Writer | None:
         return self.active_writers.pop(name, None) or self.idle_writers.pop(name, None)
+
+    def _inherit(self, request: Inherit, clock_ms: int) -> None:
+        """No client writes before the last load has ended, and a late repeat changes no writer."""
+        if request.load < self.inherited_by:
+            return
+        if request.load > self.inherited_by:
+            self.active_writers, self.idle_writers, self.tombstones = {}, {}, Tombstones()
+            self.sessions, self.runs, self.inherited_by = 0, 0, request.load
+        piece = decode_state(request.writers)
+        if len(piece.tombstones):
+            self.tombstones.merge(piece.tombstones)
+        self.sessions_from_ms = max(self.sessions_from_ms, piece.sessions_from_ms)
+        for name, writer in piece.active_writers.items():
+            if self._writer(name) is None:
+                writer.active_ms, self.active_writers[name] = clock_ms, writer
+                self.sessions += is_session(name)
+                self.runs += len(writer.counts)
 
     def _remember(self, run: Run, position: int, clock_ms: int) -> None:
         writer = self._activate(run.writer, clock_ms)

@@ -35,10 +35,13 @@ class Tombstones(msgspec.Struct, array_like=True):
     def add(self, highest: dict[str, int]) -> None:
         """Takes each name's highest sequence. It copies both columns, so give it many at once."""
         added = np.array(sorted((checksum(name.encode()), at) for name, at in highest.items()))
-        hashes, sequences = self._columns()
-        places = np.searchsorted(hashes, added[:, 0])
-        hashes = np.insert(hashes, places, added[:, 0])
-        sequences = np.insert(sequences, places, added[:, 1])
+        self.merge(Tombstones(added[:, 0].tobytes(), added[:, 1].tobytes()))
+
+    def merge(self, other: "Tombstones") -> None:
+        (hashes, sequences), (new_hashes, new_sequences) = self._columns(), other._columns()
+        places = np.searchsorted(hashes, new_hashes)
+        hashes = np.insert(hashes, places, new_hashes)
+        sequences = np.insert(sequences, places, new_sequences)
         firsts = np.flatnonzero(np.diff(hashes, prepend=-1))
         self.hashes = hashes[firsts].tobytes()
         self.sequences = np.maximum.reduceat(sequences, firsts).tobytes()

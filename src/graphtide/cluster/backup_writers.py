@@ -1,0 +1,57 @@
+"""The writers' sequences and bookmarks in a backup, so that a restore applies nothing twice.
+
+They are as of exactly the backup's position. A loader hands them to the new cluster's sequencer
+before the load counts, and so before any client can write.
+"""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+
+from graphtide.log.messages import Inherit
+from graphtide.log.registry import Registry
+from graphtide.log.sequencer.inheritance import pieces_of
+from graphtide.log.sequencer.state import SequencerState, decode_state
+from graphtide.log.sequencer_client import ask_until_answered
+from graphtide.metadata.topology import current_topology
+from graphtide.protocol.errors import InvalidInput
+
+WRITERS = "writers.msgpack"
+
+_BEGUN_KEY = "inheriting"  # is set once any load has begun to hand writers over
+_PIECE_PATIENCE_S = 5.0
+
+
+def save_writers(folder: Path, state: SequencerState) -> None:
+    (folder / WRITERS).write_bytes(msgspec.msgpack.encode(list(pieces_of(state))))
+
+
+async def restore_writers(registry: Registry, load: int, file: Path) -> None:
+    """As a part of the load with that number. Raises `InvalidInput`."""
+    pieces = await asyncio.to_thread(_read, file)
+    await registry.put(_BEGUN_KEY, b"")
+    # A load that begins after this check finds the key, and so drops these writers.
+    if (await current_topology(registry)).next_layout == load + 1:
+        await _hand_over(registry, load, pieces)
+
+
+async def drop_earlier_writers(registry: Registry, load: int) -> None:
+    """Those of a restore that did not finish. Call it once the load with that number has begun."""
+    if await registry.get(_BEGUN_KEY):
+        await _hand_over(registry, load, list(pieces_of(SequencerState(trim_offsets=[]))))
+
+
+def _read(file: Path) -> list[bytes]:
+    try:
+        pieces = msgspec.msgpack.decode(file.read_bytes(), type=list[bytes])
+        for piece in pieces:
+            decode_state(piece)
+    except ValueError as error:
+        raise InvalidInput(f"{file} is damaged. Copy the backup again") from error
+    return pieces
+
+
+async def _hand_over(registry: Registry, load: int, pieces: list[bytes]) -> None:
+    for piece in pieces:
+        await ask_until_answered(registry.log, Inherit(load, piece), _PIECE_PATIENCE_S)
