@@ -40,9 +40,9 @@ import uvloop
 
 from graphtide import Error
 from graphtide.log.connection import Log, NoAnswer, connect, connected
+from graphtide.log.copies import create_streams, stream_health
 from graphtide.log.feed import log_readers
 from graphtide.log.messages import Progress
-from graphtide.log.nats.setup import create_streams, stream_health
 from graphtide.log.nats.streams import COPIES, ORDER
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import dated_probe, newest_position, probe, sequencer_status

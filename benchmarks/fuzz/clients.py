@@ -29,7 +29,6 @@ from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.model.files import load_model, stand_in
-from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.reads.connections import Connection, Server
 from graphtide.node.reads.openssl import Functions
 from graphtide.node.reads.source import ViewSource
@@ -38,6 +37,7 @@ from graphtide.node.relay.server import RelayServer
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.protocol import reads, updates
 from graphtide.protocol.arrow import updates_from_table
+from graphtide.protocol.datagrams import SignedDatagrams
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Update, updates_from_objects
 from graphtide.protocol.partition import UNKEYED
@@ -263,7 +263,7 @@ def datagram() -> Target:
     def attempt(data: bytes) -> bool:
         heard.clear()
         port._serials.clear()  # or it would be taken only once
-        with patch("graphtide.node.datagrams.TICKET_LIFE_S", math.inf):
+        with patch("graphtide.protocol.datagrams.TICKET_LIFE_S", math.inf):
             port.datagram_received(data, None)
         assert bool(heard) == (data == genuine)
         return bool(heard)

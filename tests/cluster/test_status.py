@@ -8,7 +8,7 @@ from graphtide.cli.display import _headline
 from graphtide.cluster import status
 from graphtide.cluster.settings import LOG_NAMES
 from graphtide.dataflow.counters import Counters
-from graphtide.log.nats.streams import StreamHealth
+from graphtide.log.copies import StreamHealth
 from graphtide.metadata.membership import Member
 from graphtide.metadata.topology import STAND_IN_MODEL, Design, Topology, model_name
 from graphtide.model.files import stand_in

@@ -4,8 +4,9 @@ import random
 
 from graphtide.client.read.lookup import Counters
 from graphtide.gateway.monitor import Sample
+from graphtide.log.copies import StreamHealth
 from graphtide.log.messages import Usage
-from graphtide.log.nats.streams import STREAMS, StreamHealth
+from graphtide.log.nats.streams import STREAMS
 from graphtide.log.sequencer_client import SequencerStatus
 from graphtide.metadata.topology import Design, Topology
 from graphtide.node.relay.status import RelayStatus

@@ -7,8 +7,8 @@ from collections.abc import AsyncIterator
 import numpy as np
 
 from graphtide.log.connection import Log, NoAnswer
+from graphtide.log.copies import stream_health
 from graphtide.log.feed import LogFeed
-from graphtide.log.nats.setup import stream_health
 from graphtide.log.nats.streams import COPIES
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import probe, sequencer_status

@@ -13,7 +13,7 @@ import msgspec
 
 from graphtide.cluster.config import Shape
 from graphtide.cluster.status import ClusterStatus, NodeStatus
-from graphtide.log.nats.streams import ORDER, REGISTRY, SHARDS
+from graphtide.log.copies import ORDER_NAME, REGISTRY_NAME, SHARD_NAMES
 from graphtide_lab.faults import nemesis
 from graphtide_lab.faults.network import Way
 
@@ -41,10 +41,10 @@ class Role(Enum):
             Role.WORKER: "worker" in node.roles,
             Role.RELAY: "relay" in node.roles,
             Role.SEQUENCER: "sequencer" in node.leads,
-            Role.SHARD_LEADER: any(shard.name in node.leads for shard in SHARDS),
-            Role.ORDER_LEADER: ORDER.name in node.leads,
-            Role.REGISTRY_LEADER: REGISTRY.name in node.leads,
-            Role.FOLLOWER: "log" in node.roles and ORDER.name not in node.leads,
+            Role.SHARD_LEADER: any(name in node.leads for name in SHARD_NAMES),
+            Role.ORDER_LEADER: ORDER_NAME in node.leads,
+            Role.REGISTRY_LEADER: REGISTRY_NAME in node.leads,
+            Role.FOLLOWER: "log" in node.roles and ORDER_NAME not in node.leads,
         }[self]
 
     def holders(self, status: ClusterStatus) -> list[str]:

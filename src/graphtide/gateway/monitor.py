@@ -10,9 +10,8 @@ from dataclasses import dataclass, field
 
 from graphtide.gateway.sharing import Shared
 from graphtide.log.connection import Log
+from graphtide.log.copies import StreamHealth, stream_health
 from graphtide.log.health import HealthReport, gather_reports
-from graphtide.log.nats.setup import stream_health
-from graphtide.log.nats.streams import StreamHealth
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.log.sequencer_client import SequencerStatus, sequencer_status

@@ -16,10 +16,10 @@ from graphtide.gateway.backend import Backend
 from graphtide.log import connection
 from graphtide.log.binding import Origin
 from graphtide.log.connection import Log, address_of, connect, connected
+from graphtide.log.copies import create_streams
 from graphtide.log.nats.disk import TRUST_FILE, LogDisk
 from graphtide.log.nats.quorum import META_GROUP
 from graphtide.log.nats.route_login import RouteLogin, agreed_login
-from graphtide.log.nats.setup import create_streams
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import canvass
 from graphtide.metadata.description import (

@@ -9,9 +9,10 @@ import pytest
 
 from graphtide import InvalidInput, Overloaded
 from graphtide.log.connection import NoAnswer
+from graphtide.log.copies import StreamHealth
 from graphtide.log.cuts import CutReader, Trimmed
 from graphtide.log.messages import Progress
-from graphtide.log.nats.streams import CHECKPOINTS, ORDER, SHARDS, StreamHealth
+from graphtide.log.nats.streams import CHECKPOINTS, ORDER, SHARDS
 from graphtide.log.record_batches import Uploader
 from graphtide.log.sequencer.admission import REPORT_LIFE_S
 from graphtide.log.sequencer.checkpoints import load_state, save_state

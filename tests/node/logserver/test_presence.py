@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from graphtide.log.nats.disk import LogDisk
 from graphtide.log.nats.quorum import Presence, Question, StoredGroup
 from graphtide.log.nats.setup import ServerConfig
-from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.logserver import presence
 from graphtide.node.logserver.gate import Gatekeeper
 from graphtide.node.logserver.presence import Neighbours
+from graphtide.protocol.datagrams import SignedDatagrams
 from tests.client.fakes import on_loop
 from tests.log.rig import free_ports
 

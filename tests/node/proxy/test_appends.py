@@ -9,9 +9,9 @@ import msgspec
 import pytest
 
 from graphtide.log.connection import Log, NoAnswer, connect
+from graphtide.log.nats.proxy.appends import GRANT_BYTES
 from graphtide.log.nats.streams import SHARDS, Refused
 from graphtide.log.writer import LogWriter
-from graphtide.node.proxy.appends import GRANT_BYTES
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.tokens import Role, narrow
 from tests.log.helpers import MOST_REMOVALS, WIDE, found_cluster, removals

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from graphtide.node.proxy.parties import MAX_HELD_BYTES, Parties
+from graphtide.log.nats.proxy.parties import MAX_HELD_BYTES, Parties
 from graphtide.protocol.tokens import Role
 
 MAX_CONNECTIONS = 64

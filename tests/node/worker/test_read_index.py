@@ -7,9 +7,9 @@ from collections import Counter
 import msgspec
 
 from graphtide.log.messages import Progress
-from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.node.worker.read_index import FAN_OUT, ROOTS, Duties, ReadIndexNode, parent_of
+from graphtide.protocol.datagrams import SignedDatagrams
 
 HOST = "127.0.0.1"
 

@@ -21,8 +21,8 @@ from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Siz
 from graphtide.cluster.ray.pool_file import load_pool, save_pool
 from graphtide.cluster.ray.spares import Spares
 from graphtide.cluster.settings import NodeSettings
-from graphtide.log.connection import SYSTEM_USER, Log
-from graphtide.log.nats.verification import verified_nodes
+from graphtide.log.connection import Log
+from graphtide.log.copies import LogNodes
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.metadata.topology import Topology, current_topology
@@ -66,15 +66,18 @@ class Placer:
     async def run(self) -> None:
         """Never returns."""
         config = self._config
-        log, system = Log(config.urls, config.token), Log(config.urls, config.token, SYSTEM_USER)
+        log, copies = (
+            Log(config.urls, config.token),
+            LogNodes(config.access, config.shape.log_names()),
+        )
         with self._requests.listening(log):
-            await self._follow(log, system)
+            await self._follow(log, copies)
 
-    async def _follow(self, log: Log, system: Log) -> None:
+    async def _follow(self, log: Log, copies: LogNodes) -> None:
         config, is_whole = self._config, False
         while True:
             listen = self._listen if is_whole else self._listen_while_placing
-            answers, log_nodes, topology, relaying = await listen(log, system)
+            answers, log_nodes, topology, relaying = await listen(log, copies)
             answered = {status.node for status in answers}
             before = list(self._pool.workers)
             # so the log's majority is in reach, and silence means something
@@ -94,26 +97,26 @@ class Placer:
                 == sum(size.workers for size in self._sizes.values())
             )
 
-    async def _listen(self, log: Log, system: Log) -> _Heard:
+    async def _listen(self, log: Log, copies: LogNodes) -> _Heard:
         workers, log_nodes, topology, relays = await asyncio.gather(
             gather_status(log, None, HEARTBEAT_S),
-            verified_nodes(system, self._config.shape.log_names()),
+            copies.verified(),
             if_answered(current_topology(Registry(log)), HEARTBEAT_S),
             if_answered(gather_relay_status(log, HEARTBEAT_S / 2), HEARTBEAT_S),
         )
         relaying = {relay.node for relay in relays or [] if relay.counters}
         return _Heard(workers, log_nodes, topology, relaying)
 
-    async def _listen_while_placing(self, log: Log, system: Log) -> _Heard:
+    async def _listen_while_placing(self, log: Log, copies: LogNodes) -> _Heard:
         """Knocking at a dead machine takes as long as a heartbeat, and must not slow their count.
 
         If Ray takes much longer, as without its head, the answers are too old to judge by.
         """
         placing = asyncio.create_task(asyncio.to_thread(self._place))
-        heard = await self._listen(log, system)
+        heard = await self._listen(log, copies)
         in_time, _ = await asyncio.wait([placing], timeout=HEARTBEAT_S / 2)
         await placing
-        return heard if in_time else await self._listen(log, system)
+        return heard if in_time else await self._listen(log, copies)
 
     def _dismiss(self, topology: Topology, answered: set[str]) -> None:
         """Give up on workers that are lost or left over, or whose replica is gone."""

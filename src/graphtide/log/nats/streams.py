@@ -89,6 +89,19 @@ class Stream:
         """Where records are announced. Only servers may publish there."""
         return f"stored.{self.name}.>"
 
+    async def create(self, log: Log) -> None:
+        """Unless it exists. Raises `NoAnswer`."""
+        settings = {
+            "name": self.name,
+            "subjects": [f"{self.name}.>"],
+            "storage": "file",
+            "num_replicas": COPIES,
+            "allow_direct": True,
+            "max_msgs_per_subject": 1 if self is REGISTRY else -1,
+            "republish": {"src": f"{self.name}.>", "dest": self.announcements},
+        }
+        await self.call(log, "CREATE", settings)
+
     async def append(
         self,
         log: Log,

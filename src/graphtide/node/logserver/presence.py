@@ -20,8 +20,8 @@ import msgspec
 from graphtide.log.nats.pings import BURST_PINGS, Echo, LinkMeter, LinkTrouble, Ping
 from graphtide.log.nats.quorum import Presence
 from graphtide.log.nats.setup import ServerConfig
-from graphtide.node.datagrams import SignedDatagrams
 from graphtide.protocol.access import Address
+from graphtide.protocol.datagrams import SignedDatagrams
 
 SILENCE_S = 0.4
 RESOLVING_INTERVAL_S = 1.0

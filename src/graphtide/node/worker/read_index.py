@@ -25,9 +25,9 @@ from graphtide.log.clock import LogClock
 from graphtide.log.connection import NoAnswer
 from graphtide.log.messages import Progress, least_room
 from graphtide.log.sequencer.admission import REPORT_LIFE_S
-from graphtide.node.datagrams import SignedDatagrams
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.protocol.access import Address
+from graphtide.protocol.datagrams import SignedDatagrams
 
 ROOTS = 32
 FAN_OUT = 7  # one level for 256 workers, and two for 1,824

@@ -6,24 +6,19 @@ A proxy therefore stores only `GRANT_BYTES` for each time that the sequencer say
 """
 
 import asyncio
-import logging
+from collections.abc import Awaitable
 
 from graphtide.log.connection import Log
 from graphtide.log.messages import Enquiry, checksum
 from graphtide.log.nats.streams import PATIENCE_S, ProxyRefusal
 from graphtide.log.record_batches import check_record_batch
-from graphtide.log.registry import Registry
 from graphtide.log.sequencer_client import ask_until_answered
-from graphtide.metadata.description import wait_for_description
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.schema import Schema
 
 GRANT_BYTES = 4 << 20  # three of these, each overdrawn by a record, fit in the room that disks keep
 
 _RECORD_OVERHEAD_BYTES = 1 << 10
-
-logger = logging.getLogger(__name__)
 
 
 class Appends:
@@ -58,13 +53,10 @@ class Appends:
                 self._wants_grant.set()
         return None
 
-    async def run(self) -> None:
-        """Never returns."""
-        try:
-            self._schema = (await wait_for_description(Registry(self._log))).schema
-        except UnknownFormat as error:  # callers must still get through, to be told the same
-            logger.warning("taking no batches: %s", error)
-        else:
+    async def run(self, schema: Awaitable[Schema | None]) -> None:
+        """Never returns. Without a schema, no batch is ever taken."""
+        if known := await schema:
+            self._schema = known
             self._is_described.set()
         while True:
             await self._wants_grant.wait()

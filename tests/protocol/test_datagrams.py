@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from graphtide.node import datagrams
-from graphtide.node.datagrams import TICKET_LIFE_S, SignedDatagrams
+from graphtide.protocol import datagrams
+from graphtide.protocol.datagrams import TICKET_LIFE_S, SignedDatagrams
 
 
 class Network:

@@ -3,8 +3,9 @@
 import asyncio
 import itertools
 
-from graphtide.log.nats import setup
-from graphtide.log.nats.streams import REGISTRY, Stream, StreamHealth
+from graphtide.log import copies
+from graphtide.log.copies import StreamHealth
+from graphtide.log.nats.streams import REGISTRY, Stream
 
 
 def copies_reported(monkeypatch, answers):
@@ -12,12 +13,12 @@ def copies_reported(monkeypatch, answers):
         return StreamHealth(stream.name, "log-0", next(answers), 0, 0, 0, {})
 
     monkeypatch.setattr(Stream, "health", health)
-    monkeypatch.setattr(setup, "STREAMS", [REGISTRY])
-    return asyncio.run(setup.stream_health(None))[REGISTRY.name].current_copies
+    monkeypatch.setattr(copies, "STREAMS", [REGISTRY])
+    return asyncio.run(copies.stream_health(None))[REGISTRY.name].current_copies
 
 
 def test_a_follower_that_is_behind_for_a_moment_counts_as_current(monkeypatch):
-    monkeypatch.setattr(setup, "_CATCH_UP_S", 10.0)  # however slow this machine is
+    monkeypatch.setattr(copies, "_CATCH_UP_S", 10.0)  # however slow this machine is
     assert copies_reported(monkeypatch, iter([2, 3])) == 3
 
 

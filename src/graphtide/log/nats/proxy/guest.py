@@ -16,11 +16,11 @@ import msgspec
 from graphtide.log.connection import ADVICE_SUBJECT
 from graphtide.log.messages import WRITERS_SUBJECT, decode_request
 from graphtide.log.nats.link import Link, Message
+from graphtide.log.nats.proxy import registry_reads, wire
+from graphtide.log.nats.proxy.appends import Appends
+from graphtide.log.nats.proxy.connection import Connection
+from graphtide.log.nats.proxy.parties import Lane, Party
 from graphtide.log.nats.streams import RECORD_BATCH_KEY, REGISTRY, SHARDS
-from graphtide.node.proxy import registry_reads, wire
-from graphtide.node.proxy.appends import Appends
-from graphtide.node.proxy.connection import Connection
-from graphtide.node.proxy.parties import Lane, Party
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.tokens import Role

@@ -3,13 +3,21 @@
 import asyncio
 import contextlib
 import ssl
-from typing import Self
+from typing import Protocol, Self
 
-from graphtide.node.listener import Caller
-from graphtide.node.proxy import wire
+from graphtide.log.nats.proxy import wire
 
 _LAST_WORDS_S = 0.1
 _PIECE_BYTES = 1 << 20
+
+
+class Caller(Protocol):
+    """A connection that a listener has accepted, and counts until it is released."""
+
+    host: str
+
+    def release(self) -> None: ...
+    async def attach(self, protocol: asyncio.Protocol, tls: ssl.SSLContext | None) -> None: ...
 
 
 class _CountingReader(asyncio.StreamReader):

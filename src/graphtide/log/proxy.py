@@ -1,0 +1,103 @@
+"""The log as readers and writers reach it: a proxy that speaks as a NATS server.
+
+nats-server cannot be trusted with a guest's bytes, so a guest has no login there. An admin is told
+the server's own port, and is passed through if it stays. The proxy keeps nothing that matters: a
+client has a link to each node's, and leaves a dead one as it would a dead server.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable
+
+from graphtide.log.connection import SYSTEM_USER, USERS, Log, endpoint_of
+from graphtide.log.nats.link import HANDSHAKE_S, Link
+from graphtide.log.nats.proxy import wire
+from graphtide.log.nats.proxy.appends import Appends
+from graphtide.log.nats.proxy.connection import Caller, Connection
+from graphtide.log.nats.proxy.guest import Guest
+from graphtide.log.nats.proxy.parties import Parties
+from graphtide.protocol.access import Address
+from graphtide.protocol.errors import AnotherCluster, Unauthorized
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.tls import server_context
+from graphtide.protocol.tokens import Role, password, role_granted
+
+_SHEDDING_INTERVAL_S = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+class Proxy:
+    """Whoever listens on `address` sends each caller `greeting`, and gives it to `attend`."""
+
+    def __init__(
+        self, node: str, token: str, address: Address, server_port: int, max_guests: int
+    ) -> None:
+        host, port = address
+        server_url = f"{host}:{server_port}"
+        self.log = Log([server_url], token)
+        self._token = token
+        self._server = endpoint_of(server_url, token)
+        self._appends = Appends(self.log)
+        self._tls = server_context(token)
+        self._parties = Parties(max_guests)
+        self._info = wire.info(node, port, server_port)
+        self.greeting = b"" if self._tls else self._info
+
+    async def run(self, schema: Awaitable[Schema | None]) -> None:
+        """Take batches once their schema is known, and none if that is None.
+
+        Raises `AnotherCluster`, whose batches it would judge by the wrong schema.
+        """
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._appends.run(schema))
+            while not self.log.is_replaced.is_set():
+                await asyncio.sleep(_SHEDDING_INTERVAL_S)
+                self._parties.shed()
+            raise AnotherCluster
+
+    async def attend(self, caller: Caller) -> None:
+        """Serve one connection to its end. Nothing that a caller sends is logged."""
+        if (connection := await Connection.accept(caller, self._tls)) is None:
+            return
+        try:
+            await self._converse(caller, connection)
+        except* wire.Violation as violations:
+            connection.send(wire.error(str(violations.exceptions[0])))
+        except* (EOFError, OSError, Unauthorized) as errors:
+            logger.debug("a connection has ended: %s", type(errors.exceptions[0]).__name__)
+        finally:
+            caller.release()
+            connection.close()
+
+    async def _converse(self, caller: Caller, connection: Connection) -> None:
+        if self._tls:
+            connection.send(self._info)
+        line = await connection.read_line()
+        role = self._role_of(wire.parse_login(line))
+        caller.release()  # `Parties` bounds the guests, who must not take the nodes' places
+        server = self._server
+        if role is Role.ADMIN:
+            async with asyncio.timeout(HANDSHAKE_S):
+                ends = await asyncio.open_connection(server.host, server.port, ssl=server.context)
+            await connection.splice(line, *ends)
+        else:
+            await self._serve_guest(role, caller.host, connection)
+
+    def _role_of(self, login: wire.Login) -> Role:
+        role = role_granted(login.password, self._token)
+        is_system = role is Role.ADMIN and login.user == SYSTEM_USER
+        if role is None or not (is_system or login.user == USERS[role]):
+            raise wire.Violation("Authorization Violation")
+        return role
+
+    async def _serve_guest(self, role: Role, host: str, connection: Connection) -> None:
+        login = USERS[Role.ADMIN], password(self._token)
+        link = Link(*login, lambda _, reason: connection.send(wire.error(reason)))
+        guest = Guest(role, connection, link, self._appends)
+        with self._parties.joined(role, host, guest) as party:
+            await link.open(self._server)
+            try:
+                await guest.serve(party)
+            finally:
+                link.abort()
