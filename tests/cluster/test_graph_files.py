@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster.graph_files import data_files, find_pieces, read_piece, write_batch
+from graphtide.cluster.graph_files import find_pieces, read_piece, write_batch
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import folder_name
 from graphtide.protocol.updates import Batch, Updates, check
@@ -125,16 +125,6 @@ def test_what_is_not_parquet_is_refused(tmp_path, damage):
         read(tmp_path)
 
 
-@pytest.mark.parametrize(
-    "name", ["b.parquet.gzip", "b.PARQUET", "b.parq", "b.pq", "000000_0", "part-00001"]
-)
-def test_parquet_under_another_name_is_not_passed_over(name):
-    others = ["a.parquet", "a.parquet.sha256", "a.csv", "README"]
-    assert data_files("edges", others, SCHEMA) == ["a.parquet"]
-    with pytest.raises(InvalidInput, match=f"{name}: only .parquet files"):
-        data_files("edges", [*others, name], SCHEMA)
-
-
 def test_a_folder_that_would_silently_load_nothing_is_refused(tmp_path):
     with pytest.raises(InvalidInput, match="no such folder"):
         read(tmp_path / "typo")
@@ -203,11 +193,6 @@ def test_files_that_do_not_fit_the_model_are_refused(tmp_path, schema, folder, c
     write(tmp_path, folder, columns)
     with pytest.raises(InvalidInput, match=f"{tmp_path}/.*{reason}"):
         read(tmp_path, schema)
-
-
-def test_a_buckets_listing_of_a_typed_graph():
-    names = ["user/b.parquet", "user/_SUCCESS", "_SUCCESS", "tag/", "movie/a.parquet"]
-    assert data_files("s3://b/vertices", names, TYPED) == ["movie/a.parquet", "user/b.parquet"]
 
 
 def test_odd_names_of_types_get_visible_folders_of_their_own():

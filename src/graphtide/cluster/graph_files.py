@@ -9,8 +9,8 @@ Whatever else is wrong raises `InvalidInput` naming the file, the reason, and th
 """
 
 import dataclasses
-import re
-from collections.abc import Iterable, Iterator, Sequence
+import filecmp
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import accumulate
 from pathlib import Path
@@ -22,6 +22,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
+from graphtide.cluster.graph_folder import TABLES as TABLES
+from graphtide.cluster.graph_folder import children_on_disk, refuse_managed, table_files
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.arrow import (
     COLUMNS,
@@ -39,7 +41,7 @@ from graphtide.protocol.conventions import Conventions, merged, require_agreemen
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.parquet import ParquetFile, open_parquet, read_rows, watched_columns
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
-from graphtide.protocol.type_names import no_such_folder, type_folders
+from graphtide.protocol.type_names import type_folders
 from graphtide.protocol.updates import (
     MAX_ID,
     Batch,
@@ -50,15 +52,11 @@ from graphtide.protocol.updates import (
     type_tables,
 )
 
-TABLES = ("vertices", "edges")
 _NAMING = {"vertices": "type", "edges": "kind"}  # the column that a type's folder stands for
 _CONVENTIONS = b"graphtide.conventions"  # a key of a file's metadata
 _REMEDY = (
     "Export the model with the whole graph as its example, and save that graph with the same "
     "model= and options"
-)
-_OTHERWISE_NAMED = re.compile(  # what other tools call their Parquet files
-    r".*\.(parquet|parq|pqt?)(\.(gz|gzip|snappy|zstd?|br|brotli|lz4))?|(part-)?\d[\d_-]*", re.I
 )
 _PIECE_ROWS = 500_000
 _FINGERPRINTED_BYTES = 1 << 20  # at each end of a file
@@ -76,21 +74,28 @@ class Piece(NamedTuple):
     row_groups: range
     first_row: int
     rows: int
+    is_literal: bool = True  # each row is one edge: we wrote the file, or it has a column `op`
 
 
 def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
     """The whole graph, in the order of file names and rows. Reads and checks only the footers."""
     if not folder.is_dir():
         raise InvalidInput(f"{folder}: there is no such folder")
-    tables = [table for table in TABLES if (folder / table).exists()]
-    if not tables:
-        raise InvalidInput(f"{folder}: a graph needs vertices/*.parquet or edges/*.parquet")
-    return [
-        piece
-        for table in tables
-        for path in _find_files(folder / table, schema)
-        for piece in _split(path, table, schema)
+    names = table_files(str(folder), children_on_disk(folder), schema)
+    pieces = [
+        piece for name in names for piece in _split(folder / name, name.partition("/")[0], schema)
     ]
+    for path in {each.path.resolve().parent: each.path for each in pieces}.values():
+        refuse_managed(path)
+    _refuse_copies(
+        folder, [each for each in pieces if each.table == "edges" and not each.is_literal]
+    )
+    return pieces
+
+
+def is_literal(columns: pa.Schema) -> bool:
+    """As `Piece.is_literal`, of a file with these columns."""
+    return _CONVENTIONS in (columns.metadata or {}) or "op" in columns.names
 
 
 def conventions_of(pieces: list[Piece]) -> Conventions:
@@ -105,25 +110,6 @@ def conventions_of(pieces: list[Piece]) -> Conventions:
 def require_conventions(model: Conventions, columns: pa.Schema) -> None:
     """Raises `InvalidInput` if a file with these columns was saved to be read in another way."""
     require_agreement(model, _recorded_in(columns), _REMEDY)
-
-
-def data_files(folder: str, names: Iterable[str], schema: Schema) -> list[str]:
-    """Which of the paths within a table's folder to read, in order. A folder's ends in a slash.
-
-    Refuses what looks like data that would be passed over. Markers like _SUCCESS are not.
-    """
-    if not schema.is_typed:
-        return _parquet_files(folder, names)
-    by_type: dict[str, list[str]] = {}
-    for name in filter(_is_visible, names):
-        type_folder, slash, within = name.partition("/")
-        _require_type_folder(folder, type_folder, bool(slash), schema)
-        by_type.setdefault(type_folder, []).extend(filter(None, [within]))
-    return [
-        f"{type_folder}/{name}"
-        for type_folder in sorted(by_type)
-        for name in _parquet_files(f"{folder}/{type_folder}", by_type[type_folder])
-    ]
 
 
 def share_of(items: Sequence[T], sizes: list[int], part: int, parts: int) -> list[T]:
@@ -220,35 +206,21 @@ def _lists(values: Float32s, widths: Int64s, chosen: Bools) -> pa.Array:
     return embedding_column(values[chosen.repeat(widths)].reshape(np.count_nonzero(chosen), -1))
 
 
-def _is_visible(name: str) -> bool:
-    return not name.startswith((".", "_"))
-
-
-def _parquet_files(folder: str, names: Iterable[str]) -> list[str]:
-    visible = sorted(filter(_is_visible, names))
-    files = [name for name in visible if name.endswith(".parquet")]
-    for name in visible:
-        is_misnamed = _OTHERWISE_NAMED.fullmatch(name) and not name.endswith(".parquet")
-        if "/" in name or is_misnamed or not files:
-            reason = f"only .parquet files directly in {Path(folder).name}/ are read"
-            raise InvalidInput(f"{folder}/{name.rstrip('/')}: {reason}")
-    return files
-
-
-def _require_type_folder(table_folder: str, name: str, is_folder: bool, schema: Schema) -> None:
-    table = Path(table_folder).name
-    if not is_folder or name not in type_folders(table, schema):
-        raise InvalidInput(f"{table_folder}/{name}: {no_such_folder(table, name, schema)}")
-
-
-def _find_files(folder: Path, schema: Schema) -> list[Path]:
-    if not folder.is_dir():
-        raise InvalidInput(f"{folder}: this must be a folder of .parquet files")
-    paths = list(folder.iterdir())
-    if schema.is_typed:
-        paths += [path for each in paths if each.is_dir() for path in each.iterdir()]
-    names = (path.relative_to(folder).as_posix() + "/" * path.is_dir() for path in paths)
-    return [folder / name for name in data_files(str(folder), names, schema)]
+def _refuse_copies(folder: Path, pieces: list[Piece]) -> None:
+    """A link such as `latest.parquet`, or a file that was downloaded twice, would double edges."""
+    by_size: dict[tuple[int, int], list[Piece]] = {}
+    for piece in (each for each in pieces if each.first_row == 0):
+        by_size.setdefault((piece.type, piece.path.stat().st_size), []).append(piece)
+    seen: dict[int, Path] = {}
+    for piece in (each for alike in by_size.values() if len(alike) > 1 for each in alike):
+        [number] = fingerprints([piece])
+        other = seen.setdefault(number, piece.path)
+        if other != piece.path and filecmp.cmp(other, piece.path, shallow=False):
+            first, second = other.relative_to(folder), piece.path.relative_to(folder)
+            raise InvalidInput(
+                f"{folder} has a file twice, as {first} and {second}, which would double its "
+                "edges. Remove one, or put the rows in one file if that is meant"
+            )
 
 
 @contextmanager
@@ -279,7 +251,8 @@ def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
     for end in range(1, metadata.num_row_groups + 1):
         rows += metadata.row_group(end - 1).num_rows
         if rows >= _PIECE_ROWS or end == metadata.num_row_groups:
-            yield Piece(path, table, number, range(first_group, end), first_row, rows)
+            groups = range(first_group, end)
+            yield Piece(path, table, number, groups, first_row, rows, is_literal(columns))
             first_group, first_row, rows = end, first_row + rows, 0
 
 

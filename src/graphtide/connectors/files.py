@@ -9,8 +9,8 @@ import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from itertools import takewhile
 from pathlib import Path
 from typing import IO, Any, NamedTuple, Protocol
@@ -20,7 +20,9 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from graphtide.cluster.graph_files import require_conventions
+from graphtide.cluster.graph_files import is_literal, require_conventions
+from graphtide.cluster.graph_folder import refuse_managed
+from graphtide.cluster.loading import mirrors
 from graphtide.protocol.arrow import (
     COLUMNS,
     NOTICED_COLUMNS,
@@ -44,13 +46,14 @@ from graphtide.protocol.parquet import (
 from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
-from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op, Updates, check
+from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op, Updates, check, most_updates
 
 STANDARD_INPUT = Path("-")
 FILL_S = 0.05  # how long a slow pipe's rows wait for company
 
 _PIPE_NAME = "standard input"
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_SCANNED_ROWS = 20_000
 _READ_BYTES = 1 << 18
 _HELD_BYTES = 2 * MAX_BATCH_BYTES  # of JSON, which takes many times as much once it is parsed
 
@@ -59,6 +62,7 @@ class Input(Protocol):
     """Rows that have been read and are held, followed by those that have not."""
 
     name: str
+    is_literal: bool  # each row is one edge, even if all are listed both ways
     is_ended: bool  # no rows follow those that are held
 
     def fill(self, rows: int) -> int:
@@ -85,6 +89,8 @@ def open_input(path: Path) -> Iterator[Input]:
             file = sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb")
             stack.enter_context(file)
             head = _read_head(file)
+            if head == MAGIC and path != STANDARD_INPUT:
+                refuse_managed(path)
             if path.suffix.lower() == ".parquet" and not head:
                 raise InvalidInput(f"{name} is empty, which no Parquet file is: export it again")
             if head == MAGIC and not file.seekable():  # Parquet's index is at its end
@@ -93,6 +99,30 @@ def open_input(path: Path) -> Iterator[Input]:
                 shutil.copyfileobj(pipe, file)
             found = _Parquet(name, file) if head == MAGIC else _JsonLines(name, file, head)
         yield found
+
+
+def refuse_mirrored(paths: Iterable[Path], schema: Schema) -> None:
+    """Raise `InvalidInput` if these files list every edge of an undirected relation both ways.
+
+    `--graph` folds such a list. Here a row is applied before the next file is seen, and a later
+    run must give the same updates, so we only refuse. A pipe cannot be read twice, and passes.
+    """
+    balances: mirrors.Balances = {}
+    for path in filter(Path.is_file, paths if mirrors.undirected_relations(schema) else ()):
+        # A bad row is reported when its turn comes, after the rows before it.
+        with suppress(InvalidInput), open_input(path) as source:
+            while not source.is_literal and (source.fill(_SCANNED_ROWS) or not source.is_ended):
+                if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
+                    batch = source.peek(rows, schema)
+                    source.drop(rows)
+                    if not source.is_literal:
+                        balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+    for relation in mirrors.mirrored(balances):
+        raise InvalidInput(
+            f"all {mirrors.relation_name(relation, schema)} are listed both ways, but the model's "
+            "are undirected, so each would count twice. Keep only the rows with src <= dst, or "
+            "load them with `up --graph`. If each row is an edge of its own, give it an op"
+        )
 
 
 def bounded_memory() -> AbstractContextManager[None]:
@@ -199,6 +229,7 @@ class _Parquet:
         if "dst" in columns and "src" not in columns and "src" in _partition(name):
             raise InvalidInput(f"{name} is partitioned by src: keep that column in the file")
         self._recorded = parquet.schema_arrow
+        self.is_literal = is_literal(self._recorded)
         self._total = parquet.metadata.num_rows
         self._unread = read_rows(parquet, read, range(parquet.num_row_groups))
         self._held = pa.table({})
@@ -248,6 +279,7 @@ class _JsonLines:
     def __init__(self, name: str, file: IO[bytes], head: bytes) -> None:
         self.name = name
         self.is_ended = False
+        self.is_literal = False  # until a line has an op
         self._descriptor = file.fileno()
         self._size_bytes = os.fstat(self._descriptor).st_size if file.seekable() else 0
         self._read_bytes = self._held_bytes = len(head)
@@ -269,6 +301,7 @@ class _JsonLines:
     def peek(self, rows: int, schema: Schema) -> Batch:
         filled = [row for row, line in enumerate(self._held[:rows]) if line.strip()]
         objects = [self._decode(row) for row in filled]
+        self.is_literal = self.is_literal or any(each.op is not msgspec.UNSET for each in objects)
         with _naming(self.name):
             if partition := _partition(self.name):
                 _fill_in_partition(objects, partition, schema)

@@ -37,6 +37,15 @@ _POLL_S = 0.1
 logger = logging.getLogger(__name__)
 
 
+class Loaded(msgspec.Struct, frozen=True):
+    """What the loaders found in a graph's files."""
+
+    vertex_rows: int
+    edge_rows: int
+    mirrored: tuple[str, ...] = ()  # tables that list every edge both ways, and were folded
+    other_data: tuple[str, ...] = ()  # a few names from beside the tables, which were not loaded
+
+
 class Founding(msgspec.Struct, frozen=True):
     """What a cluster began with, as far as the rest of its description does not say."""
 
@@ -46,6 +55,7 @@ class Founding(msgspec.Struct, frozen=True):
     graph: int | None = None  # the fingerprint of a folder's files
     followed: tuple[str, ...] = ()  # if that was a backup, the sources whose records it holds
     is_restored: bool = False  # whether it was a backup
+    loaded: Loaded | None = None  # None if it had no graph, or an earlier release loaded it
 
 
 class Description(msgspec.Struct, frozen=True, kw_only=True):

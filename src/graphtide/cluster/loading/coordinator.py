@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from graphtide.cluster.inventory import Inventory, discrepancy
+from graphtide.cluster.loading import mirrors
 from graphtide.cluster.loading.messages import (
     LOAD_SUBJECT,
     SAMPLES_OF_A_GIANT,
@@ -26,7 +27,7 @@ from graphtide.cluster.loading.messages import (
 )
 from graphtide.log.connection import Message
 from graphtide.log.registry import Registry
-from graphtide.metadata.description import Description
+from graphtide.metadata.description import Description, Loaded
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.conventions import merged
@@ -63,6 +64,8 @@ class Standing:
             if bulletin.sample is not None:
                 self._samples[bulletin.part] = np.frombuffer(bulletin.sample, np.int64)
                 self._note_files(bulletin)
+                if self.has_routed():
+                    self._refuse_mixed_lists()
         if self.failure:
             self._told.add(bulletin.part)
         sources = self.sources if bulletin.awaits_sources else None
@@ -97,6 +100,8 @@ class Standing:
         if founding and any(each.is_backup for each in bulletins):
             followed = sorted({source for each in bulletins for source in each.followed})
             founding = replace(founding, followed=tuple(followed), is_restored=True)
+        if founding:
+            founding = replace(founding, loaded=self._loaded())
         schema = wanted.schema._replace(conventions=conventions)
         return replace(wanted, schema=schema, founding=founding)
 
@@ -109,7 +114,35 @@ class Standing:
     def begin_building(self, split_ids: Int64s) -> None:
         addresses = [self._bulletins[part].address for part in range(self._orders.loaders)]
         rows = sum(each.rows for each in self._bulletins.values())
-        self.sources = Sources(addresses, split_ids.tobytes(), rows)
+        self.sources = Sources(addresses, split_ids.tobytes(), rows, self._mirrored())
+
+    def _mirrored(self) -> list[int]:
+        """An older backup's files do not say that they are ours."""
+        bulletins = self._bulletins.values()
+        if any(each.is_backup for each in bulletins):
+            return []
+        return mirrors.mirrored(mirrors.total(*(each.balances for each in bulletins)))
+
+    def _loaded(self) -> Loaded:
+        bulletins, schema = self._bulletins.values(), self._orders.description.schema
+        edge_rows = sum(each.edge_rows for each in bulletins)
+        return Loaded(
+            vertex_rows=sum(each.rows for each in bulletins) - edge_rows,
+            edge_rows=edge_rows,
+            mirrored=tuple(mirrors.relation_name(each, schema) for each in self._mirrored()),
+            other_data=tuple(sorted({name for each in bulletins for name in each.other_data})[:10]),
+        )
+
+    def _refuse_mixed_lists(self) -> None:
+        """Records do not say which file they came from, so a relation is folded whole or not."""
+        literal = set[int]().union(*(each.literal_relations for each in self._bulletins.values()))
+        for relation in literal.intersection(self._mirrored()):
+            name = mirrors.relation_name(relation, self._orders.description.schema)
+            reason = (
+                f"some files in {name} list every edge both ways, and others list each once. "
+                "In the former, keep only the rows with src <= dst"
+            )
+            self.failure = self.failure or Failure(reason, is_invalid_input=True)
 
     def _note_files(self, bulletin: Bulletin) -> None:
         """A backup may be divided among the loaders, so only all together can have it whole."""

@@ -1,15 +1,18 @@
 """One loader's share of a graph that is in S3, copied to a folder of its own."""
 
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 
 from graphtide.cluster import backup
-from graphtide.cluster.graph_files import TABLES, data_files, listing_of, share_of
+from graphtide.cluster.graph_files import listing_of, share_of
+from graphtide.cluster.graph_folder import TABLES, other_data, table_files
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.stores.bucket import open_objects, talking_to_bucket
 
+_BESIDE = (backup.MANIFEST, backup.MODEL)
 _RANGE_BYTES = 16 << 20  # so that no request outlasts its timeout
 
 
@@ -20,31 +23,33 @@ def download_share(
     parts: int,
     folder: Path,
     stop_if_over: Callable[[], None],
-) -> int:
-    """Fetch one of `parts` runs of whole files. Returns the `listing_of` the whole graph.
+) -> tuple[int, list[str]]:
+    """Fetch one of `parts` runs of whole files. The first also gets those that describe a backup.
 
-    If that is a backup, the first part also gets the files that describe it.
+    Returns the `listing_of` the whole graph, and the `other_data` beside it.
     """
     objects = open_objects(graph)
-    files: list[tuple[str, int]] = []
+    sizes: dict[str, int] = {}
+
+    @cache
+    def children(within: str) -> list[str]:
+        found = objects.list_with_delimiter(within or None)
+        sizes.update((each["path"], each["size"]) for each in found["objects"])
+        folders = [f"{each}/" for each in found["common_prefixes"]]
+        # An object may stand for a folder, under its name.
+        paths = [each["path"] for each in found["objects"]]
+        paths = [each for each in paths if sizes[each] or f"{each}/" not in (within, *folders)]
+        return [each.removeprefix(within) for each in paths + folders]
+
     with talking_to_bucket():
         for table in TABLES:
             (folder / table).mkdir()
-            found = objects.list(table).collect()
-            sizes = {each["path"].partition("/")[2]: each["size"] for each in found}
-            listed = filter(None, sizes)  # "" marks the folder
-            names = data_files(f"{graph.url}/{table}", listed, schema)
-            files += [(f"{table}/{name}", sizes[name]) for name in names]
+        files = [(path, sizes[path]) for path in table_files(graph.url, children, schema)]
         if not files:
             raise InvalidInput(f"{graph.url}: a graph needs vertices/*.parquet or edges/*.parquet")
         wanted = share_of(files, [size for _, size in files], part, parts)
         if part == 0:
-            beside = {
-                each["path"]: each["size"] for each in objects.list_with_delimiter()["objects"]
-            }
-            wanted += [
-                each for each in beside.items() if each[0] in (backup.MANIFEST, backup.MODEL)
-            ]
+            wanted += [(each, sizes[each]) for each in _BESIDE if each in sizes]
         for path, size in wanted:
             (folder / path).parent.mkdir(exist_ok=True)
             with (folder / path).open("wb") as file:
@@ -52,4 +57,4 @@ def download_share(
                     stop_if_over()
                     end = min(start + _RANGE_BYTES, size)
                     file.write(objects.get_range(path, start=start, end=end))
-    return listing_of(files)
+        return listing_of(files), other_data(children)

@@ -31,8 +31,9 @@ from graphtide.cluster.graph_files import (
     read_piece,
     share_of,
 )
+from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.cluster.inventory import take_inventory
-from graphtide.cluster.loading import shuffle
+from graphtide.cluster.loading import mirrors, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.download import download_share
 from graphtide.cluster.loading.messages import (
@@ -62,6 +63,7 @@ from graphtide.protocol.conventions import merged, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
@@ -69,6 +71,7 @@ from graphtide.snapshots.stores.blobs import StorageError
 _ANSWER_PATIENCE_S = 2.0
 _RETRY_PAUSE_S = 0.2
 _MOST_THREADS = 16  # each holds a slice's records
+_MOST_NAMES = 10  # of files that are reported as not loaded
 _ROUTING_FRACTION = 0.3  # of the progress bar
 _FETCHING_FRACTION = 0.35  # sorting and saving get the rest
 
@@ -227,13 +230,14 @@ class _Loader:
             scratch = part.scratch or Path(tempfile.gettempdir())
             with draft_folder(scratch / f"download-{socket.gethostname()}") as draft:
                 (folder := draft / "graph").mkdir(mode=0o700)
-                listing = download_share(
+                listing, others = download_share(
                     part.graph, schema, part.number, orders.loaders, folder, self._stop_if_over
                 )
-                self._bulletin.listing = listing
+                self._bulletin.listing, self._bulletin.other_data = listing, others[:_MOST_NAMES]
                 self._heed_backup(folder, orders)
                 return self._spill(folder, find_pieces(folder, schema), orders, spill)
         pieces = find_pieces(part.graph, schema)
+        self._bulletin.other_data = other_data(children_on_disk(part.graph))[:_MOST_NAMES]
         self._heed_backup(part.graph, orders)
         if part.is_shared:
             self._bulletin.listing = listing_of([(each.path.name, each.rows) for each in pieces])
@@ -265,6 +269,7 @@ class _Loader:
                 for batch in _capped(read_piece(piece, orders.description.schema)):
                     self._stop_if_over()
                     if piece.table == "edges":
+                        self._count_edges(piece, batch, orders.description.schema)
                         ends = np.concatenate([batch.src, batch.dst])
                         sample.append(random.choice(ends, random.binomial(len(ends), rate)))
                     self._bulletin.done += _ROUTING_FRACTION * len(batch.op) / rows
@@ -274,6 +279,15 @@ class _Loader:
         self._take_inventory(folder, pieces)
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
+
+    def _count_edges(self, piece: Piece, batch: Batch, schema: Schema) -> None:
+        """Fields are replaced and not changed, since another thread may be sending them."""
+        bulletin = self._bulletin
+        bulletin.edge_rows += len(batch.op)
+        if piece.is_literal:
+            bulletin.literal_relations = bulletin.literal_relations | {piece.type}
+        else:
+            bulletin.balances = mirrors.total(bulletin.balances, mirrors.balances_of(batch, schema))
 
     def _take_inventory(self, folder: Path, pieces: list[Piece]) -> None:
         """Unless it sees the whole graph, it cannot know that no other has a backup's list."""
@@ -298,9 +312,10 @@ class _Loader:
                 self._bulletin.done += _FETCHING_FRACTION * weight / slices / orders.loaders
 
             request = shuffle.Request(self._token, layout.number, first_bucket, end_bucket)
-            return shuffle.gather(
+            segments = shuffle.gather(
                 request, sources.addresses, widths, count_fetch, self._stop_if_over
             )
+            return mirrors.folded(segments, sources.mirrored, orders.description.schema)
 
         def build(partition: int) -> Image:
             slices = shuffle.slices_of(partition, layout.workers, sources.rows)

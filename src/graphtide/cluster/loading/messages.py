@@ -7,6 +7,7 @@ repeated, so they say how things stand, and not what has happened.
 import msgspec
 
 from graphtide.cluster.inventory import Inventory
+from graphtide.cluster.loading.mirrors import Balances
 from graphtide.metadata.description import Description
 from graphtide.metadata.topology import Layout
 from graphtide.protocol.access import Address
@@ -43,6 +44,10 @@ class Bulletin(msgspec.Struct, kw_only=True):
     conventions: Conventions = ()  # that its files record, or its backup's model
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them
+    edge_rows: int = 0  # of those
+    balances: Balances = {}  # of the edges in files that are not literal; whole with the sample
+    literal_relations: set[int] = set()  # that have edges in its other files
+    other_data: list[str] = []  # a few names from beside the tables
     sample: bytes | None = None  # int64 ids; from when its rows are routed until it is answered
     files: Inventory = {}  # whose first rows it has read; sent with the sample
     backup_files: Inventory | None = None  # if its folder lists them; sent with the sample
@@ -57,6 +62,7 @@ class Sources(msgspec.Struct, frozen=True):
     addresses: list[Address]  # by part
     split_ids: bytes  # int64
     rows: int  # of the whole graph
+    mirrored: list[int] = []  # the relations that are to be folded
 
 
 class Orders(msgspec.Struct, frozen=True):

@@ -1,0 +1,125 @@
+"""An undirected edge list that has every edge both ways, as PyG's `edge_index` does.
+
+The engine sends each undirected edge both ways itself, so such a list would count double. The rule
+is that of `export`: a relation is *mirrored* only if every edge has its reverse, as often and with
+the same kind and attributes. Otherwise a pair in both orders is two edges of a multigraph.
+
+That is tested with a sum of hashes, which needs no memory and can be added up across loaders.
+"""
+
+from collections.abc import Collection
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from graphtide.dataflow.exchange.routing import Routed
+from graphtide.graph.records import DETAIL, NEIGHBOUR, VERTEX, ops_of
+from graphtide.protocol import conventions as words
+from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.schema import KINDS, Schema
+from graphtide.protocol.type_names import joined_name, triple
+from graphtide.protocol.updates import Batch, Op, attribute_widths
+
+_MODULUS = 1 << 64
+
+
+class Balance(msgspec.Struct, frozen=True):
+    """Of some edges of one relation, without its self loops."""
+
+    edges: int = 0
+    sum: int = 0  # of a hash of each, which is negated for its reverse
+
+    def __add__(self, other: "Balance") -> "Balance":
+        return Balance(self.edges + other.edges, (self.sum + other.sum) % _MODULUS)
+
+
+Balances = dict[int, Balance]  # by the number of the edges' type, which is 0 in a plain graph
+
+
+def undirected_relations(schema: Schema) -> list[int]:
+    """The stand-in has none: it says nothing of the graph, and takes each row for an edge."""
+    if schema.is_typed:
+        return [number for number, each in enumerate(schema.edge_types) if each.is_undirected]
+    return [0] if dict(schema.conventions).get(words.EDGES) == words.UNDIRECTED else []
+
+
+def balances_of(batch: Batch, schema: Schema) -> Balances:
+    """Of the additions to each undirected relation."""
+    found: Balances = {}
+    for relation in undirected_relations(schema):
+        is_counted = (batch.op == Op.ADD_EDGE) & (batch.src != batch.dst)
+        if schema.is_typed:
+            is_counted &= batch.kind == relation
+        if is_counted.any():
+            src, dst = batch.src[is_counted], batch.dst[is_counted]
+            hashes = _mixed(_mixed(np.minimum(src, dst)) + np.maximum(src, dst).view(np.uint64))
+            hashes = _mixed(hashes + _details(batch, schema)[is_counted])
+            found[relation] = Balance(len(src), int(np.where(src < dst, hashes, -hashes).sum()))
+    return found
+
+
+def total(*parts: Balances) -> Balances:
+    relations = {relation for part in parts for relation in part}
+    return {
+        each: sum((part[each] for part in parts if each in part), Balance()) for each in relations
+    }
+
+
+def mirrored(balances: Balances) -> list[int]:
+    return sorted(relation for relation, balance in balances.items() if balance.sum == 0)
+
+
+def relation_name(relation: int, schema: Schema) -> str:
+    return f"edges/{joined_name(schema.edge_types[relation])}" if schema.is_typed else "edges"
+
+
+def folded(segments: list[Routed], relations: Collection[int], schema: Schema) -> list[Routed]:
+    """All the records of some vertices, with each pair of the mirrored relations only once.
+
+    Where the model counts a self loop twice, two in the list are one edge, as `export` has it.
+    """
+    if not relations:
+        return segments
+    is_folded, halves_loops = np.zeros((2, KINDS), np.bool_)
+    for relation in relations:
+        kinds = relation if schema.is_typed else slice(None)
+        name = triple(schema.edge_types[relation]) if schema.is_typed else None
+        loops = dict(schema.conventions).get(words.topic(words.SELF_LOOPS, name))
+        is_folded[kinds], halves_loops[kinds] = True, loops == words.TWICE
+    kept, all_loops = [], []
+    while segments:  # so that only one is in memory twice
+        records, features = segments.pop()
+        vertex, neighbour, detail = (records[:, each] for each in (VERTEX, NEIGHBOUR, DETAIL))
+        is_edge, kind = ops_of(records) == Op.ADD_EDGE, detail >> 1 & KINDS - 1
+        is_loop = is_edge & (vertex == neighbour) & halves_loops[kind]
+        descends = np.where(detail & 1, vertex > neighbour, neighbour > vertex)
+        kept.append(Routed(records[~(is_loop | (is_edge & is_folded[kind] & descends))], features))
+        all_loops.append(records[is_loop])
+    if kept:
+        distinct, copies = np.unique(np.concatenate(all_loops), axis=0, return_counts=True)
+        kept.append(Routed(distinct.repeat((copies + 1) // 2, axis=0), kept[0].features[:0]))
+    return kept[::-1]
+
+
+def _details(batch: Batch, schema: Schema) -> NDArray[np.uint64]:
+    """A hash of each update's kind and attributes."""
+    details = batch.kind.astype(np.uint64)
+    if len(batch.attributes):
+        widths = attribute_widths(batch, schema)
+        ends = np.cumsum(widths)
+        columns = np.arange(ends[-1]) - np.repeat(ends - widths, widths)
+        bits = (batch.attributes + np.float32(0)).view(np.uint32).astype(np.int64)
+        sums = np.concatenate([np.zeros(1, np.uint64), _mixed(columns + 1 << 32 | bits).cumsum()])
+        details += sums[ends] - sums[ends - widths]
+    return details
+
+
+def _mixed(numbers: Int64s | NDArray[np.uint64]) -> NDArray[Any]:
+    """SplitMix64's output function."""
+    bits = numbers.view(np.uint64) + np.uint64(0x9E3779B97F4A7C15)
+    bits = (bits ^ bits >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    bits = (bits ^ bits >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    bits ^= bits >> np.uint64(31)
+    return np.asarray(bits)

@@ -1,0 +1,71 @@
+"""A list with every edge both ways is one undirected edge for each pair, and no other list is."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from graphtide.cluster.loading import mirrors
+from graphtide.dataflow.exchange.routing import route
+from graphtide.graph.widths import Widths
+from graphtide.protocol.conventions import DIRECTED, EDGES, ONCE, SELF_LOOPS, TWICE, UNDIRECTED
+from graphtide.protocol.schema import EdgeType, Schema, VertexType
+from graphtide.protocol.updates import Batch, Updates, check
+from tests.keys import PARTITIONER
+
+PLAIN = Schema(2, attribute_width=2, conventions=((EDGES, UNDIRECTED),))
+Edge = tuple[int, int, int, list[float]]
+PAIR: list[Edge] = [(1, 2, 0, [1, 2]), (2, 1, 0, [1, 2])]
+
+
+def batch_of(edges: list[Edge], schema: Schema = PLAIN) -> Batch:
+    src, dst, kind, attributes = map(list, zip(*edges, strict=True))
+    return check(Updates([0] * len(edges), src, dst, kind, None, attributes), schema)
+
+
+def mirrored(edges: list[Edge], schema: Schema = PLAIN) -> list[int]:
+    parts = (mirrors.balances_of(batch_of([each], schema), schema) for each in edges)
+    return mirrors.mirrored(mirrors.total(*parts))
+
+
+def records(batch: Batch, schema: Schema, relations: list[int]) -> Counter[tuple[int, ...]]:
+    parts = route(batch, 3, 0, PARTITIONER, Widths.of(schema))
+    kept = mirrors.folded(list(parts), relations, schema)
+    return Counter(map(tuple, np.concatenate([each.records for each in kept]).tolist()))
+
+
+@pytest.mark.parametrize(
+    ("more", "is_mirrored"),
+    [
+        ([], True),
+        ([*PAIR, (3, 3, 0, [0, 0])], True),
+        ([(3, 4, 0, [0.0, 1]), (4, 3, 0, [-0.0, 1])], True),
+        (PAIR[:1], False),
+        ([(3, 4, 0, [1, 2]), (4, 3, 1, [1, 2])], False),
+        ([(3, 4, 0, [1, 2]), (4, 3, 0, [2, 1])], False),
+        ([(3, 4, 0, [1, 2]), (4, 5, 0, [1, 2]), (5, 3, 0, [1, 2])], False),
+    ],
+)
+def test_every_edge_needs_its_exact_reverse(more: list[Edge], is_mirrored: bool) -> None:
+    assert mirrored(PAIR + more) == [0] * is_mirrored
+
+
+def test_directed_edges_are_never_folded() -> None:
+    assert mirrored(PAIR, PLAIN._replace(conventions=((EDGES, DIRECTED),))) == []
+
+
+@pytest.mark.parametrize(("loops", "kept"), [(ONCE, 4), (TWICE, 2)])
+def test_folding_keeps_copies_and_counts_loops_as_the_model_does(loops: str, kept: int) -> None:
+    schema = PLAIN._replace(conventions=(*PLAIN.conventions, (SELF_LOOPS, loops)))
+    loop: Edge = (5, 5, 0, [3, 4])
+    once = records(batch_of(PAIR[:1] * 2 + [loop] * kept), schema, [])
+    assert records(batch_of(PAIR * 2 + [loop] * 4), schema, [0]) == once
+
+
+def test_each_type_is_judged_by_itself() -> None:
+    types = [EdgeType("a", name, "a", 2, is_undirected=name != "z") for name in "xyz"]
+    schema = Schema(2, 1e4, 2, (VertexType("a", 2, 2),), tuple(types))
+    x, y, z = ([(src, dst, kind, row) for src, dst, _, row in PAIR] for kind in range(3))
+    assert mirrored(x + y + y[:1] + z, schema) == [0]
+    once = records(batch_of(x[:1] + y + z, schema), schema, [])
+    assert records(batch_of(x + y + z, schema), schema, [0]) == once

@@ -1,0 +1,113 @@
+"""A graph's folder is loaded as what it means, or refused with the name that is in the way."""
+
+import shutil
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from graphtide import InvalidInput
+from graphtide.cluster.graph_files import find_pieces
+from graphtide.cluster.graph_folder import children_on_disk, other_data
+from graphtide.connectors.files import open_input
+from graphtide.protocol.schema import Schema
+from tests.protocol.schemas import TYPED
+
+SCHEMA = Schema(width=2)
+WHOLE = ("vertices/a.parquet", "edges/a.parquet")
+
+
+def lay_out(folder: Path, *names: str) -> Path:
+    for number, name in enumerate(names):
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        columns = {"id": [number], "features": [[1.0, 2.0]]}
+        columns = columns if name.startswith("vertices") else {"src": [number], "dst": [9]}
+        pq.write_table(pa.table(columns), folder / name)
+    return folder
+
+
+def loaded(folder: Path, schema: Schema = SCHEMA) -> list[str]:
+    return [each.path.relative_to(folder).as_posix() for each in find_pieces(folder, schema)]
+
+
+@pytest.mark.parametrize(
+    ("name", "reason"),
+    [
+        ("edges/_delta_log/0.json", "edges is a Delta table"),
+        ("_delta_log/0.json", "is a Delta table"),
+        ("edges/_spark_metadata/0", "a Spark stream"),
+        ("edges/.hoodie/hoodie.properties", "a Hudi table"),
+        ("edges/metadata/v1.metadata.json", "an Iceberg table"),
+        ("edges/_temporary/0/b.parquet", "_temporary: the job .* has failed"),
+        ("edges/.part-1.inprogress.7f", "inprogress.7f: the job"),
+        ("edges/_started_7", "_started_ and _committed_"),
+        ("edges/kind=3/b.parquet", "kind=3: only"),
+        ("edges/_b.parquet", "_b.parquet: only"),
+        ("edges/.b.parquet", r"\.b.parquet: only"),
+        ("edges/b.parquet.gzip", "b.parquet.gzip: only"),
+        ("edges/20240501_q7_0", "20240501_q7_0: only"),
+        ("edges/b.orc", "b.orc: only"),
+        ("edges/manifest", "manifest: only"),
+        ("nodes/0.parquet", "nodes would not be loaded"),
+        ("edges.parquet", "edges.parquet would not be loaded"),
+        ("Edges_2024/day=1/0.parquet", "Edges_2024 would not be loaded"),
+    ],
+)
+def test_what_could_change_the_graph_is_refused(tmp_path: Path, name: str, reason: str) -> None:
+    with pytest.raises(InvalidInput, match=reason):
+        loaded(lay_out(tmp_path, *WHOLE, name))
+
+
+def test_markers_are_passed_over_and_other_data_is_reported(tmp_path: Path) -> None:
+    markers = ["_SUCCESS", "_metadata", ".a.parquet.crc", "._a.parquet", "README", "a.parquet.md5"]
+    beside = ["model.safetensors", "README.txt", "labels.csv", "stream/0.parquet", "logs/a.log"]
+    lay_out(tmp_path, *WHOLE, *(f"edges/{each}" for each in markers), *beside)
+    assert loaded(tmp_path) == list(WHOLE)
+    assert other_data(children_on_disk(tmp_path)) == ["labels.csv", "stream/"]
+
+
+def test_any_data_is_refused_where_a_table_is_missing(tmp_path: Path) -> None:
+    with pytest.raises(InvalidInput, match="users would not be loaded"):
+        loaded(lay_out(tmp_path, "edges/a.parquet", "users/0.parquet"))
+
+
+def test_databricks_output_is_read_only_if_one_job_wrote_it(tmp_path: Path) -> None:
+    lay_out(tmp_path, "edges/part-0-tid-7-a.parquet", "edges/_started_7", "edges/_committed_7")
+    assert len(loaded(tmp_path)) == 1
+    with pytest.raises(InvalidInput, match="several jobs"):
+        loaded(lay_out(tmp_path, "edges/part-0-tid-8-a.parquet"))
+
+
+def test_types_have_markers_and_logs_too(tmp_path: Path) -> None:
+    lay_out(tmp_path, "edges/user__follows__user/a.parquet", "edges/_SUCCESS")
+    assert loaded(tmp_path, TYPED) == ["edges/user__follows__user/a.parquet"]
+    with pytest.raises(InvalidInput, match="user is a Delta table"):
+        loaded(lay_out(tmp_path, "edges/user__follows__user/_delta_log/0.json"), TYPED)
+
+
+def test_a_link_or_a_copy_does_not_double_edges(tmp_path: Path) -> None:
+    original = lay_out(tmp_path, *WHOLE) / "edges/a.parquet"
+    (latest := original.with_name("latest.parquet")).symlink_to(original)
+    with pytest.raises(InvalidInput, match=r"twice, as edges/a\.parquet and edges/latest"):
+        loaded(tmp_path)
+    latest.unlink()
+    shutil.copy(original, original.with_name("a (1).parquet"))
+    with pytest.raises(InvalidInput, match="a file twice"):
+        loaded(tmp_path)
+
+
+def test_a_broken_link_is_not_a_missing_table(tmp_path: Path) -> None:
+    (lay_out(tmp_path, "vertices/a.parquet") / "edges").symlink_to(tmp_path / "unmounted")
+    with pytest.raises(InvalidInput, match="edges: this must be a folder"):
+        loaded(tmp_path)
+
+
+def test_a_managed_tables_files_are_refused_through_a_link_and_by_ingest(tmp_path: Path) -> None:
+    lay_out(tmp_path / "table", "data/day=1/a.parquet", "metadata/v1.metadata.json")
+    (graph := tmp_path / "graph").mkdir()
+    (graph / "edges").symlink_to(tmp_path / "table/data/day=1")
+    with pytest.raises(InvalidInput, match="an Iceberg table"):
+        loaded(graph)
+    with pytest.raises(InvalidInput, match="an Iceberg"), open_input(graph / "edges/a.parquet"):
+        pass
