@@ -12,3 +12,5 @@ only an earlier release had followed. So their edges could be doubled.
 **Test.** `test_a_backup_may_hold_unclaimed_edges_only_from_a_stream_without_a_receipt` in `tests/connectors/test_streams.py`.
 
 **Cost.** One more of the 100,000 names for each slot or topic, and a request or two whenever a stream is opened.
+
+**Since replaced.** Claims, receipts, `apply_again` and their tests are gone. [A new source now names the others](../naming-the-other-sources.md).

@@ -1,4 +1,4 @@
-# A new slot or group doubled edges that it knew by another name (partly open)
+# A new slot or group doubled edges that it knew by another name
 
 **How it showed.** A new slot or group gave 20 edges for 10 rows, and was not refused, if its mapping had `kind = ["user", "rates", "movie"]` for `kind = "rates"`.
 So did a new slot after a column was renamed, or after the table had become a partition of the one that it mapped.
@@ -17,6 +17,8 @@ and ancestors are aliases too.
 **Cost.** One more name for each entry of a table's edges, which an older slot takes when it next starts. Before its copy, a new slot asks the sequencer about
 three names for each partition and entry, or twelve with types, and does so three times.
 
-**Still open.** A slot that last ran on the previous release has claims only under its columns' names. If a column is renamed before that slot starts again, a new slot
+**What that left open.** A slot that last ran on the previous release has claims only under its columns' names. If a column is renamed before that slot starts again, a new slot
 doubles its edges. The claim is a hash of a name that PostgreSQL no longer has, and the slot has left a receipt, so it is not listed among those that may have any edges.
-`test_another_slot_knows_a_column_that_was_renamed_before_the_first_claimed_its_number` is expected to fail.
+`test_another_slot_knows_a_column_that_was_renamed_before_the_first_claimed_its_number` was expected to fail.
+
+**Closed.** Claims and those tests are gone. [A new source now names the others](../naming-the-other-sources.md), whatever its tables and columns are called. The test is `tests/connectors/postgres/test_identity.py`.

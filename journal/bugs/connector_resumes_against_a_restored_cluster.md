@@ -15,3 +15,5 @@ and such a topic needs offsets that were set by hand. A connector that outlives 
 `test_a_restored_cluster_needs_offsets_that_were_set_by_hand` in `tests/connectors/test_kafka.py`.
 
 **Cost.** `backup.json` has a new field. Older backups lack it, and `--loaders` [read it only later](restore_by_loaders_forgets_the_backup.md).
+
+**Since replaced.** A backup no longer lists its sources, but [holds their bookmarks](../writers-in-backups.md). After an older backup, every source is new, and [must name the graph](../naming-the-other-sources.md).

@@ -25,3 +25,5 @@ The tests are `test_another_slot_does_not_copy_the_edges_that_only_an_earlier_re
 
 That costs one name for each such stream. An old bookmark does not say which edges it had, so until the old connector has run once, even a new one with other edges
 needs `apply_again`.
+
+**Since replaced.** Claims, receipts, `apply_again` and their tests are gone. [A new source now names the others](../naming-the-other-sources.md).

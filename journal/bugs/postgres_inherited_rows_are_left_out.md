@@ -12,3 +12,5 @@
 **Test.** `test_rows_of_a_table_that_inherits_are_left_out_only_if_the_mapping_says_so` in `tests/connectors/postgres/test_slots.py`, and the next.
 
 **Cost.** One name for each new slot, which tells it from an older one. A new child stops the connector even while it is empty.
+
+**Since.** A warning left the rows of an older slot's children out all the same. That slot now stops too, until its mapping says `ONLY`, and the name is no longer taken.

@@ -14,3 +14,5 @@ Those are recorded before the load counts.
 **Test.** `test_loaders_heed_what_a_backup_says_of_itself` in `tests/cluster/loading/test_loading.py`.
 
 **Cost.** A loader's bulletin has one more field. Whoever divides a backup's files by hand must give one loader those two.
+
+**Since replaced.** A backup no longer lists its sources, but [holds their bookmarks](../writers-in-backups.md). After an older backup, every source is new, and [must name the graph](../naming-the-other-sources.md).

@@ -57,7 +57,8 @@ class Slot:
         if confirmed_lsn is None or confirmed_lsn > lsn:
             raise SourceError(
                 f"the slot {self.name} no longer has the changes after {lsn_text(lsn)}, since it "
-                "was dropped or read by something else. Follow a new slot into an empty cluster"
+                "was dropped, or read by something else, or read on after the backup that this "
+                "cluster was restored from. Follow a new slot into an empty cluster"
             )
         return confirmed_lsn
 
