@@ -4,7 +4,6 @@ They are as of exactly the backup's position. A loader hands them to the new clu
 before the load counts, and so before any client can write.
 """
 
-import asyncio
 from pathlib import Path
 
 import msgspec
@@ -16,6 +15,7 @@ from graphtide.log.sequencer.state import SequencerState, decode_state
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.metadata.topology import current_topology
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.formats import UnknownFormat
 
 WRITERS = "writers.msgpack"
 
@@ -27,9 +27,21 @@ def save_writers(folder: Path, state: SequencerState) -> None:
     (folder / WRITERS).write_bytes(msgspec.msgpack.encode(list(pieces_of(state))))
 
 
-async def restore_writers(registry: Registry, load: int, file: Path) -> None:
-    """As a part of the load with that number. Raises `InvalidInput`."""
-    pieces = await asyncio.to_thread(_read, file)
+def read_writers(folder: Path) -> list[bytes]:
+    """In pieces, of which there are none if it has no such file. Raises `InvalidInput`."""
+    try:
+        pieces = msgspec.msgpack.decode((folder / WRITERS).read_bytes(), type=list[bytes])
+        for piece in pieces:
+            decode_state(piece)
+    except FileNotFoundError:
+        return []
+    except (msgspec.DecodeError, ValueError, UnknownFormat) as error:
+        raise InvalidInput(f"cannot read {folder / WRITERS}: {error}") from error
+    return pieces
+
+
+async def restore_writers(registry: Registry, load: int, pieces: list[bytes]) -> None:
+    """As a part of the load with that number."""
     await registry.put(_BEGUN_KEY, b"")
     # A load that begins after this check finds the key, and so drops these writers.
     if (await current_topology(registry)).next_layout == load + 1:
@@ -40,16 +52,6 @@ async def drop_earlier_writers(registry: Registry, load: int) -> None:
     """Those of a restore that did not finish. Call it once the load with that number has begun."""
     if await registry.get(_BEGUN_KEY):
         await _hand_over(registry, load, list(pieces_of(SequencerState(trim_offsets=[]))))
-
-
-def _read(file: Path) -> list[bytes]:
-    try:
-        pieces = msgspec.msgpack.decode(file.read_bytes(), type=list[bytes])
-        for piece in pieces:
-            decode_state(piece)
-    except ValueError as error:
-        raise InvalidInput(f"{file} is damaged. Copy the backup again") from error
-    return pieces
 
 
 async def _hand_over(registry: Registry, load: int, pieces: list[bytes]) -> None:

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from graphtide.cluster.backup import files_listed_in
+from graphtide.cluster.backup_writers import drop_earlier_writers
 from graphtide.cluster.graph_files import find_pieces
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.coordinator import Standing, coordinate
@@ -115,6 +116,7 @@ class Load(NamedTuple):
                 description = await describe(registry, replace(self.description, load=number))
                 if description.load != number:
                     raise TopologyConflict("another load has begun")
+                await drop_earlier_writers(registry, number)
                 await save(registry, Layout(number, self.design.workers), description)
                 topology = await change_topology(
                     registry, lambda old: old.with_first_replicas(self.design, number)

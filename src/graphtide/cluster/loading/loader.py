@@ -22,6 +22,7 @@ import msgspec
 import numpy as np
 
 from graphtide.cluster import backup
+from graphtide.cluster.backup_writers import read_writers, restore_writers
 from graphtide.cluster.graph_files import (
     Piece,
     conventions_of,
@@ -134,6 +135,7 @@ class _Loader:
         self._scratch = scratch
         self._bulletin = Bulletin(part=part.number, address=(part.host, listener.getsockname()[1]))
         self._sources: asyncio.Future[Sources] = asyncio.get_running_loop().create_future()
+        self._writers: list[bytes] = []  # of a backup, if it is for this part to restore them
         self._is_over = threading.Event()
         self._serving = ExitStack()
 
@@ -213,6 +215,8 @@ class _Loader:
             bulletin.sample = (await asyncio.to_thread(self._route, orders, spill)).tobytes()
             bulletin.awaits_sources = True
             sources = await self._sources
+            if self._writers:
+                await restore_writers(Registry(self._log), orders.layout.number, self._writers)
             split_ranks = Ranks(np.frombuffer(sources.split_ids, np.int64).copy())
             source = shuffle.Source(self._token, orders.layout, spill, split_ranks)
             self._serving.enter_context(source.serving(self._listener))
@@ -255,6 +259,8 @@ class _Loader:
         self._bulletin.conventions = backup.conventions_of(folder)
         require_agreement(orders.description.schema.conventions, self._bulletin.conventions, remedy)
         self._bulletin.is_backup = backup.is_backup(folder)
+        if self._part.number == 0 or not self._part.is_shared:
+            self._writers = read_writers(folder)
         self._bulletin.followed = backup.followed_in(folder)
 
     def _spill(self, folder: Path, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
