@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide.cluster import backup
+from graphtide.cluster import backup, capture
 from graphtide.cluster.backup import back_up
 from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.cluster.inventory import take_inventory
@@ -97,7 +97,7 @@ def test_a_restored_cluster_is_later_than_its_original_whatever_the_clock_says(t
     assert backup.founding_time_s(None) < ahead_s < backup.founding_time_s(tmp_path)
 
 
-@pytest.mark.parametrize("step", ["_keep", "convert"], ids=["while copying", "while converting"])
+@pytest.mark.parametrize("step", ["_keep", "image"], ids=["while copying", "while converting"])
 def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatch, step):
     schema, ids = Schema(3), np.arange(50)
     batch = check(Updates(0, ids, ids + 100), schema)
@@ -120,12 +120,13 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
             await change_topology(registry, lambda _: shrunk)
 
     def pause_after_partition_1(attempt, partition, *others):
-        original(attempt, partition, *others)
+        result = original(attempt, partition, *others)
         if partition == 1:
             asyncio.run(shrink())
             eventually(lambda: not any(stores.files(store, 2) for store in range(3)))
-            if step == "convert":
+            if step == "image":
                 raise Outdated("a vertex is no longer split")
+        return result
 
     async def main():
         async with cluster.connected() as log:
@@ -134,12 +135,12 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
             await Registry(log).put("models.no-model", b"a model")
             await back_up(log, cluster.token, tmp_path / "backup", 20, lambda _: None)
 
-    original = getattr(backup._Attempt, step)
-    monkeypatch.setattr(backup._Attempt, step, pause_after_partition_1)
+    original = getattr(capture.Capture, step)
+    monkeypatch.setattr(capture.Capture, step, pause_after_partition_1)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         asyncio.run(main())
     assert sorted(pq.read_table(tmp_path / "backup/edges")["src"].to_pylist()) == ids.tolist()
-    assert not list((tmp_path / "backup").glob("*.snapshot"))
+    assert not list((tmp_path / "backup").rglob("*.snapshot"))
 
 
 async def found_with_an_empty_snapshot(log, stores, token):
@@ -165,7 +166,7 @@ def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatc
             await found_with_an_empty_snapshot(log, stores, cluster.token)
             return await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
 
-    monkeypatch.setattr(backup, "newest_position", roll_out_first)
+    monkeypatch.setattr(capture, "newest_position", roll_out_first)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         assert asyncio.run(main()).model == "next-model"
     assert (tmp_path / "backup" / backup.MODEL).read_bytes() == b"the next model"
@@ -183,7 +184,7 @@ def test_a_backup_gives_up_on_a_log_that_dies_after_the_snapshots_are_copied(tmp
             with pytest.raises(ClusterError, match="did not answer for 5 s"):
                 await back_up(log, cluster.token, tmp_path / "backup", 5, lambda _: None)
 
-    monkeypatch.setattr(backup, "newest_position", die_before_the_next_position)
+    monkeypatch.setattr(capture, "newest_position", die_before_the_next_position)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         asyncio.run(main())
 
