@@ -77,7 +77,7 @@ while len(ray.nodes()) < $machines: time.sleep(0.5)"
   in_background up graphtide up --ray "$address" --dir "$WORK/cluster" "${placed[@]}" \
     --workers "$WORKERS" --replicas "$REPLICAS" --loaders "$WORKERS" --timeout $PATIENCE_S
   until [[ -e $WORK/cluster/loaders.toml ]]; do kill -0 $! && sleep 0.5 || exit 1; done
-  sed 's/^log = /GRAPHTIDE_LOG=/; s/^token = /GRAPHTIDE_TOKEN=/' "$WORK/cluster/loaders.toml"
+  sed 's/^log = /GRAPHTIDE_LOG=/; s/^token = /GRAPHTIDE_TOKEN=/; /^plaintext/d' "$WORK/cluster/loaders.toml"
 }
 
 start() {

@@ -8,7 +8,7 @@ import pytest
 
 from graphtide import OutcomeUnknown
 from graphtide.log.connection import NoAnswer
-from graphtide.log.nats.disk import TRUST_FILE
+from graphtide.log.nats.server.disk import TRUST_FILE
 from graphtide.log.nats.streams import ORDER
 from graphtide.log.sequencer_client import probe
 from graphtide.log.writer import LogWriter

@@ -28,8 +28,9 @@ from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log import cuts, health, messages, registry
 from graphtide.log.nats import streams
-from graphtide.log.nats.pings import Echo, Ping
-from graphtide.log.nats.quorum import Presence
+from graphtide.log.nats.server.pings import Echo, Ping
+from graphtide.log.nats.server.presence import Inquiry
+from graphtide.log.nats.server.quorum import Presence
 from graphtide.log.sequencer import checkpoints, state
 from graphtide.metadata import (
     description,
@@ -42,7 +43,6 @@ from graphtide.metadata import (
     topology,
 )
 from graphtide.node.exchange import link
-from graphtide.node.logserver.presence import Inquiry
 from graphtide.node.relay.status import RelayStatus
 from graphtide.node.store.status import StoreStatus
 from graphtide.node.worker import audits, dumps, read_index

@@ -67,6 +67,7 @@ def up(
     watchdog: Watchdog = None,
     ray: Ray = None,
     tls: shared.Tls = None,
+    plaintext: shared.Plaintext = False,
     certificate: shared.CertificateFile = None,
     certificate_key: shared.KeyFile = None,
     copy: Copy = False,
@@ -96,6 +97,7 @@ def up(
         watchdog=watchdog,
         ray=ray,
         tls=tls,
+        plaintext=plaintext or None,
         certificate=parsing.certificate(certificate, certificate_key),
         placements=parsing.placements(hosts, prefixes),
     )
@@ -172,13 +174,17 @@ def down(folder: shared.Folder) -> None:
     typer.echo("Stopped.")
 
 
-def rotate_tokens(folder: shared.Folder, timeout: shared.Timeout = 300) -> None:
+def rotate_tokens(
+    folder: shared.Folder,
+    tls: Annotated[bool, typer.Option("--tls", help="Encrypt its traffic from now on.")] = False,
+    timeout: shared.Timeout = 300,
+) -> None:
     """Restart a cluster that `up` started with new tokens. The old ones stop working."""
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.local import commands as local
 
     with progress_bar() as report:
-        local.rotate_tokens(folder, report, timeout)
+        local.rotate_tokens(folder, report, timeout, adds_tls=tls)
     typer.echo(f"Serving. The new tokens are in {folder / 'tokens'}, and clients must reconnect.")
 
 

@@ -18,7 +18,7 @@ from graphtide.cluster.settings import (
 )
 from graphtide.cluster.supervisor import Plan
 from graphtide.gateway.config import DEFAULT_PORT, GatewayConfig
-from graphtide.log.nats.setup import ServerConfig
+from graphtide.log.config import ServerConfig
 from graphtide.node.proxy.config import ProxyConfig
 from graphtide.node.relay.config import RelayConfig
 from graphtide.node.sequencer.config import (

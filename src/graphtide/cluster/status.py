@@ -11,12 +11,15 @@ from typing import NamedTuple
 import msgspec
 
 from graphtide.cluster.settings import LOG_NAMES, ROUTE_OFFSET, log_addresses
-from graphtide.log.connection import SYSTEM_USER, Log
+from graphtide.log.connection import Log
+from graphtide.log.copies import (
+    STREAM_NAMES,
+    LogNodes,
+    StreamHealth,
+    awaited_without_server,
+    stream_health,
+)
 from graphtide.log.health import HealthReport, gather_reports
-from graphtide.log.nats.raft import caught_up_nodes
-from graphtide.log.nats.setup import stream_health
-from graphtide.log.nats.streams import STREAMS, StreamHealth
-from graphtide.log.nats.verification import verified_nodes
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import hearing_alarms
 from graphtide.log.rpc import if_answered
@@ -27,7 +30,6 @@ from graphtide.metadata.skipped import read_skipped, skipped_warnings
 from graphtide.metadata.storage import Stores
 from graphtide.metadata.summary import ModelSummary, summarise_model
 from graphtide.metadata.topology import Topology, current_topology, read_topology
-from graphtide.node.logserver.presence import inquire
 from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.worker.status import (
     WorkerStatus,
@@ -350,14 +352,14 @@ def _relay_nodes(answers: Answers, roster: Roster) -> list[NodeStatus]:
 
 async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
     token = narrow(access.token, Role.ADMIN)
-    log, system = Log(access.urls, token), Log(access.urls, token, SYSTEM_USER)
-    answers = Answers(streams=dict.fromkeys(stream.name for stream in STREAMS))
+    log, log_nodes = Log(access.urls, token), LogNodes(access, LOG_NAMES)
+    answers = Answers(streams=dict.fromkeys(STREAM_NAMES))
     try:
         if await if_answered(asyncio.gather(log.opened())):
             await if_answered(read_description(Registry(log)))  # refuses another release's cluster
             await asyncio.gather(
                 _ask_log(log, answers),
-                _ask_log_nodes(system, answers),
+                _ask_log_nodes(log_nodes, answers),
                 _ask_workers(log, roster, answers),
                 _ask_relays(log, answers),
                 _ask_for_skipped(log, answers),
@@ -368,14 +370,14 @@ async def _connect_and_ask(access: Access, roster: Roster) -> Answers:
             answers.health = await _ask_without_servers(access, token)
         return answers
     finally:
-        await asyncio.gather(log.close(), system.close())
+        await asyncio.gather(log.close(), log_nodes.close())
 
 
 async def _ask_without_servers(access: Access, token: str) -> HealthReport:
     """Log nodes can still say why they start none."""
-    asking = (inquire((host, port + ROUTE_OFFSET), token) for host, port in log_addresses(access))
-    nodes = filter(None, await asyncio.gather(*asking))
-    return HealthReport(awaited={each.node: each.awaited for each in nodes if each.awaited})
+    routes = [(host, port + ROUTE_OFFSET) for host, port in log_addresses(access)]
+    found = await asyncio.gather(*(awaited_without_server(each, token) for each in routes))
+    return HealthReport(awaited={node: what for each in found for node, what in each.items()})
 
 
 async def _ask_log(log: Log, answers: Answers) -> None:
@@ -385,10 +387,10 @@ async def _ask_log(log: Log, answers: Answers) -> None:
         )
 
 
-async def _ask_log_nodes(system: Log, answers: Answers) -> None:
-    await if_answered(system.opened())
+async def _ask_log_nodes(log_nodes: LogNodes, answers: Answers) -> None:
+    await if_answered(log_nodes.opened())
     answers.caught_up, answers.verified = await asyncio.gather(
-        caught_up_nodes(system, list(LOG_NAMES)), verified_nodes(system, list(LOG_NAMES))
+        log_nodes.caught_up(), log_nodes.verified()
     )
 
 

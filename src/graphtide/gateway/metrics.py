@@ -16,7 +16,7 @@ from prometheus_client.registry import Collector
 from graphtide.client.asynchronous import Backlog
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import Overview, RelaysOverview, WorkerState, overview
-from graphtide.log.nats.streams import REGISTRY
+from graphtide.log.copies import REGISTRY_NAME
 from graphtide.node.listener import Connections, Port
 from graphtide.node.worker.status import WorkerStatus, highest_fullness, shared_machines
 from graphtide.node.worker.stragglers.diagnosis import Cause
@@ -206,7 +206,7 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
     if sequencer and sequencer.usage:
         for name, path, about in _OF_SEQUENCER:
             yield _gauge(name, about, getattr(sequencer.usage, path))
-    if registry := sample.streams.get(REGISTRY.name):
+    if registry := sample.streams.get(REGISTRY_NAME):
         yield _gauge("registry_keys", "Keys in the registry.", registry.keys)
     streams = sample.streams.items()
     copies = [((name,), each.current_copies if each else 0) for name, each in streams]

@@ -5,12 +5,13 @@ import logging
 from collections.abc import Sequence
 
 from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
-from graphtide.log.nats.raft import caught_up_nodes
+from graphtide.log.nats.server.presence import inquire
+from graphtide.log.nats.server.raft import caught_up_nodes
+from graphtide.log.nats.server.verification import verified_nodes
 from graphtide.log.nats.streams import COPIES, ORDER, REGISTRY, SHARDS, STREAMS, Stream
 from graphtide.log.nats.streams import StreamHealth as StreamHealth
-from graphtide.log.nats.verification import verified_nodes
 from graphtide.log.rpc import if_answered
-from graphtide.protocol.access import Access
+from graphtide.protocol.access import Access, Address
 
 # The streams, by the names that `stream_health` gives them.
 STREAM_NAMES = tuple(stream.name for stream in STREAMS)
@@ -43,6 +44,12 @@ class LogNodes:
     async def verified(self) -> set[str]:
         """Those that have found their copy whole since their server started."""
         return await verified_nodes(self._system, self._names)
+
+
+async def awaited_without_server(address: Address, token: str) -> dict[str, str]:
+    """What the log node with this route port waits for, by its name. It need run no server."""
+    node = await inquire(address, token)
+    return {node.node: node.awaited} if node and node.awaited else {}
 
 
 async def create_streams(log: Log) -> None:

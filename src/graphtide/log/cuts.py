@@ -83,6 +83,15 @@ def only_after(index: int) -> dict[str, str]:
     return {"Nats-Expected-Last-Sequence": str(index)}
 
 
+async def append_cut(log: Log, index: int, record: bytes, timeout_s: float) -> bool:
+    """Try once to store an encoded cut. False if its place is taken. Raises `NoAnswer`."""
+    try:
+        await ORDER.append(log, CUT_KEY, record, only_after(index - 1), timeout_s)
+    except Conflict:
+        return False
+    return True
+
+
 async def confirm_cut(log: Log, index: int, clock_ms: int) -> None:
     """Make sure that the log still has the cut that was seen. Raises `RolledBack` or `NoAnswer`.
 

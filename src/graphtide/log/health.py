@@ -42,7 +42,7 @@ class DiskSpace(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Fault(msgspec.Struct, frozen=True):
-    """What makes some nodes unfit to lead: see `graphtide.log.nats.leadership`."""
+    """What makes some nodes unfit to lead: see `graphtide.log.nats.server.leadership`."""
 
     kind: FaultKind
     nodes: tuple[str, ...]  # two, if it is the link between them

@@ -11,7 +11,7 @@ import contextlib
 import functools
 import logging
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -264,10 +264,19 @@ class Uploader:
         self._pacer.rest(self._window.rest_s(now_s - sent_s, len(record) + _OVERHEAD_BYTES, now_s))
 
 
-def announced_location(shard: int, announcement: Message) -> Location:
-    """The record that a shard's leader has announced, with the checksum of what it stored."""
-    body = announcement.body
-    return Location(shard, as_record(announcement).sequence, checksum(body), len(body))
+@contextlib.contextmanager
+def watching_stored(log: Log, on_stored: Callable[[Location, bytes], None]) -> Iterator[None]:
+    """Call `on_stored` with each record that a shard's leader announces, while the block runs."""
+
+    def note(shard: int, announcement: Message) -> None:
+        sequence, record = as_record(announcement).sequence, announcement.body
+        on_stored(Location(shard, sequence, checksum(record), len(record)), record)
+
+    with contextlib.ExitStack() as stack:
+        for index, shard in enumerate(SHARDS):
+            on_announcement = functools.partial(note, index)
+            stack.enter_context(log.subscription(shard.announcements, on_announcement))
+        yield
 
 
 def additions_in(record: bytes) -> list[int]:

@@ -19,6 +19,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from graphtide.log.binding import Binding, Origin
 from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
 from graphtide.log.nats.streams import (
     BARRIER_KEY,
@@ -210,6 +211,13 @@ class Registry:
             if (last_barrier.sequence if last_barrier else 0) >= barrier:
                 return found
             await asyncio.sleep(0.002)
+
+
+def binding_by(key: str, origin: Origin, origin_in: Callable[[bytes], Origin]) -> Binding:
+    """One to the log whose value at `key` names this origin."""
+    subject = f"{REGISTRY.name}.{key}"
+    question = msgspec.json.encode({"multi_last": [subject]})
+    return Binding(origin, REGISTRY.direct, question, f"stored.{subject}", origin_in)
 
 
 async def change_record(

@@ -8,7 +8,7 @@ not among them, so that nothing a guest sends can take that lock from the node's
 import threading
 from threading import Thread
 
-from graphtide.log.nats.setup import ServerConfig
+from graphtide.log.config import ServerConfig
 from graphtide.node.logs import log_as_json
 from graphtide.node.logserver import process as logserver
 from graphtide.node.sequencer import process as sequencer

@@ -8,8 +8,8 @@ import random
 from dataclasses import dataclass, field, replace
 from functools import partial
 
-from graphtide.log.nats.quorum import NO_ENTRY, Presence, Question, RaftGroup, StoredGroup
-from graphtide.log.nats.rejoin import RejoinGate
+from graphtide.log.nats.server.quorum import NO_ENTRY, Presence, Question, RaftGroup, StoredGroup
+from graphtide.log.nats.server.rejoin import RejoinGate
 
 GROUP = "order"
 

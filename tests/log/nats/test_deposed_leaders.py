@@ -5,9 +5,15 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.nats.quorum import ELECTION_S, Backtracking, Elections, Presence, RaftGroup
-from graphtide.log.nats.raft import _VOTE_REQUEST
-from graphtide.node.logserver.elections import Steering
+from graphtide.log.nats.server.elections import Steering
+from graphtide.log.nats.server.quorum import (
+    ELECTION_S,
+    Backtracking,
+    Elections,
+    Presence,
+    RaftGroup,
+)
+from graphtide.log.nats.server.raft import _VOTE_REQUEST
 
 
 def presence(node: str, hears: str, leader: str, state: str = "FOLLOWER") -> Presence:

@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 import graphtide
 from graphtide.cli.main import app
 from graphtide.log.connection import connect
-from graphtide.log.nats.setup import server_binary
+from graphtide.log.nats.server.settings import server_binary
 from graphtide.protocol.tokens import Role, narrow
 from tests.log.rig import TOKEN, free_ports
 

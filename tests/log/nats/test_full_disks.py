@@ -11,11 +11,11 @@ import pytest
 
 from graphtide.cluster.status import survey
 from graphtide.log.health import REPORT_LIFE_S, DiskSpace, HealthReport, LogHealth, gather_reports
-from graphtide.log.nats.disk import LogDisk
-from graphtide.log.nats.inspection import would_fit_afresh
-from graphtide.log.nats.quorum import Holding, Presence
+from graphtide.log.nats.server.disk import LogDisk
+from graphtide.log.nats.server.inspection import would_fit_afresh
+from graphtide.log.nats.server.output import lines, one_line_pipe
+from graphtide.log.nats.server.quorum import Holding, Presence
 from graphtide.log.nats.streams import SHARDS
-from graphtide.node.logserver.output import lines, one_line_pipe
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Overloaded
 from graphtide_lab.faults import disks, sandbox

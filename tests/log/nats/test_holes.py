@@ -11,10 +11,10 @@ import psutil
 
 from graphtide.cluster.settings import SERVER_OFFSET
 from graphtide.log.connection import SYSTEM_USER, NoAnswer, connect
-from graphtide.log.nats.inspection import HOLE_CHECK_S
-from graphtide.log.nats.raft import holdings
+from graphtide.log.nats.server.inspection import HOLE_CHECK_S
+from graphtide.log.nats.server.raft import holdings
+from graphtide.log.nats.server.verification import verified_nodes
 from graphtide.log.nats.streams import REGISTRY, SHARDS
-from graphtide.log.nats.verification import verified_nodes
 from graphtide.log.registry import Registry
 from tests.log.failures import rebuild_the_others_from, run
 from tests.log.rig import NODES

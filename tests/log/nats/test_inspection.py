@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.nats.inspection import (
+from graphtide.log.nats.server.inspection import (
     HOLE_CHECK_S,
     STUCK_S,
     HoleFinder,
@@ -9,7 +9,7 @@ from graphtide.log.nats.inspection import (
     may_discard,
     may_step_out,
 )
-from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question, RaftGroup
+from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question, RaftGroup
 from graphtide.log.nats.streams import STREAMS
 
 

@@ -12,7 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from graphtide.log.health import Fault
-from graphtide.log.nats.leadership import (
+from graphtide.log.nats.server.elections import Steering
+from graphtide.log.nats.server.leadership import (
     CONFIRMATIONS,
     FAULT_MEMORY_S,
     LONGEST_PAUSE_S,
@@ -22,8 +23,8 @@ from graphtide.log.nats.leadership import (
     SyncTimer,
     fit_nodes,
 )
-from graphtide.log.nats.pings import BURST_PINGS, Echo, LinkMeter
-from graphtide.log.nats.quorum import (
+from graphtide.log.nats.server.pings import BURST_PINGS, Echo, LinkMeter
+from graphtide.log.nats.server.quorum import (
     ELECTION_S,
     META_GROUP,
     Elections,
@@ -31,10 +32,9 @@ from graphtide.log.nats.quorum import (
     RaftGroup,
     SyncTimes,
 )
-from graphtide.log.nats.raft import _VOTE_REQUEST
+from graphtide.log.nats.server.raft import _VOTE_REQUEST
+from graphtide.log.nats.server.votes import to_others
 from graphtide.log.nats.streams import STREAMS
-from graphtide.node.logserver.elections import Steering
-from graphtide.node.logserver.votes import to_others
 from graphtide_lab.faults import sandbox
 
 TICK_S = 0.1

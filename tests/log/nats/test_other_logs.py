@@ -17,9 +17,9 @@ from graphtide.log import connection
 from graphtide.log.binding import Origin
 from graphtide.log.connection import Log, address_of, connect, connected
 from graphtide.log.copies import create_streams
-from graphtide.log.nats.disk import TRUST_FILE, LogDisk
-from graphtide.log.nats.quorum import META_GROUP
-from graphtide.log.nats.route_login import RouteLogin, agreed_login
+from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
+from graphtide.log.nats.server.quorum import META_GROUP
+from graphtide.log.nats.server.route_login import RouteLogin, agreed_login
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import canvass
 from graphtide.metadata.description import (

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.nats.quorum import (
+from graphtide.log.nats.server.quorum import (
     ELECTION_S,
     META_GROUP,
     Elections,

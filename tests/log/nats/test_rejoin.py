@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.nats.quorum import Presence, Question, StoredGroup
-from graphtide.log.nats.rejoin import Cover, RejoinGate, is_asked
+from graphtide.log.nats.server.quorum import Presence, Question, StoredGroup
+from graphtide.log.nats.server.rejoin import Cover, RejoinGate, is_asked
 from tests.log.nats.raft_model import Model, Violation
 from tests.log.nats.test_quorum import running
 

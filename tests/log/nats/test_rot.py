@@ -9,10 +9,10 @@ from contextlib import closing
 import psutil
 import pytest
 
-from graphtide.log.nats import scrub
-from graphtide.log.nats.disk import LogDisk
-from graphtide.log.nats.files import HAS_HEADERS, RECORD, last_sequences
-from graphtide.log.nats.scrub import Scrubber
+from graphtide.log.nats.server import scrub
+from graphtide.log.nats.server.disk import LogDisk
+from graphtide.log.nats.server.files import HAS_HEADERS, RECORD, last_sequences
+from graphtide.log.nats.server.scrub import Scrubber
 from graphtide.log.registry import Registry
 from tests.log.failures import run
 from tests.log.helpers import all_copies_current

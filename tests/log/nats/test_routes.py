@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.nats.quorum import Elections
-from graphtide.log.nats.routes import (
+from graphtide.log.nats.server.quorum import Elections
+from graphtide.log.nats.server.routes import (
     CONNECTING_HEARTBEATS,
     STALLED_HEARTBEATS,
     STUCK_HEARTBEATS,

@@ -14,7 +14,7 @@ import pytest
 from graphtide.cluster.settings import ROUTE_OFFSET, SERVER_OFFSET
 from graphtide.log.connection import ADVICE_SUBJECT, SYSTEM_USER, Log, Message, address_of, connect
 from graphtide.log.nats.proxy.parties import ANSWER_BYTES_PER_S
-from graphtide.log.nats.raft import inspect_server
+from graphtide.log.nats.server.raft import inspect_server
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
 from graphtide.log.writer import LogWriter

@@ -156,7 +156,11 @@ def replace(
 
 
 def rotate_tokens(
-    path: Path | str, report: Report = report_nothing, timeout_s: float = 300
+    path: Path | str,
+    report: Report = report_nothing,
+    timeout_s: float = 300,
+    *,
+    adds_tls: bool = False,
 ) -> None:
     """Restart the cluster with new tokens. No node that knows the old ones runs beside the new.
 
@@ -167,9 +171,12 @@ def rotate_tokens(
     load_config(folder.config_file)  # to make no lock where there is no cluster
     with taking_turns(folder.lock, timeout_s):
         _refuse_older_nodes(folder)
+        if not adds_tls:
+            load_config(folder.config_file).require_tls()  # before anything is stopped
         report("stopping the nodes", None)
         _shut_down(folder)
-        save_config(load_config(folder.config_file).with_new_token(), folder.config_file)
+        config = load_config(folder.config_file).with_new_token(adds_tls=adds_tls)
+        save_config(config, folder.config_file)
         _up(folder, DEFAULTS, report, timeout_s)
     _end_replacement(folder, report, timeout_s)
 
@@ -222,6 +229,7 @@ def _up(
     if origin is not None and origin.loaded:
         options.check_agrees_with(_existing_options(folder, origin))
         expected_model = read_model_file(options.model) if options.model else None
+        _require_tls(folder, options)
         origin = _settle_in(folder, origin, arrival, patience)
         if options.certificate:
             _change_certificate(folder, options.certificate)
@@ -231,6 +239,7 @@ def _up(
         if origin is not None:
             options = options.over(_existing_options(folder, origin))
         origin = _create(folder, options)
+        _require_tls(folder, options)
 
     config = load_config(folder.config_file)
     keep_ports(folder.config_file, config.ports)
@@ -255,6 +264,15 @@ def _up(
             _stop(folder, missing)
         raise
     folder.stop_mark.unlink(missing_ok=True)
+
+
+def _require_tls(folder: ClusterFolder, options: Options) -> None:
+    """Unless the operator says, or once said, that this cluster may go without."""
+    config = load_config(folder.config_file)
+    if options.plaintext:
+        save_config(msgspec.structs.replace(config, plaintext=True), folder.config_file)
+    else:
+        config.require_tls()
 
 
 def _settle_in(
@@ -401,6 +419,7 @@ def _start(
             model = bootstrap.model_or_stand_in(options.model)
             if origin.loaders:
                 settings = f'log = "{",".join(config.urls)}"\ntoken = "{config.token}"\n'
+                settings += "plaintext = true\n" if config.plaintext else ""
                 write_private(folder.loaders_file, settings.encode())
             bootstrap.initialise(config.access, options, model, folder.path, patience)
             loaded = msgspec.structs.replace(origin, loaded=True)

@@ -1,1 +1,5 @@
-"""The NATS servers: their settings, when one may start, and whether its copy is whole."""
+"""All that knows of NATS. Only `graphtide.log` may import it.
+
+`link`, `streams` and `proxy` use its documented client protocol and JetStream's API. Whatever rests
+on the internals of one release of nats-server is in `server`.
+"""

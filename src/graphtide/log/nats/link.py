@@ -22,6 +22,7 @@ from graphtide.protocol.connecting import open_tcp
 from graphtide.protocol.errors import Unauthorized
 from graphtide.protocol.forks import hide_from_children
 
+MAX_PAYLOAD_BYTES = 8 << 20  # of a message, as servers and proxies are told
 MAX_UNSENT_BYTES = 64 << 20
 HANDSHAKE_S = 2.0
 CLUSTER_NAME = "graphtide"  # that the servers of all log nodes have

@@ -1,1 +1,1 @@
-"""What runs a log node's NATS server: the sockets and the clock for `graphtide.log.nats`."""
+"""The process that runs a log node's server."""

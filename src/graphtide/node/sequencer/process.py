@@ -22,8 +22,8 @@ from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer, conn
 from graphtide.log.cuts import (
     CutReader,
     Trimmed,
+    append_cut,
     confirm_cut,
-    only_after,
     read_cuts,
     read_log_start,
 )
@@ -32,6 +32,7 @@ from graphtide.log.messages import (
     NODES_SUBJECT,
     WRITERS_SUBJECT,
     Cut,
+    Location,
     ReplyTo,
     decode_request,
     encode_answer,
@@ -39,8 +40,7 @@ from graphtide.log.messages import (
     nonce_of,
 )
 from graphtide.log.named_writers import import_bookmarks, list_earlier_streams
-from graphtide.log.nats.streams import CUT_KEY, ORDER, SHARDS, Conflict
-from graphtide.log.record_batches import additions_in, announced_location
+from graphtide.log.record_batches import additions_in, watching_stored
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import ALARM_LIFE_S, RolledBack, hearing_alarms, raise_alarm
 from graphtide.log.sequencer.admission import Admission
@@ -162,9 +162,8 @@ class Sequencer:
     @contextlib.contextmanager
     def _listening(self, leader: Leader) -> Iterator[None]:
         with contextlib.ExitStack() as stack:
-            for index, shard in enumerate(SHARDS):
-                on_stored = functools.partial(self._on_stored, leader, index)
-                stack.enter_context(self._log.subscription(shard.announcements, on_stored))
+            on_stored = functools.partial(self._on_stored, leader)
+            stack.enter_context(watching_stored(self._log, on_stored))
             on_request = functools.partial(self._on_request, leader)
             for subject in (WRITERS_SUBJECT, NODES_SUBJECT):
                 stack.enter_context(self._log.subscription(subject, on_request))
@@ -189,9 +188,8 @@ class Sequencer:
     def _on_alarm(self, _: str) -> None:
         self._alarm_s = self._now()
 
-    def _on_stored(self, leader: Leader, shard: int, announcement: Message) -> None:
-        location = announced_location(shard, announcement)
-        leader.note_stored(location, self._now(), additions_in(announcement.body))
+    def _on_stored(self, leader: Leader, location: Location, record: bytes) -> None:
+        leader.note_stored(location, self._now(), additions_in(record))
 
     def _on_request(self, leader: Leader, message: Message) -> None:
         request = decode_request(message.subject, message.body)
@@ -220,25 +218,22 @@ class Sequencer:
         False also once this node is unfit to lead. The cut may then be stored, as after a crash.
         """
         record = encode_cut(cut)
-        condition = only_after(cut.index - 1)
-
         while self._is_last_resort or not self._log.is_unfit(self._config.node):
             try:
                 await self._make_sure_of_log()
-                await ORDER.append(self._log, CUT_KEY, record, condition, _APPEND_PATIENCE_S)
+                if await append_cut(self._log, cut.index, record, _APPEND_PATIENCE_S):
+                    return True
             except NoAnswer as error:
                 logger.debug("appending cut %d again: %s", cut.index, error)
-            except Conflict:  # perhaps with an earlier attempt of our own
-                try:
-                    if found := await read_cuts(self._log, cut.index, 1, _APPEND_PATIENCE_S):
-                        return found[0] == cut  # no other term has its `term_id`
-                    await asyncio.sleep(RETRY_PAUSE_S / 3)
-                except NoAnswer as error:
-                    logger.debug("cannot tell yet who has cut %d: %s", cut.index, error)
-                except Trimmed:
-                    return False
-            else:
-                return True
+                continue
+            try:  # the place may have been taken by an earlier attempt of our own
+                if found := await read_cuts(self._log, cut.index, 1, _APPEND_PATIENCE_S):
+                    return found[0] == cut  # no other term has its `term_id`
+                await asyncio.sleep(RETRY_PAUSE_S / 3)
+            except NoAnswer as error:
+                logger.debug("cannot tell yet who has cut %d: %s", cut.index, error)
+            except Trimmed:
+                return False
         return False
 
     async def _make_sure_of_log(self) -> None:

@@ -8,8 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from graphtide.log.nats.link import Message
-from graphtide.log.nats.setup import MAX_PAYLOAD_BYTES
+from graphtide.log.nats.link import MAX_PAYLOAD_BYTES, Message
 
 END = b"\r\n"
 PING, PONG = b"PING\r\n", b"PONG\r\n"

@@ -1,7 +1,6 @@
 """Looking into one NATS server's Raft groups, hurrying elections, and asking for handovers.
 
-Only this module and `files` know anything of NATS's internals. A request for votes that is made
-here is for a candidate that does not exist, and so never leads.
+A request for votes that is made here is for a candidate that does not exist, and so never leads.
 """
 
 import asyncio
@@ -12,9 +11,9 @@ from itertools import cycle
 import msgspec
 
 from graphtide.log.connection import Log, NoAnswer
-from graphtide.log.nats.accounts import ACCOUNT
-from graphtide.log.nats.quorum import NOBODY, EntryId, Holding, RaftGroup
-from graphtide.log.nats.setup import SYSTEM_ACCOUNT, VOTE_REQUESTS
+from graphtide.log.nats.server.accounts import ACCOUNT
+from graphtide.log.nats.server.quorum import NOBODY, EntryId, Holding, RaftGroup
+from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT, VOTE_REQUESTS
 from graphtide.log.nats.streams import STREAMS
 
 NO_REPLY = "_INBOX.nobody"

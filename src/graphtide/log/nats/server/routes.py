@@ -15,8 +15,8 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from graphtide.log.nats.pings import LinkTrouble
-from graphtide.log.nats.quorum import Presence, RaftGroup
+from graphtide.log.nats.server.pings import LinkTrouble
+from graphtide.log.nats.server.quorum import Presence, RaftGroup
 
 BEACON_BYTES = 9216  # more than a jumbo frame holds
 HEARTBEATS_PER_BEACON = 2

@@ -12,7 +12,7 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from graphtide.log.nats.quorum import NO_ENTRY, NOBODY, EntryId, StoredGroup
+from graphtide.log.nats.server.quorum import NO_ENTRY, NOBODY, EntryId, StoredGroup
 
 GROUPS_FOLDER = "_js_"
 RECORD = struct.Struct("<IQQH")  # length, sequence, time, length of the subject

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 import msgspec
 
 from graphtide.log.health import DiskSpace
-from graphtide.log.nats.pings import LinkTrouble
-from graphtide.log.nats.route_login import RouteLogin
+from graphtide.log.nats.server.pings import LinkTrouble
+from graphtide.log.nats.server.route_login import RouteLogin
 
 META_GROUP = "_meta_"
 ELECTION_S = 1.2  # followers stand within 0.8 s of being called

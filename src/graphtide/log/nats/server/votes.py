@@ -1,4 +1,4 @@
-"""Carrying requests for votes between the servers, whose routes do not: see `log.nats.rejoin`.
+"""Carrying requests for votes between the servers, whose routes do not: see `rejoin`.
 
 Each request passes the candidate's own node, and then the voter's. Either may find the candidate's
 log too short. The request then still arrives, so that a server with a longer log stands at once,
@@ -11,9 +11,9 @@ from collections.abc import Iterator
 
 from graphtide.log.connection import Log
 from graphtide.log.nats.link import Message
-from graphtide.log.nats.raft import NO_REPLY, last_entry_of_candidate
-from graphtide.log.nats.rejoin import RejoinGate
-from graphtide.log.nats.setup import VOTE_REQUESTS
+from graphtide.log.nats.server.raft import NO_REPLY, last_entry_of_candidate
+from graphtide.log.nats.server.rejoin import RejoinGate
+from graphtide.log.nats.server.settings import VOTE_REQUESTS
 
 _RELAYED = "votes"  # followed by the node that sends it on, and the group
 

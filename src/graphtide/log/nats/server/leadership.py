@@ -16,7 +16,7 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from graphtide.log.health import Fault, FaultKind
-from graphtide.log.nats.quorum import META_GROUP, Presence, SyncTimes, agreed_present
+from graphtide.log.nats.server.quorum import META_GROUP, Presence, SyncTimes, agreed_present
 from graphtide.log.nats.streams import COPIES
 
 SLOW_SYNC_S = 0.03

@@ -19,11 +19,11 @@ from pathlib import Path
 
 from graphtide.log.health import LEFT_FOR_LOG_BYTES, DiskSpace
 from graphtide.log.messages import checksum
-from graphtide.log.nats import files
-from graphtide.log.nats.accounts import ACCOUNT
-from graphtide.log.nats.quorum import META_GROUP, StoredGroup
-from graphtide.log.nats.scrub import Scrubber
-from graphtide.log.nats.setup import SYSTEM_ACCOUNT
+from graphtide.log.nats.server import files
+from graphtide.log.nats.server.accounts import ACCOUNT
+from graphtide.log.nats.server.quorum import META_GROUP, StoredGroup
+from graphtide.log.nats.server.scrub import Scrubber
+from graphtide.log.nats.server.settings import SYSTEM_ACCOUNT
 
 TRUST_FILE = "trust-this-disk"
 RESERVE_BYTES = 16 << 20

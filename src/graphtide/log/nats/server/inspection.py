@@ -10,7 +10,7 @@ A peer's holdings count only if it looked at them after the moment that they are
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from graphtide.log.nats.quorum import META_GROUP, Holding, Presence, Question
+from graphtide.log.nats.server.quorum import META_GROUP, Holding, Presence, Question
 from graphtide.log.nats.streams import COPIES, REGISTRY, STREAMS
 
 HOLE_CHECK_S = 3.0

@@ -18,7 +18,7 @@ whose leader would have the others delete their streams. See `Lineage`.
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import combinations
 
-from graphtide.log.nats.quorum import (
+from graphtide.log.nats.server.quorum import (
     META_GROUP,
     NO_ENTRY,
     EntryId,

@@ -5,12 +5,12 @@ import socket
 
 from msgspec.structs import replace
 
-from graphtide.log.nats.disk import LogDisk
-from graphtide.log.nats.quorum import Presence, Question, StoredGroup
-from graphtide.log.nats.setup import ServerConfig
-from graphtide.node.logserver import presence
-from graphtide.node.logserver.gate import Gatekeeper
-from graphtide.node.logserver.presence import Neighbours
+from graphtide.log.config import ServerConfig
+from graphtide.log.nats.server import presence
+from graphtide.log.nats.server.disk import LogDisk
+from graphtide.log.nats.server.gate import Gatekeeper
+from graphtide.log.nats.server.presence import Neighbours
+from graphtide.log.nats.server.quorum import Presence, Question, StoredGroup
 from graphtide.protocol.datagrams import SignedDatagrams
 from tests.client.fakes import on_loop
 from tests.log.rig import free_ports

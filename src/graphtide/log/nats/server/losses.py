@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from graphtide.log.connection import Log
-from graphtide.log.nats.raft import holdings
+from graphtide.log.nats.server.raft import holdings
 from graphtide.log.nats.streams import REGISTRY
 from graphtide.log.registry import Registry
 

@@ -17,9 +17,9 @@ from typing import Any
 
 import msgspec
 
-from graphtide.log.nats.pings import BURST_PINGS, Echo, LinkMeter, LinkTrouble, Ping
-from graphtide.log.nats.quorum import Presence
-from graphtide.log.nats.setup import ServerConfig
+from graphtide.log.config import ServerConfig
+from graphtide.log.nats.server.pings import BURST_PINGS, Echo, LinkMeter, LinkTrouble, Ping
+from graphtide.log.nats.server.quorum import Presence
 from graphtide.protocol.access import Address
 from graphtide.protocol.datagrams import SignedDatagrams
 

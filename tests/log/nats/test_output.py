@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from graphtide.node.logserver import output
-from graphtide.node.logserver.output import (
+from graphtide.log.nats.server import output
+from graphtide.log.nats.server.output import (
     MAX_CALLER_LINES,
     Complaints,
     Trouble,

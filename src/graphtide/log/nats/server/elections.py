@@ -9,16 +9,28 @@ from collections.abc import Iterator, Sequence
 
 from graphtide.log.connection import ADVICE_LIFE_S, ADVICE_SUBJECT, Log
 from graphtide.log.health import Fault
-from graphtide.log.nats.leadership import (
+from graphtide.log.nats.server.leadership import (
     Abdication,
     FaultDetector,
     distant_node,
     fit_nodes,
     set_aside,
 )
-from graphtide.log.nats.quorum import META_GROUP, NO_ENTRY, Elections, Presence, is_tied, losing_log
-from graphtide.log.nats.raft import call_election, end_term, hand_over_metadata, hand_over_streams
-from graphtide.node.logserver.votes import to_others
+from graphtide.log.nats.server.quorum import (
+    META_GROUP,
+    NO_ENTRY,
+    Elections,
+    Presence,
+    is_tied,
+    losing_log,
+)
+from graphtide.log.nats.server.raft import (
+    call_election,
+    end_term,
+    hand_over_metadata,
+    hand_over_streams,
+)
+from graphtide.log.nats.server.votes import to_others
 
 _HANDOVER_INTERVAL_S = 0.5
 _HANDOVER_S = 0.15  # for a server to send its handovers, before it is paused

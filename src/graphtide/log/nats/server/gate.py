@@ -1,11 +1,12 @@
-"""A node's two parts in `log.nats.rejoin`: it waits at its own gate, and answers the others'."""
+"""A node's two parts in `rejoin`: it waits at its own gate, and answers the others'."""
 
 import asyncio
 import logging
 from collections.abc import Callable, Mapping, Sequence
 
-from graphtide.log.nats.disk import TRUST_FILE, LogDisk
-from graphtide.log.nats.quorum import (
+from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
+from graphtide.log.nats.server.presence import Neighbours
+from graphtide.log.nats.server.quorum import (
     META_GROUP,
     NO_ENTRY,
     Presence,
@@ -13,10 +14,9 @@ from graphtide.log.nats.quorum import (
     RaftGroup,
     StoredGroup,
 )
-from graphtide.log.nats.rejoin import Lineage, RejoinGate, is_asked
-from graphtide.log.nats.route_login import RouteLogin, agreed_login
+from graphtide.log.nats.server.rejoin import Lineage, RejoinGate, is_asked
+from graphtide.log.nats.server.route_login import RouteLogin, agreed_login
 from graphtide.log.nats.streams import STREAMS
-from graphtide.node.logserver.presence import Neighbours
 
 _LOOK_INTERVAL_S = 0.05
 _GATE_INTERVAL_S = 0.02
