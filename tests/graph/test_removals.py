@@ -86,9 +86,17 @@ def test_a_removal_that_finds_nothing_counts_once_whoever_knows_its_ends(workers
     assert replica.missed() == 7
 
 
-@pytest.mark.parametrize("workers", [1, 3])
-def test_no_later_image_has_the_id_of_a_removed_vertex(workers):
-    removed, kept, replica = 0x00ABCDEF12345678, 0x00FEDCBA87654321, Replica(workers)
+still_listed = pytest.mark.xfail(
+    reason="journal/bugs/removed_vertex_stays_in_snapshots.md", strict=True
+)
+
+
+@pytest.mark.parametrize(
+    ("workers", "is_split"), [(1, False), (3, False), pytest.param(3, True, marks=still_listed)]
+)
+def test_no_later_image_has_the_id_of_a_removed_vertex(workers, is_split):
+    removed, kept = 0x00ABCDEF12345678, 0x00FEDCBA87654321
+    replica = Replica(workers, [removed] * is_split)
 
     def saved_ids():
         files = [b"".join(codec.encode(image)) for image in replica.images()]

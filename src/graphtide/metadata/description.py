@@ -14,6 +14,7 @@ import msgspec
 
 from graphtide.log.binding import Binding, Origin
 from graphtide.log.connection import RETRY_PAUSE_S, Log
+from graphtide.log.cuts import last_position
 from graphtide.log.nats.streams import REGISTRY
 from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.metadata.storage import StorageConfig
@@ -27,11 +28,12 @@ from graphtide.protocol.formats import (
     require_format,
 )
 from graphtide.protocol.partition import UNKEYED, Partitioner
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import Schema, undirected_kinds
 
 DESCRIPTION_KEY = "description"
 
 _READS_OF_AN_OLDER_FORMAT = 12
+_WITH_UNDIRECTED_KINDS = 8  # the first format
 _POLL_S = 0.1
 
 logger = logging.getLogger(__name__)
@@ -167,7 +169,21 @@ async def is_own_log(registry: Registry) -> bool:
 
 async def upgrade_format(registry: Registry) -> None:
     """Shut older releases out, before writing what they would misread. Raises `UnknownFormat`."""
-    await _amend(registry, format=LOG_FORMAT)
+    old = _as_description(await registry.get(DESCRIPTION_KEY))
+    if old is None or old.format == LOG_FORMAT:
+        return
+    schema = old.schema
+    # An older plain graph's description does not say whether an example showed it to be undirected.
+    if old.format < _WITH_UNDIRECTED_KINDS and (kinds := undirected_kinds(schema.edge_types, ())):
+        position = await last_position(registry.log)
+        schema = schema._replace(undirected_kinds=kinds, undirected_after=position)
+
+    def upgraded(found: Description | None) -> Description | None:
+        if found is None or found.format == LOG_FORMAT:  # another sequencer came first
+            return found
+        return msgspec.structs.replace(found, format=LOG_FORMAT, schema=schema)
+
+    await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
 
 
 async def change_identity(registry: Registry, identity: str) -> Description:
