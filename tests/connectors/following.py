@@ -8,7 +8,7 @@ import sys
 import tempfile
 import urllib.request
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -54,9 +54,12 @@ def write_backup(rig: Rig, folder: Path) -> None:
 
 
 @contextmanager
-def restored_from(rig: Rig, root: Path) -> Iterator[Rig]:
+def restored_from(
+    rig: Rig, root: Path, after_backup: Callable[[], None] = lambda: None
+) -> Iterator[Rig]:
     """A new cluster, loaded from a backup of this one."""
     write_backup(rig, backup := root / "backup")
+    after_backup()
     options = local.Options(graph=backup, model=backup / MODEL, workers=1, cores=1, watchdog=False)
     with local.running(root / "cluster", options), graphtide.connect(root / "cluster") as client:
         yield Rig(root / "cluster", client, [])
@@ -81,18 +84,25 @@ def restart_cluster(rig: Rig) -> None:
     local.up(rig.folder, local.Options(watchdog=False))
 
 
+def writers_in(rig: Rig) -> set[str]:
+    async def names() -> set[str]:
+        async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
+            return {each.name for each in await list_writers(log)}
+
+    return asyncio.run(names())
+
+
 @contextmanager
 def as_an_earlier_release(rig: Rig) -> Iterator[None]:
-    """What is followed meanwhile is left without claims. Then comes the upgrade's restart."""
-
-    async def claims() -> set[str]:
-        async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
-            names = (each.name for each in await list_writers(log))
-            return {name for name in names if name.startswith((CLAIM_PREFIX, SOURCE_PREFIX))}
-
-    others = asyncio.run(claims())
+    """What is followed meanwhile is left without records. Then comes the upgrade's restart."""
+    others = writers_in(rig)
     yield
-    forget(list(asyncio.run(claims()) - others), rig.folder, erase=True)
+    new = writers_in(rig) - others
+    forget(
+        [name for name in new if name.startswith((CLAIM_PREFIX, SOURCE_PREFIX))],
+        rig.folder,
+        erase=True,
+    )
     rig.kill()
     restart_cluster(rig)
 

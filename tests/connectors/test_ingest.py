@@ -360,7 +360,7 @@ def test_the_whole_batch_of_a_paused_process_and_its_parts_are_never_both_applie
 
     async def wake() -> None:
         async with connected(access(rig.folder, None, None), Role.WRITE) as log:
-            await write(LogWriter(log), *paused.pop())
+            await write(LogWriter(log, keeps_bookmarks=True), *paused.pop())
 
     async def write_after_it(self: LogWriter, *request: object) -> int:
         if next(writes) == wakes_before_write:

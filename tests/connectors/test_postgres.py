@@ -243,6 +243,7 @@ def test_bad_rows_stop_it_or_are_set_aside(
 
 def test_it_stops_where_going_on_would_lose_changes(server: Server, connectors: Connectors) -> None:
     names = "dropped", "advanced", "remapped", "taken", "filtered", "keyed", "mine"
+    connectors.beside += [f"postgres/{name}" for name in names]
     for name in names:
         new_pairs(server, name, "(11, 12)")
     running = {name: connectors.start(mapping(server, name)) for name in names[:3]}

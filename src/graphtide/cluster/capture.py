@@ -26,8 +26,9 @@ from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed
 from graphtide.log.feed import LogFeed
+from graphtide.log.named_writers import current_state
 from graphtide.log.registry import Registry
-from graphtide.log.sequencer_client import newest_position
+from graphtide.log.sequencer.state import SequencerState
 from graphtide.metadata.description import Description
 from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout, watch_topology
@@ -58,8 +59,16 @@ class Capture(NamedTuple):
     folder: Path  # for the copies of the snapshots
     patience_s: float  # for the log, or for any one snapshot
 
-    async def copy(self, token: str, progress: Callable[[float], None]) -> tuple[int, SplitList]:
-        """Fetch all that is needed. Returns the position reached, and the split list by then."""
+    async def copy(
+        self,
+        token: str,
+        progress: Callable[[float], None],
+        keep_writers: Callable[[SequencerState], None] = lambda _: None,
+    ) -> tuple[int, SplitList]:
+        """Fetch all that is needed. Returns the position reached, and the split list by then.
+
+        `keep_writers` is given the sequencer's state at exactly that position.
+        """
         async with asyncio.timeout(self.patience_s):
             listed = await Catalogue(Registry(self.log), self.layout).snapshots()
         position = min(snapshot.position if snapshot else 0 for snapshot in listed)
@@ -69,12 +78,18 @@ class Capture(NamedTuple):
         watching = [asyncio.create_task(each) for each in (feed.run(), self._watch_layout())]
         copying = asyncio.create_task(self._copy_snapshots(token, position, progress))
         advanced_s = time.monotonic()
+        end: SequencerState | None = None  # newer than every snapshot, and than all that was taken
         try:
             with holding_log(self.log, lambda: Hold(position, reader=reader)):
-                while not copying.done() or position < copying.result()[0]:
-                    earlier, position = position, feed.offer().position
+                while end is None or position < end.position:
+                    if end is None and copying.done():
+                        copying.result()
+                        end = await asyncio.wait_for(current_state(self.log), self.patience_s)
+                        advanced_s = time.monotonic()
+                    earlier, offered = position, feed.offer().position
+                    position = min(offered, end.position) if end else offered
                     await asyncio.to_thread(self.spill.write_from_log, feed.take(position))
-                    if position > earlier or not copying.done():  # which has its own patience
+                    if position > earlier or end is None:  # copying has its own patience
                         advanced_s = time.monotonic()
                     elif time.monotonic() - advanced_s > self.patience_s:
                         raise TimeoutError
@@ -85,7 +100,8 @@ class Capture(NamedTuple):
             copying.cancel()
             for task in watching:
                 task.cancel()
-        return position, copying.result()[1]
+        await asyncio.to_thread(keep_writers, end)
+        return position, copying.result()
 
     def image(self, partition: int, position: int, listed: SplitList) -> Image:
         """A partition at what `copy` returned. Raises `Outdated`."""
@@ -111,8 +127,8 @@ class Capture(NamedTuple):
 
     async def _copy_snapshots(
         self, token: str, oldest: int, progress: Callable[[float], None]
-    ) -> tuple[int, SplitList]:
-        """Returns a position and a split list that none of the snapshots is ahead of."""
+    ) -> SplitList:
+        """Returns a split list that none of the snapshots is ahead of."""
         registry = Registry(self.log)
         storage = open_storage(registry, self.description.storage, token)
         snapshots = Snapshots(registry, self.layout, storage, self.description.partitioner)
@@ -123,8 +139,7 @@ class Capture(NamedTuple):
             await asyncio.to_thread(self._keep, partition, image)
             progress((partition + 1) / self.layout.workers)
         async with asyncio.timeout(self.patience_s):
-            listed = await read_split_list(registry)
-            return await newest_position(self.log), listed
+            return await read_split_list(registry)
 
     def _keep(self, partition: int, image: Image) -> None:
         with self._copy_of(partition).open("wb") as file:

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -125,6 +126,15 @@ def test_another_slot_with_edges_must_name_the_first(shop: Shop) -> None:
     assert f"may already have edges from postgres/{old}." in words
     assert shop.graph() == before and not shop.has_slot()
     shop.assert_in_step(shop.connectors.start(mapping + beside(words)))
+
+
+def test_a_slot_must_name_the_loaded_graph_and_ingested_files(shop: Shop, tmp_path: Path) -> None:
+    (file := tmp_path / "edge.jsonl").write_text('{"src": 1, "dst": 2}')
+    ingest = [sys.executable, "-m", "graphtide", "ingest", "--dir", shop.rig.folder, file]
+    subprocess.run(ingest, check=True)
+    words = shop.refusal(shop.connectors.start(shop.mapping() + "beside = []"))
+    assert "from ingested files, the graph that it was loaded or restored with" in words
+    assert beside(words).startswith('beside = ["files", "graph"') and not shop.graph().edges
 
 
 def test_a_slot_without_edges_neither_names_others_nor_is_named(shop: Shop) -> None:
