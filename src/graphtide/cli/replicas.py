@@ -16,15 +16,9 @@ Workers = Annotated[
 Cores = Annotated[int | None, typer.Option(min=1, help="That each worker uses (default: as now).")]
 Replicas = Annotated[int | None, typer.Option(min=1, help="How many replicas (default: as now).")]
 Timeout = Annotated[float, typer.Option(help="Seconds after which to give up, and go back.")]
-# Lets a model with retrained tables be rolled out; there is no gain to measure. Off because the
-# graph still holds the old rows, and 100 of 100 embeddings were then wrong. Turn it on only if you
-# will write the new rows. See journal/bugs/rollout_takes_another_trainings_table.md.
 NewTables = Annotated[
-    bool,
-    typer.Option(
-        "--new-tables", help="Its embedding tables differ, and you will write their rows."
-    ),
-]
+    bool, typer.Option("--new-tables", hidden=True)
+]  # only to say what replaces it
 
 
 def resize(
@@ -54,7 +48,9 @@ def rollout(
     config: shared.ConfigFile = None,
 ) -> None:
     """Serve another model, with no downtime."""
-    _replace(folder, log, token, workers, cores, replicas, model, timeout, new_tables)
+    if new_tables:
+        raise typer.BadParameter("--new-tables served new weights on old rows, and is gone")
+    _replace(folder, log, token, workers, cores, replicas, model, timeout)
 
 
 def _replace(
@@ -66,7 +62,6 @@ def _replace(
     replicas: int | None,
     model: Path | None,
     timeout_s: float,
-    has_new_tables: bool = False,
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import Patience
@@ -76,7 +71,7 @@ def _replace(
 
     if cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
-    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores, has_new_tables)
+    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores)
     access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
     asyncio.run(_require_up(access))
     with progress_bar() as report:

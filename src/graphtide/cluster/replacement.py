@@ -42,6 +42,7 @@ from graphtide.node.worker.status import (
 )
 from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
+from graphtide.protocol.conventions import merged
 from graphtide.protocol.errors import ClusterError
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
@@ -54,6 +55,7 @@ _ANSWER_TIMEOUT_S = 2.0
 _POLL_S = 0.25
 _MOVE_PATIENCE_S = 10.0  # a spare may fail its test of itself, or be meant for another replica
 _WITHDRAWAL_PATIENCE_S = 90.0  # snapshots may have to be moved
+_OTHER_TABLES = "Start a new cluster from the model's own save_graph"
 
 Tell = Callable[[str], None]  # what is being waited for
 T = TypeVar("T")
@@ -66,7 +68,6 @@ class Wish(NamedTuple):
     replicas: int | None = None
     model: bytes | None = None
     cores: int | None = None
-    has_new_tables: bool = False  # the model has, and the operator is to write their rows
 
 
 class Nodes(Protocol):
@@ -163,7 +164,7 @@ class _Replacement:
         seen = await current_topology(self._registry)
         if not seen.replicas:
             raise ClusterError("the cluster has not been initialised")
-        design = await self._design(wish, Design.of(seen.serving))
+        design = await self._design(wish, seen.serving)
         if seen.in_state("retiring"):
             await self._retire()
             return None
@@ -173,9 +174,10 @@ class _Replacement:
         topology = await change_topology(self._registry, lambda old: wanted if old == seen else old)
         return topology if topology == wanted else None
 
-    async def _design(self, wish: Wish, serving: Design) -> Design:
-        from graphtide.model.files import load_model, read_program
+    async def _design(self, wish: Wish, replicas: list[Replica]) -> Design:
+        from graphtide.model.files import as_accepted, load_model, read_program
 
+        serving = Design.of(replicas)
         design = serving._replace(
             workers=wish.workers or serving.workers,
             cores=wish.cores or serving.cores,
@@ -184,13 +186,16 @@ class _Replacement:
         if wish.model is None:
             return design
         schema = (await read_description(self._registry)).schema
+        stored = as_accepted(await read_model(self._registry, serving.model))
         model, old = [
             await asyncio.to_thread(load_model, content, schema.feature_limit)
-            for content in (wish.model, await read_model(self._registry, serving.model))
+            for content in (wish.model, stored)
         ]
         require_same_graph(model.schema, as_read_by(old.schema, schema))
-        if not wish.has_new_tables:
-            require_same_tables(model.schema, old.schema, schema)
+        # The description names the tables that were loaded, which a rollout may have replaced.
+        loaded = schema.conventions if replicas[0].number == 0 else ()
+        held = merged(loaded, old.schema.conventions)
+        require_same_tables(model.schema.conventions, held, _OTHER_TABLES)
         name = await store_model(self._registry, wish.model)
         return design._replace(
             model=name,

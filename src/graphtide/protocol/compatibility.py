@@ -5,16 +5,18 @@ It may differ in all else: in the embeddings' widths, and in which types and rev
 
 from collections.abc import Iterator
 
-from graphtide.protocol.conventions import lasting, merged, of_tables, require_agreement
+from graphtide.protocol.conventions import (
+    Conventions,
+    lasting,
+    merged,
+    of_tables,
+    require_agreement,
+)
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import EdgeType, Schema
 from graphtide.protocol.type_names import triple
 
 _REMEDY = "Export it with an example of this graph, or start a new cluster for it"
-_NEW_TABLES = (
-    "It was trained with other rows than the vertices have. Start a new cluster from its own "
-    "save_graph, or roll it out with --new-tables and write the rows with set_features"
-)
 
 
 def require_same_graph(model: Schema, graph: Schema) -> None:
@@ -29,10 +31,15 @@ def require_same_graph(model: Schema, graph: Schema) -> None:
         )
 
 
-def require_same_tables(model: Schema, serving: Schema, graph: Schema) -> None:
-    """The graph holds the tables of the model that serves, or else those that it was given."""
-    held = merged(graph.conventions, serving.conventions)
-    require_agreement(of_tables(model.conventions), held, _NEW_TABLES)
+def require_same_tables(model: Conventions, graph: Conventions, remedy: str) -> None:
+    """Raises `InvalidInput` unless both name the same trained tables. Silence proves nothing."""
+    ours, theirs = dict(of_tables(model)), dict(of_tables(graph))
+    for name in sorted(ours.keys() | theirs.keys()):
+        if ours.get(name) != theirs.get(name):
+            raise InvalidInput(
+                f"the model takes the {name} as {ours.get(name, 'none')}, but the graph has "
+                f"{theirs.get(name, 'none that are known')}. {remedy}"
+            )
 
 
 def as_read_by(model: Schema, graph: Schema) -> Schema:
