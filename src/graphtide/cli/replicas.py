@@ -16,6 +16,10 @@ Workers = Annotated[
 Cores = Annotated[int | None, typer.Option(min=1, help="That each worker uses (default: as now).")]
 Replicas = Annotated[int | None, typer.Option(min=1, help="How many replicas (default: as now).")]
 Timeout = Annotated[float, typer.Option(help="Seconds after which to give up, and go back.")]
+Graph = Annotated[
+    Path | None,
+    typer.Option(help="The model's save_graph folder. Only its embedding tables' rows are taken."),
+]
 NewTables = Annotated[
     bool, typer.Option("--new-tables", hidden=True)
 ]  # only to say what replaces it
@@ -37,6 +41,7 @@ def resize(
 
 def rollout(
     model: Annotated[Path, typer.Option(help="A safetensors model that takes the same features.")],
+    graph: Graph = None,
     folder: shared.AnyFolder = None,
     workers: Workers = None,
     cores: Cores = None,
@@ -49,8 +54,10 @@ def rollout(
 ) -> None:
     """Serve another model, with no downtime."""
     if new_tables:
-        raise typer.BadParameter("--new-tables served new weights on old rows, and is gone")
-    _replace(folder, log, token, workers, cores, replicas, model, timeout)
+        raise typer.BadParameter(
+            "--new-tables is gone: give the new tables' rows as --graph FOLDER"
+        )
+    _replace(folder, log, token, workers, cores, replicas, model, timeout, graph)
 
 
 def _replace(
@@ -62,6 +69,7 @@ def _replace(
     replicas: int | None,
     model: Path | None,
     timeout_s: float,
+    graph: Path | None = None,
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import Patience
@@ -71,7 +79,7 @@ def _replace(
 
     if cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
-    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores)
+    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores, graph)
     access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
     asyncio.run(_require_up(access))
     with progress_bar() as report:

@@ -107,7 +107,7 @@ def checked_model(model: Path | None, graph: Path | None, feature_limit: float |
 
 def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
     """The model's schema, with the graph's conventions. Raises `InvalidInput` if they differ."""
-    from graphtide.cluster import backup, graph_files
+    from graphtide.cluster import backup, graph_files, table_files
     from graphtide.model.files import stand_in
 
     needed = schema.conventions if model != stand_in() else ()  # it was trained on no graph
@@ -116,6 +116,8 @@ def _agreed_schema(model: bytes, schema: Schema, graph: Path | None) -> Schema:
     pieces = graph_files.find_pieces(graph, schema._replace(conventions=needed))
     recorded = merged(backup.conventions_of(graph), graph_files.conventions_of(pieces))
     require_agreement(needed, recorded, f"{graph} is a backup: give its --model too")
+    if model != stand_in():
+        table_files.require_own_rows(schema, pieces, backup.conventions_of(graph))
     return schema._replace(conventions=merged(needed, recorded))
 
 

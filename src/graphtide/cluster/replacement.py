@@ -12,7 +12,8 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple, Protocol, TypeVar
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
 from graphtide.cluster.bootstrap import Patience
 from graphtide.log.nats.connection import Log, connected
@@ -43,11 +44,14 @@ from graphtide.node.worker.status import (
 from graphtide.protocol.access import Access, is_loopback
 from graphtide.protocol.compatibility import as_read_by, require_same_graph, require_same_tables
 from graphtide.protocol.conventions import merged
-from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import count_unsafe
 from graphtide.snapshots.saving import open_storage
 from graphtide.snapshots.stores.blobs import StorageError
+
+if TYPE_CHECKING:
+    from graphtide.cluster.new_tables import NewTables
 
 FAREWELL_S = 5.0  # for which retiring replicas still answer clients that have not heard
 
@@ -55,7 +59,7 @@ _ANSWER_TIMEOUT_S = 2.0
 _POLL_S = 0.25
 _MOVE_PATIENCE_S = 10.0  # a spare may fail its test of itself, or be meant for another replica
 _WITHDRAWAL_PATIENCE_S = 90.0  # snapshots may have to be moved
-_OTHER_TABLES = "Start a new cluster from the model's own save_graph"
+_OTHER_TABLES = "Give `rollout` the folder that save_graph wrote for this model, as --graph"
 
 Tell = Callable[[str], None]  # what is being waited for
 T = TypeVar("T")
@@ -68,6 +72,7 @@ class Wish(NamedTuple):
     replicas: int | None = None
     model: bytes | None = None
     cores: int | None = None
+    graph: Path | None = None  # a folder with the rows of the model's embedding tables
 
 
 class Nodes(Protocol):
@@ -145,13 +150,22 @@ class _Replacement:
         self._progress = progress
         self._tell = progress.tell
         self._registry = Registry(log)
+        self._tables: NewTables | None = None
 
     async def run(self, wish: Wish) -> Replica:
         while (topology := await self._head_for(wish)) is None:
             self._tell("looking again at replicas that have changed")
-        if topology.in_state("joining"):
-            await self._hand_over(topology)
-        return (await self._retire()).serving[0]
+        try:
+            if topology.in_state("joining"):
+                await self._hand_over(topology)
+            serving = (await self._retire()).serving[0]
+            await self._require_no_rows_written(
+                "The new model serves. Once nobody writes the old table's rows, run this again"
+            )
+            return serving
+        finally:
+            if self._tables:
+                self._tables.close()
 
     async def withdraw(self) -> None:
         ours, topology = self._progress.successors[0], await current_topology(self._registry)
@@ -164,7 +178,7 @@ class _Replacement:
         seen = await current_topology(self._registry)
         if not seen.replicas:
             raise ClusterError("the cluster has not been initialised")
-        design = await self._design(wish, seen.serving)
+        design = await self._design(wish, seen)
         if seen.in_state("retiring"):
             await self._retire()
             return None
@@ -174,10 +188,11 @@ class _Replacement:
         topology = await change_topology(self._registry, lambda old: wanted if old == seen else old)
         return topology if topology == wanted else None
 
-    async def _design(self, wish: Wish, replicas: list[Replica]) -> Design:
+    async def _design(self, wish: Wish, topology: Topology) -> Design:
+        from graphtide.cluster.new_tables import NewTables, TableRows
         from graphtide.model.files import as_accepted, load_model, read_program
 
-        serving = Design.of(replicas)
+        serving = Design.of(topology.serving)
         design = serving._replace(
             workers=wish.workers or serving.workers,
             cores=wish.cores or serving.cores,
@@ -185,7 +200,8 @@ class _Replacement:
         )
         if wish.model is None:
             return design
-        schema = (await read_description(self._registry)).schema
+        description = await read_description(self._registry)
+        schema = description.schema
         stored = as_accepted(await read_model(self._registry, serving.model))
         model, old = [
             await asyncio.to_thread(load_model, content, schema.feature_limit)
@@ -193,9 +209,16 @@ class _Replacement:
         ]
         require_same_graph(model.schema, as_read_by(old.schema, schema))
         # The description names the tables that were loaded, which a rollout may have replaced.
-        loaded = schema.conventions if replicas[0].number == 0 else ()
+        loaded = schema.conventions if topology.serving[0].number == 0 else ()
         held = merged(loaded, old.schema.conventions)
-        require_same_tables(model.schema.conventions, held, _OTHER_TABLES)
+        if wish.graph is None:
+            require_same_tables(model.schema.conventions, held, _OTHER_TABLES)
+        elif design.workers != serving.workers:
+            raise InvalidInput("--graph cannot go with another --workers: resize before or after")
+        else:
+            rows = await asyncio.to_thread(TableRows, wish.graph, model.schema, held)
+            self._tables = NewTables(self._log, self._token, description, rows)
+            design = design._replace(tables=topology.next_layout)  # unlike any that is joining
         name = await store_model(self._registry, wish.model)
         return design._replace(
             model=name,
@@ -211,6 +234,8 @@ class _Replacement:
 
     async def _hand_over(self, topology: Topology) -> None:
         successors = self._progress.successors = topology.in_state("joining")
+        if self._tables:
+            await self._tables.save(topology.serving[0].layout, successors[0].layout, self._tell)
         await asyncio.to_thread(self._nodes.fit, topology)
         await self._await_room(successors)
         await self._await_moves(topology)
@@ -219,8 +244,18 @@ class _Replacement:
         await StoreDirectory(self._registry).set_retired(holders, retired=False)
         await _await_copies(self._log, successors[0].layout, set(), self._tell, successors)
         await self._await_room(successors)
+        await self._require_no_rows_written(
+            "The old model goes on serving. Stop whatever writes such rows, and try again"
+        )
         await self._change(lambda old: old.handed_over(successors))
         self._progress.successors = []
+
+    async def _require_no_rows_written(self, outcome: str) -> None:
+        if self._tables and (vertex := await self._tables.first_write()):
+            raise ClusterError(
+                f"the features of {vertex} were set during the rollout, with a row of a table "
+                f"that can belong to only one of the models. {outcome}"
+            )
 
     async def _retire(self) -> Topology:
         topology = await current_topology(self._registry)

@@ -3,7 +3,8 @@
 A replica's size and model never change, so resizing and rolling out a model both replace replicas.
 All that are serving have the same size and model, and one write hands over to their successors.
 A *layout* is one division of the graph into partitions, with its snapshots, which replicas of one
-size share. Numbers of replicas and layouts are never reused, so a topology, however stale, is right
+size share, unless their models have different embedding tables, whose rows are in the snapshots.
+Numbers of replicas and layouts are never reused, so a topology, however stale, is right
 about what has been dropped. There are no replicas until the graph has been loaded.
 """
 
@@ -44,13 +45,14 @@ class Design(NamedTuple):
     cores: int | None = 1  # as in `Replica`
     type_widths: tuple[int, ...] = ()
     title: str = ""
+    tables: int = 0  # as in `Layout`
 
     @classmethod
     def of(cls, replicas: "list[Replica]") -> Self:
         """What these replicas, which were added together, are."""
         first = replicas[0]
         described = first.model, first.output_width, first.cores, first.type_widths, first.title
-        return cls(len(replicas), first.workers, *described)
+        return cls(len(replicas), first.workers, *described, first.layout.tables)
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -58,6 +60,7 @@ class Layout(msgspec.Struct, frozen=True):
 
     number: int
     workers: int
+    tables: int = 0  # the layout with which a rollout brought its tables' rows, if one did
 
 
 class Replica(msgspec.Struct, frozen=True):
@@ -148,10 +151,13 @@ class Topology(msgspec.Struct, frozen=True):
         """Add replicas that are to catch up, and then take over."""
         if len(self.serving) != len(self.replicas):
             raise TopologyConflict("replicas are being replaced already")
-        if design.workers == self.serving[0].workers:
-            return self._with_replicas(design, self.serving[0].layout, "joining")
-        enlarged = replace(self, next_layout=self.next_layout + 1)
-        return enlarged._with_replicas(design, Layout(self.next_layout, design.workers), "joining")
+        layout = self.serving[0].layout
+        if (design.workers, design.tables) == (layout.workers, layout.tables):
+            return self._with_replicas(design, layout, "joining")
+        layout = Layout(self.next_layout, design.workers, design.tables)
+        return replace(self, next_layout=layout.number + 1)._with_replicas(
+            design, layout, "joining"
+        )
 
     def handed_over(self, successors: list[Replica]) -> Self:
         """Let the joining replicas serve, and retire those that did."""

@@ -116,8 +116,10 @@ class AuditWatch:
         self._log = log
         self._assignment = assignment
         self._reports = reports
-        # Only replicas of one size and model have the same digests.
-        self._subject = f"workers.digests.{replica.workers}.{replica.model}.{assignment.partition}"
+        # Only replicas of one size, model and tables have the same digests.
+        tables = f"-{replica.layout.tables}" if replica.layout.tables else ""
+        alike = f"{replica.workers}.{replica.model}{tables}"
+        self._subject = f"workers.digests.{alike}.{assignment.partition}"
         self._digests = Digests()
         self._outlets = outlets
         self._disputes = Disputes()

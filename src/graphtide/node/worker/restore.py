@@ -2,6 +2,8 @@
 
 Only a replica that is joining with a new size lacks snapshots of its own. Until it has them all,
 the log is not trimmed and the old layout is not dropped, so the pieces and what follows are there.
+One that is joining with new tables waits for the snapshots that `rollout` makes for it. No worker
+starts from a layout with other tables than its own.
 """
 
 import asyncio
@@ -62,10 +64,14 @@ async def fetch_start(
 async def _try_to_fetch(
     registry: Registry, storage: Storage, own: Snapshots, partition: int, loading: Loading
 ) -> Image | Repartition:
-    position = await own.newest_position(partition)
-    if position is None and (others := (await read_topology(registry)).layouts - {own.layout}):
-        old = Snapshots(registry, others.pop(), storage, own.partitioner)
-        return await _piece_together(registry, old, own.layout, partition, loading)
+    while (position := await own.newest_position(partition)) is None:
+        others = (await read_topology(registry)).layouts - {own.layout}
+        if not others:
+            break
+        if alike := [each for each in others if each.tables == own.layout.tables]:
+            old = Snapshots(registry, alike[0], storage, own.partitioner)
+            return await _piece_together(registry, old, own.layout, partition, loading)
+        await asyncio.sleep(_RETRY_PAUSE_S)
     loading.position = position
     image = await own.fetch(partition)
     logger.info("fetched the snapshot at position %d", image.position)

@@ -1,0 +1,205 @@
+"""Giving the replicas of a rollout the rows of their model's embedding tables.
+
+The rows never enter the log, which the old replicas read too. The graph is captured at one
+position, the tables' columns are replaced, and the result is saved as the first snapshots of a new
+layout. So the old replicas only ever hold the old rows and the new ones the new, whatever fails,
+and the usual handover changes the model and its tables at once.
+
+A row that is written to the log after that position reaches both models, and can be right for only
+one. So the log is followed, and the rollout fails if there is such a write.
+See journal/rolling-out-tables.md.
+"""
+
+import asyncio
+import secrets
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NoReturn
+
+import numpy as np
+
+from graphtide.cluster import backup
+from graphtide.cluster.capture import OVERTAKEN, Capture, capturing
+from graphtide.cluster.graph_files import find_pieces, read_piece
+from graphtide.cluster.loading.spill import Spill
+from graphtide.cluster.table_files import feature_width, require_own_rows, tables_by_type
+from graphtide.dataflow.exchange.routing import Routed
+from graphtide.graph.columns import places_in
+from graphtide.graph.image import Image
+from graphtide.graph.records import featured_ids
+from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
+from graphtide.graph.widths import Widths
+from graphtide.log.connection import Log
+from graphtide.log.feed import LogFeed
+from graphtide.log.registry import Registry
+from graphtide.log.sequencer_client import newest_position
+from graphtide.metadata.description import Description
+from graphtide.metadata.split_list import read_split_list
+from graphtide.metadata.topology import Layout
+from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.conventions import Conventions, of_tables
+from graphtide.protocol.errors import ClusterError, InvalidInput
+from graphtide.protocol.files import draft_folder
+from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.updates import Batch, Op
+from graphtide.snapshots.holds import Hold, holding_log
+from graphtide.snapshots.saving import Snapshots, open_storage
+
+_PATIENCE_S = 300.0  # for the log, or for any one snapshot
+_POLL_S = 0.02
+
+
+class TableRows:
+    """The rows that a folder has for a model's tables. Raises `InvalidInput` if they are not its.
+
+    `held` says which tables the graph has now.
+    """
+
+    def __init__(self, folder: Path, model: Schema, held: Conventions) -> None:
+        self._folder, self._schema, self._widths = folder, model, Widths.of(model)
+        self._first_columns = {
+            type: feature_width(model, type) - sum(widths)
+            for type, widths in tables_by_type(model).items()
+        }
+        if not self._first_columns:
+            raise InvalidInput("--graph gives the rows of embedding tables, and the model has none")
+        self._are_retrained = set(of_tables(model.conventions)) != set(of_tables(held))
+        pieces = find_pieces(folder, model)
+        require_own_rows(model, pieces, backup.conventions_of(folder))
+        self._pieces = [
+            each for each in pieces if each.table == "vertices" and each.type in self._first_columns
+        ]
+        if len({each.type for each in self._pieces}) < len(self._first_columns):
+            raise InvalidInput(f"{folder} lacks the vertices of a type that has a table")
+
+    def batches(self) -> Iterator[Batch]:
+        for piece in self._pieces:
+            yield from read_piece(piece, self._schema)
+
+    def merged(self, image: Image, given: Routed) -> Routed:
+        """Records that give vertices these rows of tables, and keep their other features.
+
+        Raises `InvalidInput` if any vertex would be left with a row of another training.
+        """
+        widths, ids, features = self._widths, featured_ids(given.records), given.features.copy()
+        held = self._with_rows(image.vertex_ids, image.features)
+        if self._are_retrained and len(left := held[~are_among(held, ids)]):
+            raise InvalidInput(
+                f"{self._name(left[0])} has a row of the old table, and {self._folder} has no new "
+                "one for it. Train with every such vertex, or remove it, or set its row to zeros"
+            )
+        order, starts = image.vertex_ids.argsort(), widths.starts(ids)
+        places, are_held = places_in(image.vertex_ids[order], ids)
+        for type, some in widths.group(ids):
+            rows, others = widths.by_start(features, type), slice(self._first_columns[type])
+            rows[starts[some], others] = 0
+            if len(kept := some[are_held[some]]):
+                sources = widths.starts(image.vertex_ids)[order[places[kept]]]
+                rows[starts[kept], others] = widths.by_start(image.features, type)[sources, others]
+        return Routed(given.records, features)
+
+    def written_by(self, batch: Batch) -> str | None:
+        """A vertex whose row of a table the batch sets to anything but zeros."""
+        features = batch.features.reshape(-1, self._widths.unit)
+        written = self._with_rows(batch.src[batch.op == Op.SET_FEATURES], features)
+        return self._name(written[0]) if len(written) else None
+
+    def _with_rows(self, ids: Int64s, features: Float32s) -> Int64s:
+        """Those whose columns of a table are not all zeros."""
+        has_row, starts = np.zeros(len(ids), np.bool_), self._widths.starts(ids)
+        for type, some in self._widths.group(ids):
+            if type in self._first_columns:
+                rows = self._widths.by_start(features, type)
+                has_row[some] = rows[starts[some], self._first_columns[type] :].any(axis=1)
+        return ids[has_row]
+
+    def _name(self, id: int) -> str:
+        if not self._schema.is_typed:
+            return f"vertex {id}"
+        return f"{self._schema.vertex_types[id >> TYPE_SHIFT].name} {id & MAX_TYPED_ID}"
+
+
+class NewTables:
+    """Call `save`, then `first_write` whenever it matters, and at last `close`."""
+
+    def __init__(self, log: Log, token: str, description: Description, rows: TableRows) -> None:
+        self._log, self._token, self._description, self._rows = log, token, description, rows
+        self._position = 0  # up to which the log has been looked through
+        self._first_write: str | None = None
+        self._following: asyncio.Task[NoReturn] | None = None
+
+    async def save(self, old: Layout, new: Layout, tell: Callable[[str], None]) -> None:
+        """Make the snapshots of a layout that has joined, and so keeps the log."""
+        description, scratch = self._description, Path(tempfile.gettempdir()) / "graphtide-tables"
+        try:
+            with (
+                draft_folder(scratch) as folder,
+                tempfile.TemporaryFile(dir=folder) as file,
+                capturing(self._log, description, old, folder, _PATIENCE_S) as capture,
+            ):
+                tell("reading the new tables")
+                widths = Widths.of(description.schema)
+                spill = Spill(file, new.workers, widths, description.partitioner)
+                await asyncio.to_thread(spill.write, self._rows.batches())
+                await self._save(capture, spill, new, tell)
+        except OVERTAKEN as error:
+            raise ClusterError(f"{error}, so the old model goes on serving: try again") from error
+        except TimeoutError:
+            raise ClusterError(f"the log or a store was silent for {_PATIENCE_S:g} s") from None
+        except OSError as error:
+            raise ClusterError(f"cannot copy the graph to {scratch.parent}: {error}") from error
+
+    async def first_write(self) -> str | None:
+        """The first vertex whose row has been written, from the capture until this call."""
+        assert self._following is not None
+        newest = await newest_position(self._log)
+        while self._position < newest:
+            if (await asyncio.wait([self._following], timeout=_POLL_S))[0]:
+                raise ClusterError(f"cannot follow the log: {self._following.exception()}")
+        return self._first_write
+
+    def close(self) -> None:
+        if self._following:
+            self._following.cancel()
+
+    async def _save(
+        self, capture: Capture, spill: Spill, new: Layout, tell: Callable[[str], None]
+    ) -> None:
+        registry, description = Registry(self._log), self._description
+        storage = open_storage(registry, description.storage, self._token)
+        snapshots = Snapshots(registry, new, storage, description.partitioner)
+        tell("copying the graph")
+        position, listed = await capture.copy(self._token, lambda _: None)
+        self._position, self._following = position, asyncio.create_task(self._follow(position))
+        for partition in range(new.workers):
+            tell(f"giving partition {partition} of {new.workers} the new tables")
+            image = await asyncio.to_thread(
+                self._image, capture, spill, partition, position, listed
+            )
+            if not await asyncio.to_thread(image.may_be_saved, await read_split_list(registry)):
+                raise Outdated("a large vertex is being moved between workers")
+            await snapshots.save_first(partition, image)
+            if (await snapshots.newest_position(partition) or position) < position:
+                raise ClusterError("another operator is rolling out the same model")
+
+    def _image(
+        self, capture: Capture, spill: Spill, partition: int, position: int, listed: SplitList
+    ) -> Image:
+        image = capture.image(partition, position, listed)
+        given = spill.read_in_order(partition, after=-1)
+        return capture.apply(partition, image, self._rows.merged(image, given))
+
+    async def _follow(self, start: int) -> NoReturn:
+        feed = LogFeed(self._log, self._description.schema, index=0, log_readers=1)
+        feed.seek(start)
+        reader = f"rollout {secrets.token_hex(8)}"
+        with holding_log(self._log, lambda: Hold(self._position, reader=reader)):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(feed.run())
+                while True:
+                    await asyncio.sleep(_POLL_S)
+                    offered = feed.offer().position
+                    for _, batch in feed.take(offered):
+                        self._first_write = self._first_write or self._rows.written_by(batch)
+                    self._position = offered

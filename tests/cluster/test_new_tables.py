@@ -1,0 +1,227 @@
+"""A model's weights only ever meet the rows of its own embedding tables."""
+
+import asyncio
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+import graphtide
+from graphtide import InvalidInput, Updates
+from graphtide.cluster import backup
+from graphtide.cluster.bootstrap import checked_model
+from graphtide.cluster.graph_files import write_batch
+from graphtide.cluster.local import commands as local
+from graphtide.cluster.new_tables import NewTables, TableRows
+from graphtide.cluster.replacement import Wish
+from graphtide.dataflow.exchange.routing import route
+from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import take_image
+from graphtide.graph.widths import Widths
+from graphtide.metadata.topology import model_name
+from graphtide.model.files import load_model, read_program, save_program, stand_in
+from graphtide.protocol.conventions import name_rows
+from graphtide.protocol.errors import ClusterError
+from graphtide.protocol.schema import TYPE_SHIFT, Schema, VertexType
+from graphtide.protocol.updates import Op, check
+from graphtide_lab.checkers.oracle import Oracle
+from tests.cluster.test_commands import DST, FEATURES, IDS, SRC, refusal, start, succeed
+from tests.cluster.waiting import eventually
+
+X = 10  # columns, which two tables follow
+
+
+class Training(NamedTuple):
+    seed: int
+    model: Path
+    graph: Path
+    rows: np.ndarray
+
+    @property
+    def name(self) -> str:
+        return model_name(self.model.read_bytes())
+
+    @property
+    def options(self) -> tuple[object, ...]:
+        return "--model", self.model, "--graph", self.graph
+
+
+def train(root: Path, seed: int, ids: np.ndarray = IDS) -> Training:
+    """Its folder has an x of its own, as one that was saved at another time would."""
+    features = np.random.default_rng(seed).standard_normal((len(ids), 16), np.float32)
+    features[:, :X] = FEATURES[: len(ids), :X] if seed == 1 else features[:, :X]
+    conventions = (
+        ("features", f"{X} of x, then 4 of a table, then 2 of a table"),
+        ("tables", name_rows([features[:, X:14], features[:, 14:]])),
+    )
+    model, graph = root / f"model-{seed}", root / f"graph-{seed}"
+    program = replace(read_program(stand_in(seed=seed)), conventions=conventions)
+    model.write_bytes(save_program(program))
+    schema = load_model(model.read_bytes()).schema
+    for name, updates in enumerate([Updates(2, ids, features=features), Updates(0, SRC, DST)]):
+        write_batch(graph, str(name), check(updates, schema), schema)
+    return Training(seed, model, graph, features[:, X:])
+
+
+def rewrite(graph: Path, rows: slice = slice(None)) -> None:
+    """As a tool that drops the metadata would."""
+    for path in graph.rglob("*.parquet"):
+        table = pq.read_table(path).replace_schema_metadata()
+        pq.write_table(table.take(np.arange(len(table))[rows]), path)
+
+
+def test_up_takes_only_rows_that_are_known_to_be_the_models(tmp_path):
+    old, new = train(tmp_path, 1), train(tmp_path, 2)
+    (plain := tmp_path / "plain").write_bytes(stand_in(seed=1))
+    checked_model(None, old.graph, None)
+    with pytest.raises(InvalidInput, match="takes the tables as none"):
+        checked_model(plain, old.graph, None)
+    for _ in range(2):
+        checked_model(old.model, old.graph, None)
+        with pytest.raises(InvalidInput, match="takes the tables as those with the digest"):
+            checked_model(new.model, old.graph, None)
+        rewrite(old.graph)
+    rewrite(old.graph, slice(None, None, -1))
+    with pytest.raises(InvalidInput, match="must keep their metadata, or the order"):
+        checked_model(old.model, old.graph, None)
+
+
+def test_a_file_that_says_nothing_is_not_vouched_for_by_its_neighbour(tmp_path):
+    old, new = train(tmp_path, 1), train(tmp_path, 2)
+    rewrite(old.graph)
+    (old.graph / "vertices/0.parquet").rename(new.graph / "vertices/old.parquet")
+    with pytest.raises(InvalidInput, match="takes the tables as those with the digest"):
+        checked_model(new.model, new.graph, None)
+
+
+def test_only_the_tables_columns_of_the_types_that_have_one_are_replaced(tmp_path):
+    types = VertexType("user", 2, 1), VertexType("item", 3, 1), VertexType("shop", 1, 1)
+    conventions = (
+        ("features of 'item'", "1 of x, then 2 of a table"),
+        ("tables of 'item'", name_rows([np.ones(1)])),
+    )
+    schema = Schema(3, vertex_types=types, conventions=conventions)
+    widths, graph = Widths.of(schema), Partition(schema, 1, 0)
+
+    def setting(type, ids, features):
+        return check(Updates(Op.SET_FEATURES, ids, features=features, type=type), schema)
+
+    def routed(batch):
+        return route(batch, 1, widths=widths)[0]
+
+    write_batch(tmp_path, "a", setting("user", [5], [[9, 9]]), schema)
+    write_batch(tmp_path, "b", setting("item", [7, 5], [[9, 1, 2], [9, 3, 4]]), schema)
+    rows = TableRows(tmp_path, schema, ())
+    [given] = rows.batches()
+    for batch in (setting("user", [5], [[6, 6]]), setting("item", [4, 5], [[8, 0, 0], [5, 6, 6]])):
+        graph.apply(*routed(batch))
+    merged = rows.merged(take_image(graph, 0), routed(given))
+    assert merged.records[:, 0].tolist() == [1 << TYPE_SHIFT | 7, 1 << TYPE_SHIFT | 5]
+    assert merged.features.ravel().tolist() == [0, 1, 2, 5, 3, 4]
+
+    assert rows.written_by(setting("user", [4], [[1, 1]])) is None
+    assert rows.written_by(setting("item", [4], [[1, 0, 0]])) is None
+    batch = setting("item", [4], [[0, 0, 1]])
+    assert rows.written_by(batch) == "item 4"
+    graph.apply(*routed(batch))
+    with pytest.raises(InvalidInput, match="item 4 has a row of the old table"):
+        rows.merged(take_image(graph, 0), routed(given))
+
+
+class History:
+    """Edges that are written while the model changes, and what was read meanwhile."""
+
+    def __init__(self, client: graphtide.Client, *trainings: Training) -> None:
+        self.client, self.x, self.edges = client, FEATURES[:, :X].copy(), {0: (SRC, DST)}
+        self._trainings = {each.name: each for each in trainings}
+
+    def write_and_check(self) -> str:
+        """Returns the model that was read."""
+        ends = np.random.default_rng(len(self.edges)).choice(IDS, (2, 3))
+        position = self.client.add_edges(*ends, timeout=60)
+        self.edges[position] = ends
+        result = self.client.read(IDS, at_least=position, timeout=60)
+        training = self._trainings[result.model]
+        oracle = Oracle(stand_in(seed=training.seed))
+        src, dst = np.hstack(list(self.edges.values()))
+        oracle.apply(Updates(0 * IDS + 2, IDS, features=np.hstack([self.x, training.rows])))
+        oracle.apply(Updates(0 * src, src, dst))
+        assert not oracle.reference(IDS).wrong(result.embeddings).any()
+        return result.model
+
+
+class TestOneCluster:
+    @pytest.fixture(scope="class")
+    @staticmethod
+    def root(tmp_path_factory) -> Path:
+        return tmp_path_factory.mktemp("tables")
+
+    @pytest.fixture(scope="class")
+    @staticmethod
+    def trainings(root: Path) -> list[Training]:
+        return [train(root, 1), train(root, 2), train(root, 3, IDS[:-1])]
+
+    @pytest.fixture(scope="class")
+    @staticmethod
+    def history(root: Path, trainings: list[Training]) -> Iterator[History]:
+        try:
+            succeed(start("up", "--dir", root / "cluster", "--workers=2", *trainings[0].options))
+            with graphtide.connect(root / "cluster") as client:
+                yield History(client, *trainings[:2])
+        finally:
+            local.down(root / "cluster")
+
+    def test_what_would_mix_two_trainings_is_refused(self, root, trainings, history):
+        old, new, partial = trainings
+        rollout = "rollout", "--dir", root / "cluster"
+        assert "as --graph" in refusal(*rollout, "--model", new.model)
+        assert "with the digest" in refusal(*rollout, "--model", new.model, "--graph", old.graph)
+        assert f"vertex {IDS[-1]} has a row of the old" in refusal(*rollout, *partial.options)
+        assert history.write_and_check() == old.name
+
+    def test_a_row_that_is_written_meanwhile_withdraws_the_new_model(
+        self, root, trainings, history, monkeypatch
+    ):
+        (old, new, _), save = trainings, NewTables.save
+        history.x[3] += 1
+        features = np.hstack([history.x, old.rows])[3:4]
+
+        async def save_and_write(*arguments):
+            await save(*arguments)
+            await asyncio.to_thread(history.client.set_features, IDS[3:4], features)
+
+        monkeypatch.setattr(NewTables, "save", save_and_write)
+        with pytest.raises(ClusterError, match=f"vertex {IDS[3]} were set .* old model goes on"):
+            local.replace(root / "cluster", Wish(model=new.model.read_bytes(), graph=new.graph))
+        assert history.write_and_check() == old.name
+
+    def test_every_read_is_wholly_of_one_training_even_if_the_command_is_killed(
+        self, root, trainings, history
+    ):
+        (old, new, _), folder = trainings, root / "cluster"
+        with start("rollout", "--dir", folder, *new.options) as killed:
+            eventually(lambda: len(list(folder.glob("cluster.run/worker-*"))) > 2 or killed.poll())
+            killed.kill()
+        assert history.write_and_check() == old.name
+        with ThreadPoolExecutor() as threads:
+            rollout = threads.submit(succeed, start("rollout", "--dir", folder, *new.options))
+            while not rollout.done():
+                history.write_and_check()
+            rollout.result()
+        assert history.write_and_check() == new.name
+
+    def test_the_new_rows_outlast_a_resize_and_are_in_a_backup(self, root, trainings, history):
+        (old, new, _), folder, saved = trainings, root / "cluster", root / "backup"
+        succeed(start("resize", "--dir", folder, "--workers=1"))
+        assert history.write_and_check() == new.name
+        succeed(start("backup", "--dir", folder, saved))
+        vertices = pq.read_table(saved / "vertices").sort_by("id")
+        assert np.array_equal(vertices["features"].to_pylist(), np.hstack([history.x, new.rows]))
+        checked_model(saved / backup.MODEL, saved, None)
+        with pytest.raises(InvalidInput, match="takes the tables as those with the digest"):
+            checked_model(old.model, saved, None)
