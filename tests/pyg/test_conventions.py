@@ -16,7 +16,7 @@ from graphtide.cluster import backup, bootstrap, replacement
 from graphtide.cluster.bootstrap import _agreed_schema, checked_model
 from graphtide.cluster.loading.load import Load
 from graphtide.cluster.local.options import Options
-from graphtide.metadata.topology import Design
+from graphtide.metadata.topology import Layout, Replica, Topology
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.compatibility import as_read_by, require_same_graph
 from tests.pyg.graphs import Form
@@ -96,27 +96,32 @@ def test_up_refuses_a_folder_that_lacks_a_reverse_which_the_model_reads_as_its_o
         up()
 
 
-def rolled_out(serving, cluster, **wish):
+def rolled_out(serving, cluster, number=0):
     """What `rollout` would make of the exported model, in a cluster with this schema."""
     with pytest.MonkeyPatch.context() as patch:
         for name, result in [("read_model", serving), ("read_description", Mock(schema=cluster))]:
             patch.setattr(replacement, name, AsyncMock(return_value=result))
         patch.setattr(replacement, "store_model", AsyncMock(return_value="new"))
         step = replacement._Replacement(Mock(), "", Mock(), Mock())
-        wished = replacement.Wish(model=MODEL.read_bytes(), **wish)
-        return asyncio.run(step._design(wished, Design(1, 1, "old", 2))).model
+        wished = replacement.Wish(model=MODEL.read_bytes())
+        first = Replica(number, Layout(0, 1), "old", 2, "serving")
+        return asyncio.run(step._design(wished, Topology((first,)))).model
 
 
-def test_the_table_of_another_training_is_refused_unless_its_rows_are_to_be_written():
+def test_the_table_of_another_training_is_refused_by_rollout_and_by_a_restore():
     exported(WithTable(), data := example(PAIRS))
     graphtide.save_graph(data, GRAPH)
     cluster, first = up(), MODEL.read_bytes()
-    assert rolled_out(first, cluster) == "new"
+    assert rolled_out(first, cluster) == rolled_out(stand_in(), cluster) == "new"
+    with pytest.raises(graphtide.InvalidInput, match="graph has none that are known"):
+        rolled_out(stand_in(), cluster, number=1)
+    MODEL.write_bytes(stand_in(seed=1))
+    with pytest.raises(graphtide.InvalidInput, match="takes the tables as none"):
+        rolled_out(first, cluster)
     exported(WithTable(), data)
     for serving in (first, stand_in()):
-        with pytest.raises(graphtide.InvalidInput, match=r"tables as those .* --new-tables"):
+        with pytest.raises(graphtide.InvalidInput, match=r"tables as those .* has those with"):
             rolled_out(serving, cluster)
-    assert rolled_out(first, cluster, has_new_tables=True) == "new"
     assert rolled_out(MODEL.read_bytes(), cluster) == "new"
     shutil.rmtree(GRAPH)
     (GRAPH / "edges").mkdir(parents=True)
@@ -127,7 +132,7 @@ def test_the_table_of_another_training_is_refused_unless_its_rows_are_to_be_writ
         up()
 
 
-def test_the_table_of_another_training_is_refused_by_up_but_may_be_written_after_a_rollout():
+def test_the_table_of_another_training_is_refused_by_up_but_fits_the_graph_otherwise():
     first = exported(WithTable(), data := example(PAIRS))
     graphtide.save_graph(data, GRAPH)
     cluster, second = up(), exported(WithTable(), data)

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 import numpy as np
-import xxhash
 from torch import Tensor
 
 from graphtide.protocol import conventions as words
@@ -64,8 +63,5 @@ def _identity(tables: list[Float64s], x: Tensor | None) -> str:
         and not x.is_floating_point()
         and all(np.array_equal(each, x.reshape(len(x), -1)) for each in tables)
     ):
-        return "x itself"
-    digest = xxhash.xxh3_64()
-    for rows in tables:
-        digest.update(np.ascontiguousarray(rows, np.float32).data)
-    return f"those with the digest {digest.hexdigest()}"
+        return words.X_ITSELF
+    return words.name_rows(tables)

@@ -48,6 +48,7 @@ from graphtide.cluster.loading.messages import (
     bulletin_interval_s,
 )
 from graphtide.cluster.loading.spill import Spill
+from graphtide.cluster.table_files import require_own_rows
 from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import Ranks, giant_length
@@ -239,10 +240,13 @@ class _Loader:
                 )
                 self._bulletin.listing, self._bulletin.other_data = listing, others[:_MOST_NAMES]
                 self._heed_backup(folder, orders)
-                return self._spill(folder, find_pieces(folder, schema), orders, spill)
+                pieces = find_pieces(folder, schema)
+                self._require_own_rows(pieces, orders)
+                return self._spill(folder, pieces, orders, spill)
         pieces = find_pieces(part.graph, schema)
         self._bulletin.other_data = other_data(children_on_disk(part.graph))[:_MOST_NAMES]
         self._heed_backup(part.graph, orders)
+        self._require_own_rows(pieces, orders)
         if part.is_shared:
             self._bulletin.listing = listing_of([(each.path.name, each.rows) for each in pieces])
             pieces = share_of(pieces, [each.rows for each in pieces], part.number, orders.loaders)
@@ -262,6 +266,10 @@ class _Loader:
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
         self._bulletin.followed = backup.followed_in(folder)
+
+    def _require_own_rows(self, pieces: list[Piece], orders: Orders) -> None:
+        if orders.is_model_chosen:
+            require_own_rows(orders.description.schema, pieces, self._bulletin.conventions)
 
     def _spill(self, folder: Path, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
         rows, sample = sum(piece.rows for piece in pieces), [np.zeros(0, np.int64)]
