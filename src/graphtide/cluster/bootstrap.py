@@ -19,7 +19,7 @@ from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.connection import connected
-from graphtide.log.nats.setup import create_streams
+from graphtide.log.copies import create_streams
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import (
     Description,

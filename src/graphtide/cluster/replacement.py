@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
 from graphtide.cluster.bootstrap import Patience
-from graphtide.log.nats.connection import Log, connected
+from graphtide.log.connection import Log, connected
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import read_description
 from graphtide.metadata.membership import read_membership
