@@ -84,7 +84,11 @@ def test_up_refuses_a_graph_saved_under_other_decisions(model, trained_on, saved
         up()
     for path in GRAPH.rglob("*.parquet"):  # as an older release, or a user, wrote it
         pq.write_table(pq.read_table(path).replace_schema_metadata(), path)
-    up()
+    if model is not WithTable:
+        up()
+        return
+    with pytest.raises(graphtide.InvalidInput, match="tables as those with the digest"):
+        up()  # its rows tell that they are not the table's
 
 
 def test_up_refuses_a_folder_that_lacks_a_reverse_which_the_model_reads_as_its_own():
