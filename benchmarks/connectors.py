@@ -21,7 +21,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pyarrow as pa
-from confluent_kafka import Producer
+from confluent_kafka import Producer, murmur2
 
 from graphtide.gateway import arrow_streams
 from tests.cluster.waiting import eventually
@@ -46,6 +46,7 @@ TABLES = f"""
     ALTER TABLE vertices REPLICA IDENTITY FULL;
     INSERT INTO vertices SELECT n, id(n), features(n) FROM generate_series(1, {FEATURES}) n;
 """
+Record = tuple[str, bytes, bytes | None]  # a topic, a value and a key
 
 
 def updates() -> Iterator[dict]:
@@ -60,29 +61,31 @@ def updates() -> Iterator[dict]:
             yield {"op": 2, "src": src, "features": random.normal(size=WIDTH).round(6).tolist()}
 
 
-def json_records(topics: list[str]) -> Iterator[tuple[str, bytes]]:
-    return ((topics[0], json.dumps(update).encode()) for update in updates())
+def json_records(topics: list[str]) -> Iterator[Record]:
+    return ((topics[0], json.dumps(update).encode(), None) for update in updates())
 
 
-def arrow_records(topics: list[str]) -> Iterator[tuple[str, bytes]]:
+def arrow_records(topics: list[str]) -> Iterator[Record]:
     columns = {"op": pa.uint8(), "src": pa.int64(), "dst": pa.int64()}
     schema = pa.schema(columns | {"features": pa.list_(pa.float32())})
     for rows in zip(*[updates()] * ARROW_ROWS, strict=True):
-        yield topics[0], arrow_streams.encode(pa.Table.from_pylist(list(rows), schema))
+        yield topics[0], arrow_streams.encode(pa.Table.from_pylist(list(rows), schema)), None
 
 
-def debezium_records(topics: list[str]) -> Iterator[tuple[str, bytes]]:
+def debezium_records(topics: list[str]) -> Iterator[Record]:
     for row in updates():
         op = row.pop("op")
         before, after = (row, None) if op == 1 else (None, row)
         envelope = {"before": before, "after": after, "source": SOURCE, "op": "cdu"[op]}
-        yield topics[op == 2], json.dumps(envelope).encode()
+        key = {name: row[name] for name in ("src", "dst") if name in row}
+        yield topics[op == 2], json.dumps(envelope).encode(), json.dumps(key).encode()
 
 
-def fill(broker: Broker, records: Iterator[tuple[str, bytes]]) -> None:
+def fill(broker: Broker, records: Iterator[Record]) -> None:
     producer = Producer(broker.settings)
-    for number, (topic, value) in enumerate(records):
-        producer.produce(topic, value, partition=number % PARTITIONS)
+    for number, (topic, value, key) in enumerate(records):
+        partition = murmur2(key, PARTITIONS) if key else number % PARTITIONS
+        producer.produce(topic, value, key, partition=partition)
         if number % 10_000 == 0:
             producer.flush()
     producer.flush()
@@ -97,7 +100,7 @@ def kafka(form: str, folder: Path, start: Callable[[str], Connector]) -> Iterato
         first, second = (f'topic = "{topic}", format = "{form}"' for topic in topics)
         entries = f"updates = [{{{first}}}]"
         if form == "debezium":
-            entries = f"""edges = [{{{first}, src = "src", dst = "dst"}}]
+            entries = f"""edges = [{{{first}, key = ["src", "dst"], src = "src", dst = "dst"}}]
                 vertices = [{{{second}, id = "src", features = ["features"]}}]"""
         yield start(f"""{entries}
             [kafka]

@@ -362,7 +362,7 @@ def kafka_stops_rather_than_err(c):
     """Debezium's inserts, updates and deletes are followed. Then the topic is made again."""
     settings = {"bootstrap.servers": "127.0.0.1:9092"}
     mapping = sources._KAFKA.format(number=0).replace("[[updates]]", "[[edges]]")
-    mapping += 'format = "debezium"\nsrc = "src"\ndst = "dst"\n'
+    mapping += 'format = "debezium"\nkey = ["id"]\nsrc = "src"\ndst = "dst"\n'
 
     def publish(*changes):
         admin.create_topics([NewTopic("updates", 1)])["updates"].result()

@@ -27,6 +27,7 @@ from checks.independent.clients import connect
 from checks.independent.record import Recorder
 from checks.independent.workload import BALLAST
 from checks.strict.clients import environment
+from tests.connectors.brokers import open_proxy
 
 FIRST_ID = {"kafka": BALLAST + 2**41, "postgres": BALLAST + 2**42}
 PARTITIONS, FOLLOWS, USERS = 4, 30_000, 300
@@ -223,11 +224,13 @@ def digest(edges: Counter, features: dict) -> str:
 @contextlib.contextmanager
 def _broker(folder: Path) -> Iterator[None]:
     words = [Path(sys.executable).with_name("noida-db"), "start", "--only", "kafka"]
-    words += ["--kafka-port", "9092", "--data-dir", folder / "kafka"]
+    words += ["--kafka-port", "9093", "--data-dir", folder / "kafka"]
     process = subprocess.Popen(words, stdout=subprocess.DEVNULL, start_new_session=True)
     try:
         time.sleep(2)
-        yield
+        with open_proxy("127.0.0.1:9093", 9092) as proxy:
+            proxy.give_ids()
+            yield
     finally:
         os.killpg(process.pid, signal.SIGKILL)
 

@@ -5,7 +5,9 @@ have new names in every run.
 """
 
 import contextlib
+import hashlib
 import os
+import re
 import secrets
 import signal
 import socket
@@ -30,18 +32,24 @@ OTHER_BROKER = os.environ.get("GRAPHTIDE_TEST_KAFKA")
 
 _BEFORE_LOGIN = (17, 18)  # the requests SaslHandshake and ApiVersions
 _FETCH_VERSIONS = struct.pack(">hhb", 1, 0, 0)  # in ApiVersions, but for the highest's last byte
+_METADATA = 3  # the request whose answer has the topics' ids
+_WITHOUT_ID = re.compile(rb"([\w.-]+)\0{16}")  # a topic in that answer
 _LEAVE_GROUP = struct.pack(">hhi", 13, 0, 0)  # the request, its version, and a correlation id
 _LOGIN_FAILED = struct.pack(">hh14siq", 58, 14, b"wrong password", 0, 0)  # to SaslAuthenticate
 
 
 class Broker:
-    def __init__(self, address: str) -> None:
+    """Connectors use `address`, where topics have ids. `settings` may lead past that proxy."""
+
+    def __init__(self, address: str, direct: str = "", ids: dict[str, bytes] | None = None) -> None:
         self.address = address
-        self.settings = {"bootstrap.servers": address}
+        self.settings = {"bootstrap.servers": direct or address}
         self.admin = AdminClient(self.settings)
+        self.ids = {} if ids is None else ids  # by topic. A test may change them.
 
     def new_topic(self, partitions: int = 1, name: str = "", **config: str) -> str:
         name = name or f"graphtide-test-{secrets.token_hex(4)}"
+        self.ids[name] = secrets.token_bytes(16)
         self.admin.create_topics([NewTopic(name, partitions, config=config)])[name].result()
         eventually(lambda: self.admin.list_topics(name, 10).topics[name].partitions)
         return name
@@ -75,8 +83,10 @@ def open_broker(folder: Path) -> Iterator[Broker]:
         process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
     try:
         eventually(lambda: _is_listening(port))
-        with (broker := Broker(f"127.0.0.1:{port}")).admin:  # or it goes on trying to connect
-            yield broker
+        with open_proxy(direct := f"127.0.0.1:{port}") as proxy:
+            broker = Broker(proxy.address, direct, proxy.give_ids())
+            with broker.admin:  # or it goes on trying to connect
+                yield broker
     finally:
         os.killpg(process.pid, signal.SIGKILL)  # the command only starts the broker
         process.wait()
@@ -136,10 +146,12 @@ class Proxy(socketserver.ThreadingTCPServer):
     """It alters the broker's answers, beginning with its port, and can drop connections."""
 
     daemon_threads = True
+    allow_reuse_address = True
+    request_queue_size = 128
 
-    def __init__(self, broker_address: str) -> None:
+    def __init__(self, broker_address: str, own_port: int = 0) -> None:
         host, _, port = broker_address.partition(":")
-        super().__init__((host, 0), _Relay)
+        super().__init__((host, own_port), _Relay)
         self.broker = host, int(port)
         self.address = f"{host}:{self.server_address[1]}"
         old, new = (
@@ -148,7 +160,7 @@ class Proxy(socketserver.ThreadingTCPServer):
         self.replacements = {old: new}
         self.drops_at: int | None = None  # a request's number. A change cuts all connections.
         self.dropped = 0
-        self.delays_s: dict[bytes, float] = {}  # for the answers that contain each
+        self.ids: dict[str, bytes] | None = None
         self.withholds: bytes | None = None  # answers that contain it, until that is changed
         self.withheld = 0
 
@@ -163,30 +175,41 @@ class Proxy(socketserver.ThreadingTCPServer):
         yield
         del self.replacements[led]
 
-    def give_id(self, topic: str, number: int) -> None:
-        """The test broker gives every topic the id 0. So clients must go on fetching by name."""
-        self.replacements |= {_FETCH_VERSIONS + b"\x0d": _FETCH_VERSIONS + b"\x0c"}
-        self.replacements |= {topic.encode() + bytes(16): topic.encode() + number.to_bytes(16)}
+    def give_ids(self) -> dict[str, bytes]:
+        """The test broker gives every topic the id 0. So clients must go on fetching by name.
+
+        A topic that is not in the result has an id that is made from its name.
+        """
+        self.replacements[_FETCH_VERSIONS + b"\x0d"] = _FETCH_VERSIONS + b"\x0c"
+        self.ids = {}
+        return self.ids
+
+    def with_id(self, found: re.Match[bytes]) -> bytes:
+        return found[1] + self.ids.get(found[1].decode(), hashlib.sha256(found[1]).digest()[:16])
 
 
 class _Relay(socketserver.BaseRequestHandler):
     def handle(self) -> None:
         proxy, client, drops_at = self.server, self.request, self.server.drops_at
         with contextlib.suppress(OSError, EOFError), socket.create_connection(proxy.broker) as to:
+            for each in client, to:
+                each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            descriptions = set()  # the correlation ids of requests for metadata
             while proxy.drops_at == drops_at:
                 ready = readable([client, to], 0.05)
                 if client in ready:
                     if int.from_bytes((request := _frame(client))[4:6]) == drops_at:
                         proxy.dropped += 1
                         return
+                    if int.from_bytes(request[4:6]) == _METADATA and proxy.ids is not None:
+                        descriptions.add(request[8:12])
                     to.sendall(request)
                 elif ready:
                     answer = _frame(to)
                     for old, new in list(proxy.replacements.items()):
                         answer = answer.replace(old, new)
-                    for text, delay_s in list(proxy.delays_s.items()):
-                        if text in answer:
-                            time.sleep(delay_s)
+                    if answer[4:8] in descriptions:
+                        answer = _WITHOUT_ID.sub(proxy.with_id, answer)
                     if (text := proxy.withholds) and text in answer:
                         proxy.withheld += 1
                         while proxy.withholds == text:
@@ -195,8 +218,8 @@ class _Relay(socketserver.BaseRequestHandler):
 
 
 @contextlib.contextmanager
-def open_proxy(broker_address: str) -> Iterator[Proxy]:
-    with Proxy(broker_address) as proxy:
+def open_proxy(broker_address: str, own_port: int = 0) -> Iterator[Proxy]:
+    with Proxy(broker_address, own_port) as proxy:
         threading.Thread(target=proxy.serve_forever, args=[0.05], daemon=True).start()
         try:
             yield proxy
@@ -221,9 +244,9 @@ def _string(text: str) -> bytes:
 
 
 def _frame(connection: socket.socket) -> bytes:
-    data = b""
+    data = bytearray()
     while missing := (4 + int.from_bytes(data[:4]) if len(data) >= 4 else 4) - len(data):
-        if not (more := connection.recv(missing)):
+        if not (more := connection.recv(min(missing, 2**20))):
             raise EOFError
         data += more
-    return data
+    return bytes(data)

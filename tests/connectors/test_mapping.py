@@ -1,17 +1,16 @@
 """The mapping file, and what records and rows become under it. No server runs."""
 
 import json
+from contextlib import nullcontext
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.connectors.kafka.changed_keys import with_new_key
 from graphtide.connectors.kafka.formats import decoder_for
-from graphtide.connectors.kafka.placeholders import refuse_placeholders
 from graphtide.connectors.mapping import Edges, Entry, Vertices, check_mapping, read_mapping
-from graphtide.connectors.rows import BatchBuilder
+from graphtide.connectors.rows import BatchBuilder, RowMapper
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import decode
@@ -19,7 +18,7 @@ from tests.docs.pages import blocks
 from tests.protocol.schemas import MOVIE, RATES, SEQUEL, TYPED, WEIGHTED
 
 SCHEMA = Schema(3, feature_limit=10)
-KAFKA = "[kafka]\n"
+KAFKA, DEBEZIUM = "[kafka]\n", 'format = "debezium"\n'
 EDGES = '[[edges]]\ntopic = "t"\nsrc = "a"\ndst = "b"\n'
 VERTICES = '[[vertices]]\ntopic = "t"\nid = "a"\nfeatures = ["x"]\n'
 
@@ -30,11 +29,18 @@ VERTICES = '[[vertices]]\ntopic = "t"\nid = "a"\nfeatures = ["x"]\n'
         (KAFKA + EDGES + 'kind = ["user", "rates"]', "length >= 3"),
         (KAFKA + EDGES + EDGES + "kind = 256", r"\[\[edges\]\] number 2: .* <= 255"),
         (KAFKA + EDGES + 'kind = 0\nkind_column = "k"', "not both"),
-        (KAFKA + EDGES + "knid = 1", "'knid' is not one of attributes, dst"),
+        (KAFKA + EDGES + "knid = 1", "'knid' is not one of alias, attributes, dst"),
         (KAFKA + EDGES + VERTICES + 'format = "arrow"', "differ in their format"),
         (KAFKA + EDGES + '[[updates]]\ntopic = "t"', "no other entry"),
         (KAFKA + '[[updates]]\ntopic = "t"\nformat = "debezium"', "rows are"),
         (KAFKA + 'sasl.password = "${NO_SUCH_VARIABLE}"\n' + EDGES, "VARIABLE is not set"),
+        (KAFKA + EDGES + DEBEZIUM, r"Debezium's edges need key = \["),
+        (KAFKA + EDGES + 'key = ["a"]', "go with format"),
+        (KAFKA + VERTICES + DEBEZIUM + 'key = ["other"]', "as their whole key"),
+        (KAFKA + VERTICES + DEBEZIUM + 'on_delete = "remove_vertex"', "Leave on_delete out"),
+        (KAFKA + VERTICES + DEBEZIUM + EDGES + DEBEZIUM + 'key = ["k"]', "differ in Debezium's"),
+        (KAFKA + EDGES + EDGES + 'alias = "new"', "differ in their alias"),
+        (KAFKA + EDGES + '[[updates]]\ntopic = "u"\nalias = "t"', "an alias must differ"),
         (KAFKA + "[edges]", "two brackets"),
         (KAFKA, "there are no"),
         ("[postgres]\n" + EDGES, "give a table"),
@@ -69,19 +75,21 @@ def test_the_mappings_in_the_docs_are_right(
     ]
 
 
-def decoded(entries: list[Entry], value: object, complaint: str = "") -> list[tuple]:
-    """The updates of one record: op, src, and then dst and kind, or the features."""
+def add(entries: list[Entry], value: object, out: BatchBuilder) -> None:
+    """A tuple is the old and the new row of a table's change, and anything else a record."""
     if isinstance(value, pa.Table):
         value = arrow_streams.encode(value)
-    out, raw = (
-        BatchBuilder(SCHEMA),
-        value if isinstance(value, bytes) else json.dumps(value).encode(),
-    )
-    if complaint:
-        with pytest.raises(InvalidInput, match=complaint):
-            decoder_for(entries)(raw, out)
+    if isinstance(value, tuple):
+        RowMapper(entries).change(*value, out)
     else:
-        decoder_for(entries)(raw, out)
+        decoder_for(entries)(value if isinstance(value, bytes) else json.dumps(value).encode(), out)
+
+
+def decoded(entries: list[Entry], value: object, complaint: str = "") -> list[tuple]:
+    """The updates of one record: op, src, and then dst and kind, or the features."""
+    out = BatchBuilder(SCHEMA)
+    with pytest.raises(InvalidInput, match=complaint) if complaint else nullcontext():
+        add(entries, value, out)
     batch = decode(out.take(out.length()), SCHEMA)
     features = iter(batch.features.tolist())
     rows = zip(*(column.tolist() for column in batch[:4]), strict=True)
@@ -89,8 +97,8 @@ def decoded(entries: list[Entry], value: object, complaint: str = "") -> list[tu
 
 
 LISTINGS = [
-    Edges(src="id", dst="seller", kind_column="k", format="debezium"),
-    Vertices(id="id", features=["price", "tags"], format="debezium"),
+    Edges(src="id", dst="seller", kind_column="k"),
+    Vertices(id="id", features=["price", "tags"]),
 ]
 ROW = {"id": 1, "seller": 2, "k": 3, "price": 0.5, "tags": [1, True], "title": "a"}
 FEATURES, ZEROS = [0.5, 1, 1], [0, 0, 0]
@@ -109,73 +117,19 @@ FEATURES, ZEROS = [0.5, 1, 1], [0, 0, 0]
     ],
 )
 def test_a_change_of_a_row(before: dict | None, after: dict | None, updates: list) -> None:
-    op = "c" if before is None else "d" if after is None else "u"
-    envelope = {"op": op, "before": before, "after": after, "source": {"lsn": 5}}
-    assert decoded(LISTINGS, envelope) == updates
-    assert decoded(LISTINGS, {"schema": {}, "payload": envelope}) == updates
+    assert decoded(LISTINGS, (before, after)) == updates
 
 
 def test_a_delete_removes_the_vertex_only_if_the_mapping_says_so() -> None:
-    entry = Vertices(id="id", features=["tags"], format="debezium", on_delete="remove_vertex")
-    assert decoded([entry], {"op": "d", "before": {"id": 1}}) == [(3, 1, 0, 0)]
-    change = {"op": "u", "before": {"id": 1}, "after": {"id": 1, "tags": FEATURES}}
-    assert decoded([entry], change) == [(2, 1, FEATURES)]
-
-
-USERS: list[Entry] = [Vertices(id="id", features=["age", "tags"], format="debezium")]
-BLANK, SURROGATE = {"pk": 7, "id": 0, "age": 0, "tags": []}, b'{"pk": 7}'
-
-
-def is_refused(key: bytes | None, old: dict, new: dict | None = None, source="postgresql") -> bool:
-    value = {"op": "u" if new else "d", "before": old, "after": new}
-    value, out = value | {"source": {"connector": source}}, BatchBuilder(SCHEMA)
-    try:
-        refuse_placeholders(USERS, key, json.dumps(value).encode(), out)
-    except InvalidInput:
-        assert decode(out.take(out.length()), SCHEMA).src.tolist() == ([new["id"]] if new else [])
-        return True
-    assert out.length() == (0, 0)
-    return False
-
-
-def test_an_old_row_that_has_only_its_key_does_not_name_vertex_0() -> None:
-    assert is_refused(SURROGATE, BLANK)
-    assert is_refused(b'{"schema": {}, "payload": {"pk": 7}}', BLANK | {"age": 18, "tags": None})
-    assert is_refused(SURROGATE, BLANK | {"tags": False})
-    assert is_refused(SURROGATE, BLANK, BLANK | {"id": 5, "tags": [1, 2]})
-
-
-def test_vertex_0_is_deleted_by_its_key_or_by_a_whole_row() -> None:
-    assert not is_refused(b'{"id": 0}', BLANK)
-    assert not is_refused(b'{"schema": {}, "payload": {"id": 0}}', BLANK)
-    assert not is_refused(b"Struct{id=0}", BLANK)
-    assert not is_refused(None, BLANK)
-    assert not is_refused(SURROGATE, BLANK | {"tags": [0, 0]})
-    assert not is_refused(SURROGATE, BLANK | {"id": 5})
-    assert not is_refused(SURROGATE, BLANK, source="mysql")
-
-
-def test_vertex_0_is_updated_even_if_its_features_were_zeros_or_null() -> None:
-    for tags in 0, None:
-        assert not is_refused(SURROGATE, BLANK | {"tags": tags}, BLANK | {"tags": [1, 2]})
-
-
-@pytest.mark.xfail(reason="journal/bugs/debezium_placeholder_deletes_vertex_0.md", strict=True)
-def test_an_old_row_that_has_only_its_key_may_have_defaults_for_features() -> None:
-    assert is_refused(SURROGATE, BLANK | {"age": 18, "tags": [1, 1]})
-
-
-def test_a_row_whose_new_key_has_its_old_id_loses_only_its_own_edge() -> None:
-    delete = json.dumps({"payload": {"op": "d", "before": ROW}}).encode()
-    assert decoded(LISTINGS, with_new_key(delete, {"id": 1, "shop": 2})) == [(1, 1, 2, 3)]
-    for key in {"id": 2, "shop": 1}, {"shop": 1}:
-        assert decoded(LISTINGS, with_new_key(delete, key)) == decoded(LISTINGS, delete)
+    entry = Vertices(id="id", features=["tags"], on_delete="remove_vertex")
+    assert decoded([entry], ({"id": 1}, None)) == [(3, 1, 0, 0)]
+    assert decoded([entry], ({"id": 1}, {"id": 1, "tags": FEATURES})) == [(2, 1, FEATURES)]
 
 
 def test_a_row_that_is_spoilt_leaves_the_graph_and_one_that_is_mended_enters_it() -> None:
     bad = ROW | {"seller": -2}
-    assert decoded(LISTINGS, {"op": "u", "before": ROW, "after": bad}, "-2") == [(1, 1, 2, 3)]
-    assert decoded(LISTINGS, {"op": "u", "before": bad, "after": ROW}, "-2") == [(0, 1, 2, 3)]
+    assert decoded(LISTINGS, (ROW, bad), "-2") == [(1, 1, 2, 3)]
+    assert decoded(LISTINGS, (bad, ROW), "-2") == [(0, 1, 2, 3)]
 
 
 UPDATES, ARROW_UPDATES = [Entry()], [Entry(format="arrow")]
@@ -208,10 +162,13 @@ def test_updates_as_a_file_has_them() -> None:
         (POINTS, {"a": 1, "x": [1, 2, "nan"]}, "feature 2 is nan"),
         (POINTS, {"a": 1, "x": [1, -1e300, 2]}, "feature 1 is -1e.300.*at most 10"),
         (POINTS, {"a": -1, "x": FEATURES}, "id is -1"),
-        (LISTINGS, {"op": "u", "after": ROW}, "REPLICA IDENTITY FULL"),
-        (LISTINGS, {"op": "c"}, "no `after`"),
-        (LISTINGS, {"op": "t"}, "truncation"),
-        (LISTINGS, ROW, "its op is None"),
+        (PAIRS, {"a": 1, "b": 2, "__deleted": "false"}, "flattened changes"),
+        (PAIRS, {"a": 1, "b": 2, "Op": "U"}, "Op is 'U'.*`ignore`"),
+        (POINTS, {"a": 1, "x": FEATURES, "__deleted": "true"}, "__deleted is 'true'"),
+        (UPDATES, {"src": 1, "dst": 2, "type": "delete"}, "type is 'delete'"),
+        (UPDATES, {"src": 1, "dst": 2, "__deleted": True}, "__deleted"),
+        (ARROW_PAIRS, pa.table({"a": [1, 1], "b": [2, 2], "_op": ["c", "d"]}), "row 1: _op"),
+        (ARROW_UPDATES, pa.table({"src": [1], "dst": [2], "is_deleted": [True]}), "is_deleted"),
         (ARROW_UPDATES, b"PAR1", "not an Arrow IPC stream"),
         (ARROW_UPDATES, pa.table({"src": range(450_000), "dst": range(450_000)}), "split it"),
         (ARROW_PAIRS, pa.table({"a": [1, -1], "b": [2, 2]}), "row 1: src is -1"),
@@ -251,8 +208,7 @@ def typed_columns(*records: tuple[list[Entry], object]) -> list[list]:
     """The first record is in a batch of its own, which is dropped."""
     out, lengths = BatchBuilder(TYPED), []
     for entries, value in (records[-1], *records):
-        is_table = isinstance(value, pa.Table)
-        decoder_for(entries)(arrow_streams.encode(value) if is_table else json.dumps(value), out)
+        add(entries, value, out)
         lengths.append(out.length())
     out.take(lengths[0])
     return [column.tolist() for column in decode(out.take(out.length()), TYPED)]
@@ -260,12 +216,12 @@ def typed_columns(*records: tuple[list[Entry], object]) -> list[list]:
 
 def test_a_changed_attribute_replaces_the_edge_and_each_type_has_its_own_ids_and_width() -> None:
     entries: list[Entry] = [
-        Edges(src="u", dst="m", kind=RATES, attributes=["stars"], format="debezium"),
-        Vertices(id="m", features=["tags"], type="movie", format="debezium"),
+        Edges(src="u", dst="m", kind=RATES, attributes=["stars"]),
+        Vertices(id="m", features=["tags"], type="movie"),
     ]
     old = {"u": 7, "m": 7, "stars": 3, "tags": [1, 2, 3]}
-    change = {"op": "u", "before": old, "after": old | {"stars": 5, "tags": [4, 5, 6]}}
-    assert typed_columns((entries, change), (entries, {"op": "d", "before": change["after"]})) == [
+    new = old | {"stars": 5, "tags": [4, 5, 6]}
+    assert typed_columns((entries, (old, new)), (entries, (new, None))) == [
         [1, 0, 2, 1, 2],
         [7, 7, MOVIE | 7, 7, MOVIE | 7],
         [MOVIE | 7, MOVIE | 7, 0, MOVIE | 7, 0],
@@ -280,7 +236,7 @@ def test_typed_updates_are_the_same_as_json_as_arrow_and_with_a_column_of_kinds(
     vertex = {"op": 2, "src": 1, "type": "user", "features": [9]}
     table = pa.Table.from_pylist([dict.fromkeys(edge | vertex) | row for row in (edge, vertex)])
     by_column: list[Entry] = [
-        Edges(src="src", dst="dst", kind_column="kind", attributes=["attributes"])
+        Edges(src="src", dst="dst", kind_column="kind", attributes=["attributes"], ignore=["op"])
     ]
     expected = [[0, 2], [MOVIE | 1, 1], [MOVIE | 2, 0], [2, 0], [9], [0.5, -1]]
     assert typed_columns((UPDATES, edge), (UPDATES, vertex)) == expected

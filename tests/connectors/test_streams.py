@@ -3,23 +3,18 @@
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import replace
-from itertools import permutations
 
 import pytest
 
 from graphtide import InvalidInput, Overloaded
 from graphtide.cli.options import access, connected
 from graphtide.connectors import streams
-from graphtide.connectors.claims import Claims, claim_names
 from graphtide.connectors.exactly_once import Overtaken, Sender
 from graphtide.connectors.follow import Options, open_destination
-from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import Destination, SourceError, Stream
-from graphtide.log.named_writers import followed_source, forget_writers, list_writers
+from graphtide.log.named_writers import forget_writers
 from graphtide.log.writer import LogWriter
 from graphtide.protocol import updates
-from graphtide.protocol.schema import EdgeType, Schema, VertexType
 from graphtide.protocol.tokens import Role
 from graphtide.protocol.updates import decode, encoded_size
 from tests.e2e.rig import open_rig
@@ -329,64 +324,3 @@ def test_a_batch_that_is_repeated_begins_with_the_memo_that_it_first_had(scene: 
     with scene.dying(is_sent=False):
         feed(stream, 5)
     assert (scene.open().applied, scene.open().first_memo) == ((5, 0), [1])
-
-
-@pytest.mark.parametrize("writer", ["postgres/first", "kafka/first/topic/3"])
-def test_a_backup_may_hold_unclaimed_edges_only_from_a_stream_without_a_receipt(
-    destination: Destination, writer: str
-) -> None:
-    connector = writer.partition("/")[0]
-
-    def names(table: str) -> dict[str, str]:
-        return {f"claim/{connector}/{table}/3": table}
-
-    def is_refused(*streams: str) -> bool:
-        listed = destination.submit(list_writers(destination.sender.log)).result()
-        sources = map(followed_source, [*streams, *(each.name for each in listed)])
-        restored = replace(destination, restored=tuple(filter(None, sources)))
-        claims = Claims(restored, writer.replace("first", "new"), names("likes"))
-        return claims.are_restored(lambda source: source.startswith(connector))
-
-    Claims(destination, writer, {}).leave_receipt()  # it has only features
-    assert not is_refused(writer)
-    Claims(destination, writer, names("views")).take(lambda _: False, "")
-    assert is_refused(writer, writer.replace("first", "older"))
-
-
-TYPED = Schema(
-    4,
-    vertex_types=(VertexType("user", 4, 4),),
-    edge_types=(EdgeType("user", "follows", "user"), EdgeType("user", "rates", "user")),
-)
-RATES = "rates", "user__rates__user", ("user", "rates", "user"), 1
-REMOVING = Vertices(id="a", features=["x"], on_delete="remove_vertex", format="debezium")
-
-
-@pytest.mark.parametrize("is_as_typed", [False, True])
-@pytest.mark.parametrize(
-    "entries",
-    [
-        [Edges(src="a", dst="b", kind=kind) for kind in RATES],
-        [REMOVING, replace(REMOVING, type="user")],
-    ],
-    ids=["edges", "vertices"],
-)
-def test_a_claim_holds_however_its_type_is_spelled(
-    destination: Destination, entries: list[Entry], is_as_typed: bool
-) -> None:
-    """Without the types, a claim is named as the mapping has it, which it used to be."""
-
-    def claims(writer: str, source: str, entry: Entry, schema: Schema = TYPED) -> Claims:
-        aliases = claim_names("postgres", source, [entry], schema)
-        return Claims(destination, writer, dict.fromkeys(aliases, "ratings"), aliases)
-
-    for first, second in permutations(entries, 2):
-        source = secrets.token_hex()
-        claims("old", source, first, Schema(4) if is_as_typed else TYPED).take(lambda _: False, "")
-        claims("old", source, second).take(lambda _: False, "")
-        claims("new", source, Edges(src="a", dst="b", kind="follows")).take(lambda _: False, "")
-        with pytest.raises(SourceError, match="already has edges of ratings, from old"):
-            claims("new", source, second).take(lambda _: False, "")
-        claims("new", source, second).take(lambda _: True, "")
-        with pytest.raises(SourceError, match="from new"):
-            claims("old", source, first).check(lambda _: False, "")

@@ -43,6 +43,13 @@ DeadLetter = Annotated[
 Metrics = Annotated[
     str | None, typer.Option(help="With --follow: serve metrics here.", metavar="HOST[:PORT]")
 ]
+State = Annotated[
+    Path | None,
+    typer.Option(
+        help="With --follow: the folder in which Debezium's edges keep each key's last row.",
+        show_default="graphtide-state, beside the mapping",
+    ),
+]
 Writer = Annotated[
     str | None, typer.Option(help="A name to resume by: needed for a pipe, or on another machine.")
 ]
@@ -57,6 +64,7 @@ def ingest(
     follow: Follow = None,
     dead_letter: DeadLetter = None,
     metrics: Metrics = None,
+    state: State = None,
     batch_rows: Annotated[int, typer.Option(min=1, help="Most updates in a batch.")] = 20_000,
     rate: Annotated[float | None, typer.Option(min=1, help="Most updates a second.")] = None,
     config: shared.ConfigFile = None,
@@ -70,12 +78,12 @@ def ingest(
     if bool(files) == bool(follow):
         raise typer.BadParameter("give either some files or --follow")
     if follow and writer:
-        raise typer.BadParameter("with --follow, the name is the mapping's group.id or slot")
-    if files and (dead_letter or metrics):
-        raise typer.BadParameter("--dead-letter and --metrics go with --follow")
+        raise typer.BadParameter("with --follow, the name is the mapping's topic or slot")
+    if files and (dead_letter or metrics or state):
+        raise typer.BadParameter("--dead-letter, --metrics and --state go with --follow")
     cluster = shared.access(folder, log, token)
     if follow:
-        _follow(cluster, follow, batch_rows, rate, dead_letter, metrics)
+        _follow(cluster, follow, batch_rows, rate, dead_letter, metrics, state)
     elif files:
         _ingest_files(cluster, files, writer, batch_rows, rate)
 
@@ -87,14 +95,15 @@ def _follow(
     rate: float | None,
     dead_letter: Path | None,
     metrics: str | None,
+    state: Path | None,
 ) -> None:
-    from graphtide.connectors.follow import Options, follow
+    from graphtide.connectors.follow import STATE, Options, follow
     from graphtide.connectors.mapping import read_mapping
 
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("graphtide.connectors").setLevel(logging.INFO)
     address = parsing.addresses(metrics, METRICS_PORT)[0] if metrics else None
-    options = Options(batch_rows, rate, dead_letter, address)
+    options = Options(batch_rows, rate, dead_letter, address, state or mapping.parent / STATE)
     with interrupted_by(signal.SIGINT):  # other commands leave that to asyncio
         follow(shared.connected(cluster, Role.WRITE), read_mapping(mapping), options)
 

@@ -30,6 +30,7 @@ from graphtide.metadata.description import read_description
 from graphtide.protocol.errors import InvalidInput
 
 RETRY_PAUSE_S = 0.5
+STATE = "graphtide-state"
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +51,7 @@ class Options:
     rows_per_s: float | None = None
     dead_letters: Path | None = None
     metrics: tuple[str, int] | None = None  # the address to serve them at
+    state: Path = Path(STATE)  # the folder for what Debezium's edges need
 
 
 def follow(
@@ -59,7 +61,7 @@ def follow(
     with ExitStack() as stack:
         destination = stack.enter_context(open_destination(connection, options))
         check_mapping(mapping, destination.schema)
-        source = _source(mapping, destination)
+        source = _source(mapping, destination, options.state)
         if options.metrics:
             stack.enter_context(_serving(_Metrics(source, destination), *options.metrics))
         logger.info("following %s", ", ".join(mapping.sources))
@@ -81,11 +83,12 @@ def open_destination(
     async def connect(dead_letters: DeadLetters | None) -> Destination:
         log = await connected.enter_async_context(connection)
         description = await read_description(Registry(log))
-        restored = description.founding.followed if description.founding else ()
         sender = Sender(log, options.batch_rows, options.rows_per_s)
         founding = description.founding  # which the oldest clusters did not record
         is_loaded = founding is None or (founding.graph, founding.loaders) != (None, None)
-        return Destination(loop, sender, description.schema, dead_letters, restored, is_loaded)
+        return Destination(
+            loop, sender, description.schema, dead_letters, is_loaded, description.identity
+        )
 
     with ExitStack() as stack:
         path = options.dead_letters
@@ -98,12 +101,12 @@ def open_destination(
             loop.call_soon_threadsafe(loop.stop)
 
 
-def _source(mapping: Mapping, destination: Destination) -> Source:
+def _source(mapping: Mapping, destination: Destination, state: Path) -> Source:
     try:
         if mapping.connector == "kafka":
             from graphtide.connectors.kafka.consumer import KafkaSource
 
-            return KafkaSource(mapping, destination)
+            return KafkaSource(mapping, destination, state)
         from graphtide.connectors.postgres.replication import PostgresSource
 
         return PostgresSource(mapping, destination)

@@ -21,6 +21,7 @@ from graphtide.protocol.type_names import (
 
 Format = Literal["json", "arrow", "debezium"]
 Columns = Annotated[list[str], msgspec.Meta(min_length=1)]
+Alias = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$")]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,6 +31,13 @@ class Entry:
     topic: str | None = None
     table: str | None = None
     format: Format | None = None  # of a topic's records; JSON by default
+    alias: Alias | None = None  # the cluster's name for the topic, which makes it another source
+    ignore: Columns | None = None  # columns of a topic's rows that do not mark them as deleted
+    key: Columns | None = None  # the columns of Debezium's key, which must be unique
+    # False lets Debezium's updates of a key through, and gains nothing else. It is not the default
+    # because a DEFERRABLE key can then lose a row in silence. Give it for any other key. See
+    # journal/debezium-by-key.md.
+    key_is_deferrable: bool | None = None
 
     @property
     def columns(self) -> list[str]:
@@ -108,6 +116,16 @@ def has_edges(entries: list[Entry]) -> bool:
     return not all(isinstance(entry, Vertices) for entry in entries)
 
 
+def keeps_state(entries: list[Entry]) -> bool:
+    """Whether the connector must remember each key's edges."""
+    return entries[0].format == "debezium" and has_edges(entries)
+
+
+def key_of(entries: list[Entry]) -> set[str]:
+    """The columns of Debezium's key. A vertex's is its id."""
+    return set(entries[0].key or entries[0].key_columns)
+
+
 def check_mapping(mapping: Mapping, schema: Schema) -> None:
     """Raises `InvalidInput` unless it fits the graph, before every record can be found bad."""
     for source, entries in mapping.sources.items():
@@ -142,6 +160,8 @@ def _mapping(document: dict[str, Any]) -> Mapping:
         raise InvalidInput("there are no [[edges]], [[vertices]] or [[updates]]")
     for name, shared in sources.items():
         _check_sharing(name, shared)
+    if len({shared[0].alias or name for name, shared in sources.items()}) < len(sources):
+        raise InvalidInput("an alias must differ from every other topic's name and alias")
     settings = msgspec.convert(document[connector], dict)
     try:
         beside = msgspec.convert(settings.pop("beside", ()), tuple[str, ...])
@@ -157,11 +177,34 @@ def _entry(fields: dict[str, Any], form: type[Entry], connector: str) -> Entry:
         raise InvalidInput("with [kafka], give a topic and no table")
     if connector == "postgres" and (not entry.table or entry.topic or entry.format):
         raise InvalidInput("with [postgres], give a table, and no topic or format")
+    if connector == "postgres" and (entry.alias or entry.ignore):
+        raise InvalidInput("alias and ignore are for topics")
     if form is Entry and (entry.table or entry.format == "debezium"):
         raise InvalidInput("a table's rows are [[edges]] or [[vertices]]")
     if "kind" in fields and "kind_column" in fields:
         raise InvalidInput("give a kind or a kind_column, not both")
+    if entry.format == "debezium":
+        _check_debezium(entry)
+    elif entry.key or entry.key_is_deferrable is not None:
+        raise InvalidInput('key and key_is_deferrable go with format = "debezium"')
     return entry
+
+
+def _check_debezium(entry: Entry) -> None:
+    if isinstance(entry, Edges) and not entry.key:
+        raise InvalidInput(
+            "Debezium's edges need key = [...]: the columns of the table's primary key, which "
+            "must be the records' key too. The graph holds the last row of each key"
+        )
+    if isinstance(entry, Vertices) and (entry.key or [entry.id]) != [entry.id]:
+        raise InvalidInput(
+            f"Debezium's vertices must have their id, {entry.id}, as their whole key"
+        )
+    if isinstance(entry, Vertices) and entry.on_delete == "remove_vertex":
+        raise InvalidInput(
+            "Debezium repeats old deletes, so remove_vertex could take a vertex's newer edges. "
+            "Leave on_delete out: the edges go when their own rows do"
+        )
 
 
 def _check_edges(entry: Edges, schema: Schema) -> None:
@@ -186,6 +229,12 @@ def _refuse_unknown(fields: dict[str, Any], known: set[str]) -> None:
 def _check_sharing(name: str, entries: list[Entry]) -> None:
     if len({entry.format or "json" for entry in entries}) > 1:
         raise InvalidInput(f"the entries for {name} differ in their format")
+    if len({entry.alias for entry in entries}) > 1:
+        raise InvalidInput(f"the entries for {name} differ in their alias")
+    if entries[0].format == "debezium" and any(key_of([x]) != key_of(entries) for x in entries):
+        raise InvalidInput(
+            f"the entries for {name} differ in Debezium's key, which is a vertex's id"
+        )
     if len(entries) > 1 and not all(entry.columns for entry in entries):
         raise InvalidInput(f"{name} holds [[updates]], so it can have no other entry")
 

@@ -64,6 +64,9 @@ class BatchBuilder:
     def length(self) -> Length:
         return len(self._cells) // _CELLS, len(self._numbers)
 
+    def clear(self) -> None:
+        del self._cells[:], self._numbers[:]
+
     def additions(self, first: int = 0) -> int:
         """How many of the updates, from that one on, may grow the graph."""
         ops = self._cells[first * _CELLS :: _CELLS]

@@ -29,7 +29,7 @@ from graphtide.connectors.exactly_once import (
 )
 from graphtide.connectors.rows import BatchBuilder, Length
 from graphtide.log.messages import MAX_WRITER_LENGTH, checksum
-from graphtide.log.named_writers import followed_source, read_bookmark
+from graphtide.log.named_writers import read_bookmark
 from graphtide.protocol.errors import Error, InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_BATCH_BYTES, encoded_size, most_padded_updates
@@ -89,8 +89,8 @@ class Destination:
     sender: Sender
     schema: Schema
     dead_letters: DeadLetters | None
-    restored: tuple[str, ...] = ()  # sources that the graph held part of when it was loaded
     is_loaded: bool = False  # whether the cluster began with a graph, or may have
+    identity: str = ""  # tells the cluster from any other
     updates: int = 0
     bad_records: int = 0
 
@@ -132,9 +132,7 @@ class Stream:
         self.saved: OffsetBookmark | None = None  # the last whose batch is known to be applied
         self.check_source: Callable[[], None] = lambda: None  # raises to keep the bookmark back
         self.finish_memo: Callable[[object], object] = lambda memo: memo  # as it is bookmarked
-        self.shorten_memo: Callable[[object], object] = lambda memo: memo  # for a batch's start
         self._most_updates = most_padded_updates(destination.schema)
-        self.is_restored = followed_source(writer) in destination.restored
         self._destination = destination
         self._last_updates = 0
         self._removals = 0  # that `out` is known to begin with
@@ -163,17 +161,11 @@ class Stream:
         self.saved, self.first_memo, self._sequence = bookmark, self.memo, sequence + 1
         self.start_at(offset)
 
-    def fence(self) -> None:
-        """Apply what precedes the last boundary, and shut out all who opened the stream earlier.
-
-        Call it only once the records before `bookmarked` have been added.
-        """
-        self.reach(self.bookmarked)
-        self.flush(even_if_empty=True)
-        self.wait()
-        bookmark = self._at(self._first, self._sequence, self.first_memo)
-        self._destination.submit(self._writer.move(msgspec.msgpack.encode(bookmark))).result()
-        self._sequence += 1
+    def abandon_repeat(self) -> NoReturn:
+        """Give up the batch that a predecessor bookmarked. If it is applied, the next sees so."""
+        start = msgspec.msgpack.encode(self._at(self._first, self._sequence, self.first_memo))
+        self._destination.submit(self._writer.replace(start, self._sequence)).result()
+        raise Abandoned(f"a batch of {self.source} is too large to repeat")
 
     def shares_origin(self, other: OffsetBookmark) -> bool:
         return other.origin == self._origin_at(other.end)
@@ -191,7 +183,7 @@ class Stream:
             return offset == self._latest[0]
         if self._end_to_repeat is not None:
             if self._is_oversize(self.out.length()):
-                self._abandon_repeat()
+                self.abandon_repeat()  # its records give more updates than at first
             if offset < self._end_to_repeat:
                 self._mark(offset, self.out.length(), is_boundary)
                 return True
@@ -266,12 +258,6 @@ class Stream:
     def _is_oversize(self, length: Length) -> bool:
         return length[0] > self._most_updates or encoded_size(*length) > MAX_BATCH_BYTES
 
-    def _abandon_repeat(self) -> NoReturn:
-        """Its records give more updates than at first. If it has been applied, the next sees so."""
-        start = msgspec.msgpack.encode(self._at(self._first, self._sequence, self.first_memo))
-        self._destination.submit(self._writer.replace(start, self._sequence)).result()
-        raise Abandoned(f"a batch of {self.source} is too large to repeat")
-
     def _fits(self, length: Length) -> bool:
         """A batch that the workers have no room for would be abandoned, and read again."""
         if self._is_oversize(length):
@@ -300,9 +286,9 @@ class Stream:
         self._destination.sync_dead_letters()
         self.check_source()
         self.wait()
-        memo, first_memo = self.finish_memo(memo), self.shorten_memo(self.first_memo)
+        memo = self.finish_memo(memo)
         bookmark = OffsetBookmark(
-            1, self._origin_at(end), self._sequence, self._first, end, memo, first_memo
+            1, self._origin_at(end), self._sequence, self._first, end, memo, self.first_memo
         )
         is_repeat = self._end_to_repeat is not None
         start = self._at(self._first, self._sequence, self.first_memo)
@@ -344,7 +330,7 @@ class Stream:
 def another_source(name: str) -> OtherSource:
     return OtherSource(
         f"{name} is not what the cluster has followed under that name, so its offsets do not "
-        "apply; see 'When it stops' in docs/connectors.md"
+        "apply; see 'When it stops' in docs/connectors.md or docs/kafka.md"
     )
 
 

@@ -54,14 +54,6 @@ class GapReader:
             self.close()  # the line may have been of an earlier fetch
         return self._count_from(key, first)
 
-    def is_whole(self, key: Key, first: int, end: int) -> bool:
-        """Whether no offset is missing from a range."""
-        while first < end:
-            if (after := self.whole_until(key, first)) == first:
-                return False
-            first = after
-        return True
-
     def fetch(self, key: Key, first: int) -> Message:
         """The first record, even an aborted one, or else an event such as the partition's end."""
         consumer, fetches = self._take_consumer()

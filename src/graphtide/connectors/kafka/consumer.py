@@ -4,8 +4,8 @@ The group only shares out the work. Where to read from, and who may write, is de
 partition's bookmark, so a member that wrongly believes that it still has a partition does no harm.
 Offsets are committed to the group as well, once applied, for the tools that watch groups.
 
-One record may need all its partition to be read again, which can outlast `max.poll.interval.ms`.
-So the group is polled during that too, and the reading is given up if the partition is revoked.
+Checking or rebuilding a partition's state can outlast `max.poll.interval.ms`. So the group is
+polled during that too, and the work is given up if the partition is revoked.
 
 One thread serves all the partitions, and asks each one's leader before a batch. So if it is waiting
 while one has no leader, it joins again with that one set aside, and once more when it is back.
@@ -14,7 +14,9 @@ while one has no leader, it joins again with that one set aside, and once more w
 import logging
 import time
 from collections import deque
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
 from typing import Any
 
 from confluent_kafka import (
@@ -26,15 +28,15 @@ from confluent_kafka import (
     TopicPartition,
 )
 
-from graphtide.connectors.claims import APPLY_AGAIN
 from graphtide.connectors.exactly_once import Overtaken
-from graphtide.connectors.kafka.announcements import News
-from graphtide.connectors.kafka.backfill import BACKFILL
 from graphtide.connectors.kafka.compaction import GapReader
-from graphtide.connectors.kafka.moved_keys import MovedKeys
+from graphtide.connectors.kafka.earlier_records import reread
+from graphtide.connectors.kafka.losses import ACCEPT_LOSS, Loss, places_in
+from graphtide.connectors.kafka.names import name_topic
 from graphtide.connectors.kafka.partition import Group, Partition
 from graphtide.connectors.kafka.topics import Key, Topics
-from graphtide.connectors.mapping import Mapping
+from graphtide.connectors.mapping import Mapping, has_edges, keeps_state
+from graphtide.connectors.sources import admit
 from graphtide.connectors.streams import Destination, SourceError
 from graphtide.protocol.errors import InvalidInput
 
@@ -45,7 +47,6 @@ MOST_POLLED = 10_000  # each poll during a long reading may bring a record, whic
 
 _DEFAULTS = {
     "client.id": "graphtide",
-    "auto.offset.reset": "error",  # records that retention has deleted must not go unnoticed
     "fetch.queue.backoff.ms": "10",  # by default a full queue stops all fetching for a second
 }
 _REQUIRED = {
@@ -53,6 +54,7 @@ _REQUIRED = {
     "enable.auto.commit": "false",
     "enable.partition.eof": "true",  # tells how far aborted records and markers reach
 }
+_RESET = "auto.offset.reset"  # always "error", so that no deleted record goes unnoticed
 _REFUSALS = (KafkaError._AUTHENTICATION, KafkaError._SSL)
 
 logger = logging.getLogger(__name__)
@@ -71,12 +73,16 @@ class KafkaSource:
 
     lag_unit = "records"
 
-    def __init__(self, mapping: Mapping, destination: Destination) -> None:
-        self._entries = mapping.sources
+    def __init__(self, mapping: Mapping, destination: Destination, state: Path) -> None:
+        self._entries, self._beside = mapping.sources, mapping.beside
         self._settings = _client_settings(mapping.settings)
         starts_at_committed = self._settings.pop("start", "beginning") == "committed"
-        applies_again = self._settings.pop(APPLY_AGAIN, None) == self._settings["group.id"]
-        backfill = self._settings.pop(BACKFILL, None)
+        if starts_at_committed and any(map(keeps_state, self._entries.values())):
+            raise InvalidInput(
+                'Debezium\'s edges cannot have start = "committed", since the connector must see '
+                "each key's row. Follow the topic from its beginning into an empty cluster"
+            )
+        accepted_losses = places_in(self._settings.pop(ACCEPT_LOSS, ""))
         self._partitions: dict[tuple[Any, Any], Partition] = {}  # by topic and number
         self._opening: dict[Key, int] = {}  # the group's offsets, until ours are read
         self._set_aside: set[Key] = set()  # assigned, but not opened for want of a leader
@@ -96,20 +102,22 @@ class KafkaSource:
         self._group = Group(
             self._settings["group.id"],
             destination,
+            {each: name_topic(each, mapping, self._topics, destination) for each in self._entries},
             self._topics,
             GapReader(self._config(), self._keep_alive),
-            MovedKeys(self._topics, self._config(), self._keep_alive),
-            self._config(),
+            partial(reread, self._config(), keep_alive=self._keep_alive),
+            state / destination.identity,
             starts_at_committed,
-            accepts_loss=self._settings["auto.offset.reset"] != "error",
-            applies_again=applies_again,
-            backfill=backfill,
-            keep_alive=self._keep_alive,
+            accepted_losses,
+            self._keep_alive,
         )
 
     def follow(self) -> None:
         """Join the group. Returns only if this member is fenced, or a lost leader is back."""
         self._refusal = None
+        group = self._group
+        sources = {group.sources[topic]: has_edges(each) for topic, each in self._entries.items()}
+        admit(group.destination, sources, self._beside)
         self._consumer = consumer = Consumer(self._config())
         try:
             consumer.subscribe(list(self._entries), self._on_assign, self._on_revoke)
@@ -123,10 +131,6 @@ class KafkaSource:
                     commit_due_s = time.monotonic() + COMMIT_S
                     self._commit(consumer)
                     self._topics.watch()
-                    self._watch_announcements()
-        except News:
-            self._note_order()
-            raise
         except (KafkaException, SourceError) as error:
             # A broker may fence a member with a name that was away for long, as in an outage.
             if "fenced by other consumer" not in str(error):
@@ -137,9 +141,7 @@ class KafkaSource:
             self._unsettled.clear()
             self._polled.clear()
             while self._partitions:
-                self._partitions.popitem()[1].stream.close()
-            for announcements in self._group.announcements.values():
-                announcements.stop_watching()
+                self._partitions.popitem()[1].close()
             self._group.gaps.close()
             consumer.close()
 
@@ -214,7 +216,7 @@ class KafkaSource:
         self._current = partition = self._partitions.get((message.topic(), message.partition()))
         if error.code() == KafkaError._PARTITION_EOF:
             if partition:
-                partition.reach_end(message.offset() or 0)
+                partition.reach(message.offset() or 0)
         elif error.code() == KafkaError._MAX_POLL_EXCEEDED:  # after a long wait for the cluster
             logger.warning("joining the group again: %s", error.str())
         elif error.code() == KafkaError._AUTO_OFFSET_RESET and partition:
@@ -244,13 +246,10 @@ class KafkaSource:
         committed = consumer.committed(partitions) if partitions else []
         # Opening waits for the cluster, and an outage is when lag matters most.
         self._opening = {(each.topic, each.partition): max(each.offset, 0) for each in committed}
-        opened = {
-            (each.topic, each.partition): Partition(self._group, each, self._entries[each.topic])
-            for each in committed
-        }
+        opened = self._open(committed)
+        self._partitions |= opened
         starts = [TopicPartition(*key, partition.begin()) for key, partition in opened.items()]
         starts += [TopicPartition(*key, OFFSET_END) for key in aside]
-        self._partitions |= opened
         self._unsettled.extend(opened.values())
         self._opening = {}
         is_cooperative = self._settings.get("group.protocol") == "consumer" or (
@@ -258,13 +257,30 @@ class KafkaSource:
         )
         (consumer.incremental_assign if is_cooperative else consumer.assign)(starts)
 
+    def _open(self, committed: list[TopicPartition]) -> dict[Key, Partition]:
+        """All or none. One message names all that have lost records, to spare a start for each."""
+        opened, losses = {}, list[Loss]()
+        with ExitStack() as failure:
+            for each in committed:
+                try:
+                    partition = Partition(self._group, each, self._entries[each.topic])
+                except Loss as loss:
+                    losses.append(loss)
+                else:
+                    opened[each.topic, each.partition] = partition
+                    failure.callback(partition.close)
+            if losses:
+                raise Loss(losses[0].reason, [place for each in losses for place in each.places])
+            failure.pop_all()
+        return opened
+
     def _on_revoke(self, consumer: Consumer, partitions: list[TopicPartition]) -> None:
         """Finish the batches in flight, so that the next owner is not overtaken."""
         keys = [(each.topic, each.partition) for each in partitions]
         for key in keys:
             if key in self._partitions:
                 self._partitions[key].stream.wait()
-                del self._partitions[key]
+                self._partitions.pop(key).close()
         self._set_aside.difference_update(keys)
         self._polled = deque(
             each for each in self._polled if (each.topic(), each.partition()) not in keys
@@ -272,28 +288,6 @@ class KafkaSource:
         self._unsettled = deque(
             each for each in self._unsettled if each in self._partitions.values()
         )
-
-    def _watch_announcements(self) -> None:
-        for topic, announcements in self._group.announcements.items():
-            if applied := self._applied_in(topic):
-                announcements.watch(applied)
-
-    def _note_order(self) -> None:
-        """Before other members go on with a snapshot, so that it is known to have come later."""
-        for partition in self._partitions.values():
-            partition.stream.wait()
-        for topic, announcements in self._group.announcements.items():
-            if applied := self._applied_in(topic):
-                announcements.ends = self._group.bookmarked_ends(topic)
-                announcements.ours = applied
-
-    def _applied_in(self, topic: str) -> dict[int, int]:
-        """By partition. It is empty if the topic has only one."""
-        return {
-            number: each.stream.applied[0]
-            for (name, number), each in self._partitions.items()
-            if name == topic and each.has_others
-        }
 
     def _commit(self, consumer: Consumer) -> None:
         """They are needed only if a writer is forgotten. A failure is logged by the library."""
@@ -315,6 +309,5 @@ def _client_settings(given: dict[str, str]) -> dict[str, str]:
             raise InvalidInput(f"in [kafka], {name} can only be {value}")
     if given.get("start", "beginning") not in ("beginning", "committed"):
         raise InvalidInput('in [kafka], start is "beginning" or "committed"')
-    if given.get(BACKFILL, "all") not in ("all", "some"):
-        raise InvalidInput(f'in [kafka], {BACKFILL} is "all" or "some"')
-    return _DEFAULTS | given | _REQUIRED
+    kept = {name: value for name, value in given.items() if not name.endswith(_RESET)}
+    return _DEFAULTS | kept | _REQUIRED | {_RESET: "error"}

@@ -1,4 +1,4 @@
-"""What a record's value may be: a JSON object, an Arrow stream, or Debezium's envelope."""
+"""What a record's value may be: a JSON object, or an Arrow stream. Debezium has its own module."""
 
 from collections.abc import Callable
 from functools import partial
@@ -7,10 +7,11 @@ from typing import TypeVar
 import msgspec
 import pyarrow as pa
 
-from graphtide.connectors.mapping import Entry, Vertices
+from graphtide.connectors.mapping import Entry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
+from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import FEATURES_OF_AN_EDGE, OPS, Update, as_list
 from graphtide.protocol.updates import (
@@ -31,51 +32,52 @@ MAX_JSON_BYTES = 32_000_000  # parsed, it can take 25 times as much
 Decoder = Callable[[bytes | None, BatchBuilder], None]
 
 
-class DebeziumEnvelope(msgspec.Struct, gc=False):
-    """With `schemas.enable`, which is Kafka Connect's default, it is wrapped in a `payload`."""
-
-    op: str | None = None
-    before: Row | None = None
-    after: Row | None = None
-    payload: "DebeziumEnvelope | None" = None
-    new_key: Row | None = msgspec.field(default=None, name="graphtide.new_key")  # from a header
-
-
+_FLATTENED = "__deleted"  # it is there, and false, in an update too
 _UPDATE = msgspec.json.Decoder(Update)
 _ROW = msgspec.json.Decoder(Row)
-_ENVELOPE = msgspec.json.Decoder(DebeziumEnvelope)
 _NOT_JSON = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
 def decoder_for(entries: list[Entry]) -> Decoder:
     """For a topic, given its entries in the mapping."""
-    mapper, form = RowMapper(entries), entries[0].format or "json"
-    if not mapper.columns:
+    form = entries[0].format
+    if not entries[0].columns:
         return _arrow_updates if form == "arrow" else _json_update
-    return partial({"json": _json_row, "arrow": _arrow_rows, "debezium": _debezium}[form], mapper)
+    return partial(_arrow_rows if form == "arrow" else _json_row, _Inserts(entries))
 
 
-def read_envelope(value: bytes | None) -> DebeziumEnvelope:
-    """Raises `InvalidInput`."""
-    envelope = _parsed(_ENVELOPE, value)
-    return envelope.payload or envelope
+def unjudged_columns(entries: list[Entry]) -> set[str]:
+    """Those that are known not to mark a row as deleted."""
+    return {name for x in entries for name in (*x.columns, *(x.key or ()), *(x.ignore or ()))}
 
 
-def read_key(key: bytes | str) -> Row:
-    """It is empty unless it is a JSON object, with or without its schema."""
-    try:
-        row = _ROW.decode(key)
-    except _NOT_JSON:
-        return {}
-    payload = row.get("payload")
-    return payload if isinstance(payload, dict) else row
+class _Inserts(RowMapper):
+    """Each row of a plain topic is added, so one that says otherwise is bad."""
+
+    def __init__(self, entries: list[Entry]) -> None:
+        super().__init__(entries)
+        self._unjudged = unjudged_columns(entries)
+
+    def add(self, row: Row, out: BatchBuilder) -> None:
+        if self.has_edges and _FLATTENED in row and _FLATTENED not in self._unjudged:
+            raise InvalidInput(
+                f"it has the field {_FLATTENED}, as Debezium's flattened changes do, and an update "
+                'or a delete would add an edge. Keep the envelope, and give format = "debezium"'
+            )
+        try:
+            refuse_marked(row, self.has_edges, self._unjudged)
+        except InvalidInput as error:
+            raise InvalidInput(f"{error}, or list it in the entry's `ignore`") from error
+        self.change(None, row, out)
 
 
 def _json_update(value: bytes | None, out: BatchBuilder) -> None:
-    update = _parsed(_UPDATE, value)
+    update = parsed(_UPDATE, value)
     if update.features and update.op is msgspec.UNSET:
         raise InvalidInput(FEATURES_OF_AN_EDGE)
     op = OPS[update.op]
+    if op == Op.ADD_EDGE and update.type is not None:
+        refuse_marked({"type": update.type}, is_edge=True)
     if op <= Op.REMOVE_EDGE:
         attributes = as_list(update.attributes) or ()
         kind = update.kind if out.schema.is_typed or out.schema.needs_kinds else update.kind or 0
@@ -86,28 +88,8 @@ def _json_update(value: bytes | None, out: BatchBuilder) -> None:
         out.remove_vertex(update.src, update.type)
 
 
-def _json_row(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None:
-    mapper.change(None, _parsed(_ROW, value), out)
-
-
-def _debezium(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None:
-    if value is None:  # the tombstone that follows a delete, for compaction's sake
-        return
-    envelope = read_envelope(value)
-    op, old, new = envelope.op, envelope.before, envelope.after
-    if op not in ("r", "c", "u", "d"):
-        raise InvalidInput("a truncation names no rows" if op == "t" else f"its op is {op!r}")
-    if old is None and (op == "d" or (op == "u" and mapper.has_edges)):
-        raise InvalidInput("it has no `before`: give the table REPLICA IDENTITY FULL")
-    if new is None and op != "d":
-        raise InvalidInput("it has no `after`")
-    if op == "d" and old and envelope.new_key:
-        mapper = RowMapper([x for x in mapper.entries if not _keeps_id(x, old, envelope.new_key)])
-    mapper.change(old, new, out)
-
-
-def _keeps_id(entry: Entry, old: Row, key: Row) -> bool:
-    return isinstance(entry, Vertices) and entry.id in key and key[entry.id] == old.get(entry.id)
+def _json_row(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> None:
+    mapper.add(parsed(_ROW, value), out)
 
 
 def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
@@ -118,7 +100,7 @@ def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
     out.extend(batch)
 
 
-def _arrow_rows(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> None:
+def _arrow_rows(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> None:
     most_rows = most_updates(out.schema) // len(mapper.entries)
     table = read_stream(value or b"", mapper.columns, most_rows)
     own = BatchBuilder(out.schema)  # so that it is added whole or not at all
@@ -126,13 +108,14 @@ def _arrow_rows(mapper: RowMapper, value: bytes | None, out: BatchBuilder) -> No
         raise InvalidInput(f"there must be one column named {unclear[0]}")
     for number, row in enumerate(_as_rows(table)):
         try:
-            mapper.change(None, row, own)
+            mapper.add(row, own)
         except InvalidInput as error:
             raise InvalidRow(number, str(error)) from error
     out.extend(decode(own.take(own.length()), out.schema))
 
 
-def _parsed(decoder: "msgspec.json.Decoder[T]", value: bytes | None) -> T:
+def parsed(decoder: "msgspec.json.Decoder[T]", value: bytes | None) -> T:
+    """Raises `InvalidInput`."""
     if value and len(value) > MAX_JSON_BYTES:
         raise InvalidInput(f"it has {len(value):,} bytes, and the limit is {MAX_JSON_BYTES:,}")
     try:

@@ -4,7 +4,7 @@ import logging
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from confluent_kafka import (
     OFFSET_INVALID,
@@ -36,6 +36,13 @@ _NO_ID = str(Uuid(0, 0))  # from a broker before Kafka 2.8
 logger = logging.getLogger(__name__)
 
 
+class Cleanup(NamedTuple):
+    """A topic's settings. The defaults are for a user who may not read them."""
+
+    only_compacts: bool = False
+    tombstones_kept_s: int = 0
+
+
 class Topics:
     """Once it is made, its methods wait for brokers that have gone away, unless they say not."""
 
@@ -55,25 +62,23 @@ class Topics:
             if isinstance(error := answer.exception(), KafkaException):
                 raise SourceError(f"Kafka: cannot find the topic {topic}: {error.args[0].str()}")
         self._ids = {topic: str(each.result().topic_id) for topic, each in self._watched.items()}
+        for topic in (topic for topic, each in self._ids.items() if each == _NO_ID):
+            raise SourceError(
+                f"Kafka: the brokers give {topic} no id, so it could not be told from another "
+                "topic of that name. That takes Kafka 2.8 or later"
+            )
         self._cluster = self._admin.list_topics(names[0], REQUEST_S).cluster_id
-        self._policies: dict[str, tuple[bool, float]] = {}  # each with when to ask again
+        self._cleanups: dict[str, tuple[Cleanup, float]] = {}  # each with when to ask again
 
     def origin(self, topic: str) -> bytes:
         """What tells it from any other that has, or once had, its name."""
         return f"{self._cluster} {self._ids[topic]}".encode()
-
-    def has_id(self, topic: str) -> bool:
-        return self._ids[topic] != _NO_ID
 
     def confirm(self, topic: str) -> int:
         """How many partitions it has. Raises `SourceError` if it has been made again."""
         description = self._insist(lambda: self._describe([topic])[topic])
         self._require_same(topic, description)
         return len(description.partitions)
-
-    def keys(self) -> list[Key]:
-        """Of all the topics' partitions."""
-        return [(topic, number) for topic in self._ids for number in range(self.confirm(topic))]
 
     def watch(self) -> None:
         """As `confirm`, for all topics, but it does not wait. So call it often."""
@@ -96,11 +101,6 @@ class Topics:
     def end(self, key: Key) -> int:
         return int(self._offset(key, OffsetSpec.latest()).offset)  # type: ignore[no-untyped-call]
 
-    def oldest(self, key: Key) -> tuple[int, int] | None:
-        """The offset and the time of the first record that a partition still has."""
-        found = self._offset(key, OffsetSpec.for_timestamp(0))
-        return (found.offset, found.timestamp) if found.offset >= 0 else None
-
     def ends(self, keys: Iterable[Key]) -> dict[Key, int]:
         """Of committed records. It raises `KafkaException` instead of waiting, in any thread.
 
@@ -113,15 +113,16 @@ class Topics:
         ends = {(key.topic, key.partition): end.result().offset for key, end in answers.items()}
         return {key: end for key, end in ends.items() if end >= 0}
 
-    def may_be_compacted(self, topic: str) -> bool:
-        """Also true if the brokers do not say, as to a user who may not read a topic's settings."""
-        if topic not in self._policies or time.monotonic() > self._policies[topic][1]:
+    def cleanup(self, topic: str) -> Cleanup:
+        if topic not in self._cleanups or time.monotonic() > self._cleanups[topic][1]:
             resource = ConfigResource("topic", topic)
             [answer] = self._admin.describe_configs([resource], request_timeout=REQUEST_S).values()
-            policy = None if answer.exception() else answer.result().get("cleanup.policy")
-            may_be = policy is None or "compact" in policy.value
-            self._policies[topic] = may_be, time.monotonic() + _POLICY_LIFE_S
-        return self._policies[topic][0]
+            found = {} if answer.exception() else answer.result()
+            values = {name: each.value for name, each in found.items()}
+            kept_s = int(values.get("delete.retention.ms") or 0) // 1000
+            cleanup = Cleanup(values.get("cleanup.policy") == "compact", kept_s)
+            self._cleanups[topic] = cleanup, time.monotonic() + _POLICY_LIFE_S
+        return self._cleanups[topic][0]
 
     def _describe(self, topics: list[str]) -> dict[str, Future[Any]]:
         return self._admin.describe_topics(TopicCollection(topics), request_timeout=REQUEST_S)

@@ -1,0 +1,167 @@
+"""The edges that each key of a partition last had, in an SQLite file on the connector's disk.
+
+The file is trusted only if its sum, of a hash of each key with its edges, is the bookmark's. So a
+lost, old, foreign or damaged file can cost time or stop the connector, but gives no wrong edge.
+
+A batch's changes are saved before it is sent, with what undoes them. So whether or not the cluster
+applied that batch, the file is at most one step from the bookmark, and needs no record read again.
+
+Processes may share the file. The last to open it owns it, and it opens the file before it reads
+the bookmark. Any other fails at its next save, and so never sends a batch made from mixed rows.
+"""
+
+import secrets
+import sqlite3
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.kafka.earlier_records import KeepAlive
+from graphtide.connectors.streams import SourceError
+
+Keyed = tuple[bytes, bytes | None]  # a key and its edges, if it has any
+Replay = Callable[[int], Iterable[Keyed]]  # what the topic has from an offset up to the bookmark
+
+SUM_BYTES = 16
+LOCK_WAIT_S = 5.0
+SYNCHRONOUS = "FULL"
+
+_SUMS = 2 ** (8 * SUM_BYTES)
+_ROWS_AT_ONCE = 10_000
+_TABLES = """
+    CREATE TABLE IF NOT EXISTS edges (key BLOB PRIMARY KEY, edges BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS head (
+        one INTEGER PRIMARY KEY, owner BLOB, first INTEGER, end INTEGER, undo BLOB
+    );
+    INSERT OR IGNORE INTO head VALUES (1, NULL, 0, 0, x'90');
+"""
+
+
+class KeyedState:
+    """Call `restore` first. Any call may raise `SourceError`, or `Overtaken`."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._owner = secrets.token_bytes(16)
+        self._total = 0  # of the file's rows
+        self._saved_until = 0
+        self._unsaved = deque[tuple[int, bytes, bytes | None, bytes | None]]()  # offset, old, new
+        self._latest: dict[bytes, tuple[int, bytes | None]] = {}  # of each key among those
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self._file = sqlite3.connect(path, LOCK_WAIT_S, isolation_level=None)
+            self._file.execute("PRAGMA journal_mode = WAL")
+            self._file.executescript(f"PRAGMA synchronous = {SYNCHRONOUS}; {_TABLES}")
+            self._file.execute("UPDATE head SET owner = ?", [self._owner])
+        except (OSError, sqlite3.Error) as error:
+            raise self._explained(error) from error
+
+    def restore(self, offset: int, total: bytes, replay: Replay, keep_alive: KeepAlive) -> bool:
+        """Bring the file to a bookmark's offset and sum. If nothing does, it is left as it was."""
+        wanted = int.from_bytes(total)
+        with self._transaction():
+            first, end, undo = self._file.execute("SELECT first, end, undo FROM head").fetchone()
+            found, rows = 0, self._file.execute("SELECT key, edges FROM edges")
+            while some := rows.fetchmany(_ROWS_AT_ONCE):
+                found += sum(_term(*row) for row in some)
+                keep_alive()
+            self._file.execute("SAVEPOINT found")
+            for start in end, first, None:  # as it is, without its last batch, and from nothing
+                self._file.execute("ROLLBACK TO found")
+                self._total = found % _SUMS
+                if start is None:
+                    self._file.execute("DELETE FROM edges")
+                    self._total = 0
+                elif start < end:
+                    self._overwrite(_undoing(undo))
+                if self._total != wanted and (start or 0) < offset:
+                    self._overwrite(replay(start or 0))
+                if self._total == wanted:
+                    self._saved_until = offset
+                    self._set_head(offset, [])
+                    return True
+            self._file.execute("ROLLBACK TO found")
+            return False
+
+    def get(self, key: bytes) -> bytes | None:
+        if latest := self._latest.get(key):
+            return latest[1]
+        try:
+            found = self._file.execute("SELECT edges FROM edges WHERE key = ?", [key]).fetchone()
+        except sqlite3.Error as error:
+            raise self._explained(error) from error
+        return found[0] if found else None
+
+    def put(self, offset: int, key: bytes, old: bytes | None, new: bytes | None) -> None:
+        """`old` is what `get` has just given."""
+        if old != new:
+            self._unsaved.append((offset, key, old, new))
+            self._latest[key] = offset, new
+
+    def save(self, end: int) -> bytes:
+        """The changes before an offset, once all earlier batches are applied. Returns the sum."""
+        olds: dict[bytes, bytes | None] = {}
+        news: dict[bytes, bytes | None] = {}
+        while self._unsaved and self._unsaved[0][0] < end:
+            offset, key, old, news[key] = self._unsaved.popleft()
+            olds.setdefault(key, old)
+            if self._latest[key][0] == offset:
+                del self._latest[key]
+        with self._transaction():
+            self._write(olds, news)
+            self._set_head(end, list(olds.items()))
+        return self._total.to_bytes(SUM_BYTES)
+
+    def close(self) -> None:
+        self._file.close()
+
+    def _overwrite(self, changes: Iterable[Keyed]) -> None:
+        for key, new in changes:
+            self._write({key: self.get(key)}, {key: new})
+
+    def _write(self, olds: dict[bytes, bytes | None], news: dict[bytes, bytes | None]) -> None:
+        rows = sorted(news.items())  # so that each page of the file is visited once
+        gone = [(key,) for key, new in rows if new is None]
+        self._file.executemany("DELETE FROM edges WHERE key = ?", gone)
+        self._file.executemany("REPLACE INTO edges VALUES (?, ?)", [x for x in rows if x[1]])
+        gain = sum(_term(key, new) - _term(key, olds[key]) for key, new in rows)
+        self._total = (self._total + gain) % _SUMS
+
+    def _set_head(self, end: int, undo: list[Keyed]) -> None:
+        head = self._saved_until, end, msgspec.msgpack.encode(undo)
+        self._file.execute("UPDATE head SET first = ?, end = ?, undo = ?", head)
+        self._saved_until = end
+
+    @contextmanager
+    def _transaction(self) -> Iterator[None]:
+        """After any failure, only `close` may be called, which rolls it back."""
+        try:
+            self._file.execute("BEGIN IMMEDIATE")
+            if self._file.execute("SELECT owner FROM head").fetchone()[0] != self._owner:
+                raise Overtaken(f"another process has opened {self.path}")
+            yield
+            self._file.execute("COMMIT")
+        except (sqlite3.Error, msgspec.DecodeError) as error:
+            raise self._explained(error) from error
+
+    def _explained(self, error: Exception) -> Exception:
+        if getattr(error, "sqlite_errorname", "").startswith("SQLITE_BUSY"):
+            return Overtaken(f"another process is writing to {self.path}")
+        return SourceError(
+            f"cannot keep the state of Debezium's edges in {self.path}: {error}. Give --state a "
+            "folder that can be written. If the file is damaged, put a copy back, or delete it"
+        )
+
+
+def _undoing(undo: bytes) -> list[Keyed]:
+    return msgspec.msgpack.decode(undo, type=list[Keyed])
+
+
+def _term(key: bytes, edges: bytes | None) -> int:
+    """Neither holds a zero byte, since both are JSON."""
+    return xxhash.xxh3_128_intdigest(b"%b\0%b" % (key, edges)) if edges else 0

@@ -1,0 +1,33 @@
+"""Stops that a user may go past, once, by naming the very offset in `accept_loss`."""
+
+import re
+from collections.abc import Sequence
+
+from graphtide.connectors.streams import SourceError
+
+# A setting that is off by default. It gains only that a connector goes on with a graph which
+# differs from its source, so turn it on only where a stop names it and a reload costs more than
+# the difference. It names an offset, so it cannot excuse a later loss. See
+# journal/kafka-streams-by-topic.md.
+ACCEPT_LOSS = "accept_loss"
+
+_PLACE = re.compile(r"[\w.-]+/\d+/\d+")
+
+
+class Loss(SourceError):
+    """Some records, or some deletes, will never be read."""
+
+    def __init__(self, reason: str, places: Sequence[str]) -> None:
+        super().__init__(
+            f"{reason}. To go on with a graph that may differ from its source, put "
+            f'{ACCEPT_LOSS} = "{" ".join(places)}" in [kafka]'
+        )
+        self.reason, self.places = reason, places
+
+
+def place_of(topic: str, partition: int, offset: int) -> str:
+    return f"{topic}/{partition}/{offset}"
+
+
+def places_in(setting: str) -> frozenset[str]:
+    return frozenset(_PLACE.findall(setting))

@@ -1,0 +1,65 @@
+"""What a partition keeps in its bookmark, and how that of an earlier release is read. No I/O."""
+
+from typing import Any, NamedTuple
+
+import msgspec
+import xxhash
+
+from graphtide.connectors.kafka.samples import Sample
+from graphtide.connectors.mapping import Edges, Entry, Vertices, key_of
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.type_names import edge_type_number, vertex_type_number
+
+CHANGES = -1  # in place of a snapshot, once a change has followed it
+
+_EARLIER_SAMPLE = 5  # its place in the memos of log formats 4 to 7, which begin with a number
+
+
+class FirstRead(NamedTuple):
+    began_s: int  # by the connector's wall clock
+    tombstones_kept_s: int  # as the topic said then
+
+
+class Memo(NamedTuple):
+    mapping: bytes  # its `digest_of`. It is empty if an earlier release made the bookmark.
+    partitions: int  # that the topic had at first, or 0 if that is not known
+    sample: Sample | None = None  # of the last record that was read
+    excused_until: int = 0  # what compaction removes before this offset was accepted as lost
+    # The rest is only for Debezium.
+    first_read: FirstRead | None = None  # None unless the partition was read from its start
+    snapshot: int | None = None  # as `Change.snapshot`, or `CHANGES`, or None before either
+    key_form: int | None = None
+    total: bytes = b""  # the sum of `KeyedState`
+
+
+def read_memo(stored: Any) -> Memo:
+    if stored and isinstance(stored[0], bytes):
+        return msgspec.convert(stored, Memo)
+    fields = stored or [0]
+    sample = fields[_EARLIER_SAMPLE] if len(fields) > _EARLIER_SAMPLE else None
+    return Memo(b"", fields[0], sample and Sample(*sample))
+
+
+def in_order(entries: list[Entry], schema: Schema) -> list[Entry]:
+    """So that the order of a mapping's entries means nothing to its digest, or to the state."""
+    return sorted(entries, key=lambda entry: _meaning(entry, schema))
+
+
+def digest_of(entries: list[Entry], schema: Schema) -> bytes:
+    """Of all that decides which updates a record gives. It is stored, so it must not change."""
+    form = entries[0].format or "json"
+    key = sorted(key_of(entries)) if form == "debezium" else []
+    meanings = sorted(_meaning(entry, schema) for entry in entries)
+    return xxhash.xxh3_64_digest(msgspec.json.encode([form, key, meanings]))
+
+
+def _meaning(entry: Entry, schema: Schema) -> bytes:
+    """A type is the same however it is spelled."""
+    meaning: list[object] = []
+    if isinstance(entry, Edges):
+        is_named = schema.is_typed and not entry.kind_column
+        kind = edge_type_number(entry.kind, schema) if is_named else entry.kind or 0
+        meaning = ["edges", entry.src, entry.dst, kind, entry.kind_column, entry.attributes]
+    elif isinstance(entry, Vertices):
+        meaning = ["vertices", entry.id, vertex_type_number(entry.type, schema), entry.features]
+    return msgspec.json.encode(meaning)
