@@ -21,3 +21,12 @@ them all, it is whole.
 **Still open.** Bounds say nothing if the partition that lacks the setting is a default one, whose bounds may have been others at the time, or if they are on an expression,
 a domain, an enum, a column with its own collation, or a column outside the key. Then a row of nulls in the same transaction, or in a backlog with true keys, is still a bad record.
 That is not silent. `test_a_row_of_nulls_may_share_a_transaction_with_a_default_partition_that_sends_keys` is expected to fail.
+
+**Tried: publishing without `publish_via_partition_root`.** On PostgreSQL 15 each change then names its partition, and a key is marked as a key (`K`) and a row of nulls as whole (`O`). That settles the case. It was not adopted, since it would
+add a second way of decoding and remove none:
+
+- Changes from before `ALTER PUBLICATION` still came under the parent's name. And the docs have users make the publication themselves, with that setting, so the connector often may not alter it. The bounds and the reconnecting would have to stay.
+- No message named the parent any more. The changes of a partition that has since been dropped or detached could not be given to a mapped table, and `DELETE`, then `DROP` is the documented way to retire one.
+- A partition's `TRUNCATE` was sent. It would become a bad record, where today a comparison lets an empty partition's pass.
+
+What is left is a stop with its reason, and needs a partition that was written to before it was given `REPLICA IDENTITY FULL`.

@@ -508,3 +508,16 @@ def test_a_table_may_be_named_in_two_ways_and_its_entries_may_not_exchange_value
     shop.kill(connector)
     exchanged = shop.connectors.start(shop.mapping(entries.format(1, 0)))
     assert "the mapping has changed" in shop.refusal(exchanged)
+
+
+@pytest.mark.parametrize("is_in_the_copy", [True, False])
+def test_a_row_that_is_marked_as_deleted_is_an_edge_only_if_the_mapping_says_so(
+    shop: Shop, tmp_path: Path, is_in_the_copy: bool
+) -> None:
+    words = "--dead-letter", tmp_path / "dead.jsonl"
+    running = None if is_in_the_copy else shop.follow(*words)
+    shop.run("ALTER TABLE views ADD deleted_at date, ADD is_active bool DEFAULT true")
+    shop.run("INSERT INTO views VALUES (99, 1, v(7), v(8), now())")
+    assert 'put ignore = ["deleted_at"]' in shop.refusal(running or shop.start(*words))
+    assert (shop.ids[7], shop.ids[8], 0) not in shop.graph().edges
+    shop.assert_in_step(shop.follow(entries=EDGES.replace("}", ', ignore = ["deleted_at"]}') + VERTICES))

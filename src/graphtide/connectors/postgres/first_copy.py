@@ -21,6 +21,7 @@ from graphtide.connectors.mapping import has_edges
 from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
+from graphtide.connectors.postgres.soft_deletes import markers_among, refuse_soft_delete
 from graphtide.connectors.postgres.sums import NO_ROWS, added
 from graphtide.connectors.postgres.tables import Table, check_published, publish, read_rows, reading
 from graphtide.connectors.rows import BatchBuilder
@@ -137,10 +138,7 @@ class FirstCopy:
         try:
             self._stage(most, *self._slot.create())
             self._admit(self._has_edges)
-        except (
-            BadRecord,
-            NotAdmitted,
-        ):  # often the mapping's fault: no reason to keep the server's log
+        except (BadRecord, NotAdmitted):  # no reason to keep the server's log meanwhile
             self._slot.drop()
             self._drop()
             raise
@@ -166,8 +164,11 @@ class FirstCopy:
         """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
         out = BatchBuilder(self._destination.schema)
         most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
-        for rows in read_rows(self._database, table, max(1, most // len(table.mapper.entries))):
+        count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
+        for rows in read_rows(self._database, table, max(1, count), markers):
             for row in rows:
+                if markers:
+                    refuse_soft_delete(row, table)
                 try:
                     table.mapper.change(None, row, out)
                 except InvalidInput as error:

@@ -16,6 +16,7 @@ from graphtide.connectors.postgres.memo import Memo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, Transaction, lsn_text
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
+from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
 from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
 from graphtide.connectors.postgres.tables import Table
@@ -122,6 +123,8 @@ class Follower:
         if not self._stream.reach(change.offset, is_boundary=False):
             return
         if change.offset >= self._stream.bookmarked:
+            if change.new:
+                refuse_soft_delete(change.new, change.table)
             self._stream.memo = self._memo = replace(
                 self._memo,
                 rows=added(self._memo.rows, change.table.lane, change.checksum()),

@@ -179,7 +179,7 @@ def _entries(tables: list[Table]) -> list[list[str]]:
         [
             f"{table.oid} {name}={value}"
             for name, value in vars(entry).items()
-            if value is not None and name not in ("table", "on_delete")
+            if value is not None and name not in ("table", "on_delete", "ignore")
         ]
         for table in tables
         for entry in table.mapper.entries

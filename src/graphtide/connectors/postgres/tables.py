@@ -151,14 +151,15 @@ def reading(database: Database, tables: list[Table], snapshot: str | None = None
         yield
 
 
-def read_rows(database: Database, table: Table, count: int) -> Iterator[list[Row]]:
+def read_rows(database: Database, table: Table, count: int, more_columns: Collection[str] = ()) -> Iterator[list[Row]]:
     """So many at a time, within `reading`. There is at least one list."""
-    declare = sql.SQL("DECLARE copied NO SCROLL CURSOR FOR {}").format(_select(table))
+    names = [*table.mapper.columns, *more_columns]
+    declare = sql.SQL("DECLARE copied NO SCROLL CURSOR FOR {}").format(_select(table, names))
     database.execute(declare)
     found = count
     while found == count:
         rows = _rows(
-            table, database.execute(sql.SQL("FETCH {} FROM copied").format(count)).pgresult
+            names, database.execute(sql.SQL("FETCH {} FROM copied").format(count)).pgresult
         )
         found = len(rows)
         yield rows
@@ -171,9 +172,10 @@ def find_rows(database: Database, table: Table, column: str, ids: list[bytes]) -
     digits = (each for each in ids if each.isdigit() and len(each) < 20)
     listed = b",".join(each for each in digits if not int(each) >> bits).decode()
     query = sql.SQL(YIELD_TO_MIGRATIONS + "; {} WHERE {} = ANY({})")
-    cursor = database.execute(query.format(_select(table), sql.Identifier(column), f"{{{listed}}}"))
+    select = _select(table, table.mapper.columns)
+    cursor = database.execute(query.format(select, sql.Identifier(column), f"{{{listed}}}"))
     cursor.nextset()
-    return _rows(table, cursor.pgresult)
+    return _rows(table.mapper.columns, cursor.pgresult)
 
 
 def _rounded(cell: bytes | None) -> bytes | None:
@@ -181,13 +183,13 @@ def _rounded(cell: bytes | None) -> bytes | None:
     return cell and _NUMBER.sub(lambda found: array("f", [float(found[0])]).tobytes(), cell)
 
 
-def _select(table: Table) -> sql.Composed:
-    listed = sql.SQL(", ").join(map(sql.Identifier, table.mapper.columns))
+def _select(table: Table, names: list[str]) -> sql.Composed:
+    listed = sql.SQL(", ").join(map(sql.Identifier, names))
     return sql.SQL("SELECT {} FROM {}").format(listed, table.rows)
 
 
-def _rows(table: Table, result: PGresult | None) -> list[Row]:
+def _rows(names: list[str], result: PGresult | None) -> list[Row]:
     """As the same text that the replication stream has, so that both give the same updates."""
     assert result is not None
-    names, cell = table.mapper.columns, result.get_value
+    cell = result.get_value
     return [{name: cell(row, at) for at, name in enumerate(names)} for row in range(result.ntuples)]
