@@ -27,7 +27,7 @@ from graphtide.gateway import arrow_streams
 from tests.cluster.waiting import eventually
 from tests.connectors.brokers import Broker, open_broker
 from tests.connectors.databases import Server, open_server
-from tests.connectors.following import Connector
+from tests.connectors.following import Connector, Connectors
 from tests.e2e.rig import WIDTH, Rig, open_rig
 
 RESULTS = Path(__file__).parent / "results" / "connectors.csv"
@@ -132,7 +132,10 @@ def postgres(
         server.run(TABLES)
         text = f"""edges = [{{table = "edges", src = "src", dst = "dst"}}]
             vertices = [{{table = "vertices", id = "id", features = ["features"]}}]
-            postgres = {{url = "{server.url}", slot = "slot_{folder.name}"}}"""
+            [postgres]
+            url = "{server.url}"
+            slot = "slot_{folder.name}"
+        """
         if rows_per_transaction:
             copier = start(text)
             eventually(lambda: "streaming changes" in copier.output())
@@ -164,7 +167,7 @@ def measure(connector: Connector) -> dict[str, object]:
 
 def run(rig: Rig, name: str, folder: Path) -> dict[str, object]:
     folder.mkdir()
-    with CASES[name](folder, partial(Connector, rig, folder / "connector")) as connector:
+    with CASES[name](folder, Connectors(rig, folder).start) as connector:
         try:
             figures = measure(connector)
         finally:

@@ -36,6 +36,7 @@ _KAFKA = """
 [kafka]
 bootstrap.servers = "127.0.0.1:9092"
 group.id = "check"
+beside = ["files", "graph", "postgres/check_slot"]
 group.instance.id = "check-{number}"
 [[updates]]
 topic = "updates"
@@ -45,6 +46,7 @@ _POSTGRES = f"""
 [postgres]
 url = "{_URL}"
 slot = "check_slot"
+beside = ["files", "graph", "kafka/updates"]
 [[edges]]
 table = "public.follows"
 src = "src"

@@ -25,7 +25,7 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.ports import reserve_ports
 from graphtide.connectors.follow import Options, open_destination
 from graphtide.connectors.sources import GRAPH, list_sources
-from graphtide.log.named_writers import CLAIM_PREFIX, list_writers
+from graphtide.log.named_writers import list_writers
 from graphtide.log.sequencer.sources import SOURCE_PREFIX
 from graphtide.protocol.tokens import Role, narrow
 from tests.cluster.waiting import eventually
@@ -94,17 +94,11 @@ def writers_in(rig: Rig) -> set[str]:
 
 @contextmanager
 def as_an_earlier_release(rig: Rig) -> Iterator[None]:
-    """What is followed meanwhile is left without records. Then comes the upgrade's restart."""
+    """The sources that begin meanwhile are left without records."""
     others = writers_in(rig)
     yield
-    new = writers_in(rig) - others
-    forget(
-        [name for name in new if name.startswith((CLAIM_PREFIX, SOURCE_PREFIX))],
-        rig.folder,
-        erase=True,
-    )
-    rig.kill()
-    restart_cluster(rig)
+    if records := [name for name in writers_in(rig) - others if name.startswith(SOURCE_PREFIX)]:
+        forget(records, rig.folder, erase=True)
 
 
 class Connector:

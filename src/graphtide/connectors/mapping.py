@@ -32,7 +32,7 @@ class Entry:
     table: str | None = None
     format: Format | None = None  # of a topic's records; JSON by default
     alias: Alias | None = None  # the cluster's name for the topic, which makes it another source
-    ignore: Columns | None = None  # columns of a topic's rows that do not mark them as deleted
+    ignore: Columns | None = None  # columns that do not mark a row as deleted
     key: Columns | None = None  # the columns of Debezium's key, which must be unique
     # False lets Debezium's updates of a key through, and gains nothing else. It is not the default
     # because a DEFERRABLE key can then lose a row in silence. Give it for any other key. See
@@ -177,8 +177,8 @@ def _entry(fields: dict[str, Any], form: type[Entry], connector: str) -> Entry:
         raise InvalidInput("with [kafka], give a topic and no table")
     if connector == "postgres" and (not entry.table or entry.topic or entry.format):
         raise InvalidInput("with [postgres], give a table, and no topic or format")
-    if connector == "postgres" and (entry.alias or entry.ignore):
-        raise InvalidInput("alias and ignore are for topics")
+    if connector == "postgres" and entry.alias:
+        raise InvalidInput("alias is for topics")
     if form is Entry and (entry.table or entry.format == "debezium"):
         raise InvalidInput("a table's rows are [[edges]] or [[vertices]]")
     if "kind" in fields and "kind_column" in fields:

@@ -520,4 +520,6 @@ def test_a_row_that_is_marked_as_deleted_is_an_edge_only_if_the_mapping_says_so(
     shop.run("INSERT INTO views VALUES (99, 1, v(7), v(8), now())")
     assert 'put ignore = ["deleted_at"]' in shop.refusal(running or shop.start(*words))
     assert (shop.ids[7], shop.ids[8], 0) not in shop.graph().edges
-    shop.assert_in_step(shop.follow(entries=EDGES.replace("}", ', ignore = ["deleted_at"]}') + VERTICES))
+    shop.assert_in_step(
+        shop.follow(entries=EDGES.replace("}", ', ignore = ["deleted_at"]}') + VERTICES)
+    )

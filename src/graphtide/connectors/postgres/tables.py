@@ -151,7 +151,9 @@ def reading(database: Database, tables: list[Table], snapshot: str | None = None
         yield
 
 
-def read_rows(database: Database, table: Table, count: int, more_columns: Collection[str] = ()) -> Iterator[list[Row]]:
+def read_rows(
+    database: Database, table: Table, count: int, more_columns: Collection[str] = ()
+) -> Iterator[list[Row]]:
     """So many at a time, within `reading`. There is at least one list."""
     names = [*table.mapper.columns, *more_columns]
     declare = sql.SQL("DECLARE copied NO SCROLL CURSOR FOR {}").format(_select(table, names))

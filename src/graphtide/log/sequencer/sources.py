@@ -13,9 +13,7 @@ FILES = "files"  # all that `ingest` has read count as one source
 
 HAS_EDGES, HAS_FEATURES = b"edges", b"features"
 
-_CLAIM_PREFIX = (
-    "claim/"  # of names from format 7 and before, whose bookmarks name a source's writer
-)
+_CLAIM_PREFIX = "claim/"  # up to format 7, the bookmark of such a name held a source's writer
 
 
 def followed_source(writer: str) -> str | None:
