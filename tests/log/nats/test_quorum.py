@@ -1,4 +1,3 @@
-import pytest
 from msgspec.structs import replace
 
 from graphtide.log.nats.server.quorum import (
@@ -30,7 +29,6 @@ def test_one_of_two_witnesses_calls_an_election_and_repeats_it_only_after_a_whil
     assert not Elections().due(second, [first], 0)
 
 
-@pytest.mark.xfail(reason="journal/bugs/failed_election_on_starved_cores.md", strict=True)
 def test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election():
     elections = Elections()
     assert elections.due(running("a", "c", "ab"), [running("b", "c", "ab")], 0)
@@ -38,6 +36,16 @@ def test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election():
     unaware = replace(peers[0], hears=frozenset("ab"))
     assert not elections.due(own, [unaware, peers[1]], ELECTION_S * 0.9)
     assert elections.due(own, peers, ELECTION_S * 1.1)
+
+
+def test_nor_does_it_inherit_the_long_wait_after_many_failed_calls():
+    elections = Elections()
+    for now_s in range(0, 101, 10):
+        assert elections.due(running("a", "c", "ab"), [running("b", "c", "ab")], now_s)
+    own, *peers = (running(node, "", term=3) for node in "abc")
+    assert not elections.due(own, [replace(peers[0], hears=frozenset("ab")), peers[1]], 100)
+    assert not elections.due(own, peers, 100 + ELECTION_S * 0.9)
+    assert elections.due(own, peers, 100 + ELECTION_S * 1.1)
 
 
 def test_no_election_is_called_alone_or_against_a_leader_that_the_other_hears():

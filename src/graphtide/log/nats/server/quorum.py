@@ -167,9 +167,24 @@ class Elections:
             )
             if is_caller and can_elect and self._is_due(name, views, now_s, is_urgent):
                 calls[name] = self._called[name] = max(view.term for view in views) + 1
-        if not is_caller:
+        if len(witnesses) > 1 and not present and not is_hub:
+            self._cap_waits(witnesses, now_s)
+        elif not is_caller:
             self._leaderless.clear()
         return calls
+
+    def _cap_waits(self, witnesses: list[Presence], now_s: float) -> None:
+        """The nodes disagree for a moment when one returns. That must put no call off.
+
+        Nor may that node inherit the long waits that follow calls which failed without it.
+        """
+        views = (view for each in witnesses for view in each.groups.items())
+        led = {name for name, group in views if group.state == "LEADER"}
+        self._leaderless = {
+            name: (min(call_s, now_s + ELECTION_S), ELECTION_S)
+            for name, (call_s, _) in self._leaderless.items()
+            if name not in led
+        }
 
     def _has_lost_node(self, name: str, views: list[RaftGroup]) -> bool:
         before, self._members[name] = self._members.get(name, set()), {view.id for view in views}
