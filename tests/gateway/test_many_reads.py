@@ -12,14 +12,13 @@ import pytest
 from starlette.requests import Request
 
 from graphtide.client.target import resolve
-from graphtide.gateway import arrow_streams, data
+from graphtide.gateway import arrow_streams, read_room
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.data import DataEndpoints
 from graphtide.gateway.messages import ARROW, JSON, MAX_JSON_IDS
 from graphtide.protocol.errors import Unavailable
 from tests.client.fakes import until
 from tests.e2e.rig import IDS, PATIENCE_S, Rig, open_rig
-from tests.keys import PARTITIONER
 
 MANY_IDS = np.resize(IDS, MAX_JSON_IDS)
 
@@ -83,17 +82,25 @@ def test_rows_that_come_at_once_are_written_as_json_in_turns(rig: Rig) -> None:
 def test_beyond_the_room_reads_wait_without_their_rows(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(data, "WAITING_READS_BYTES", 4 * 8 * MAX_JSON_IDS)
-    count, ids = 40, np.arange(MAX_JSON_IDS)
+    monkeypatch.setattr(read_room, "ROOM_BYTES", 4 * 8 * MAX_JSON_IDS)
+    monkeypatch.setattr(read_room, "PROMPT_S", 0.05)
+    count, ids, sent, real = 40, np.arange(MAX_JSON_IDS), set(), Backend.read
+
+    def note(backend: Backend, asked: np.ndarray, at_least: int, *rest):
+        sent.add(at_least)
+        return real(backend, asked, at_least, *rest)
 
     async def measure() -> int:
         async with open_backend(rig) as backend:
             endpoints = DataEndpoints(backend)
             tracemalloc.start()
             try:
-                reads = [asyncio.create_task(read(endpoints, ids, 2**62)) for _ in range(count)]
+                monkeypatch.setattr(Backend, "read", note)
+                reads = [asyncio.create_task(read(endpoints, ids, 2**62 + n)) for n in range(count)]
+                await until(lambda: len(sent) == count)
                 await until_waiting(backend, count)
                 size_bytes = tracemalloc.get_traced_memory()[0]
+                assert not any(each.done() for each in reads)
             finally:
                 tracemalloc.stop()
             for each in reads:
@@ -107,7 +114,8 @@ def test_beyond_the_room_reads_wait_without_their_rows(
 def test_only_so_many_ids_wait_for_their_rows_and_small_reads_pass_them(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The Arrow reads are the largest that once took no room. They stall after their samples."""
+    """The Arrow reads are the largest that once took no room."""
+    monkeypatch.setattr(read_room, "PROMPT_S", PATIENCE_S)  # so none moves to the other room
     room, largest, stalled = 256, np.zeros(16_384, np.int64), []
     arrow = bytes(arrow_streams.encode(pa.table({"id": largest})))
     middling = json.dumps({"ids": [1] * 2000}).encode()
@@ -116,7 +124,7 @@ def test_only_so_many_ids_wait_for_their_rows_and_small_reads_pass_them(
         if len(ids) == len(largest):
             stalled.append(ids)
             await asyncio.Future()
-        return await real(backend, ids, *rest[:2], PATIENCE_S, *rest[3:])  # so no sample times out
+        return await real(backend, ids, *rest)
 
     async def crowd() -> None:
         async with open_backend(rig) as backend:
@@ -134,25 +142,45 @@ def test_only_so_many_ids_wait_for_their_rows_and_small_reads_pass_them(
     asyncio.run(crowd())
 
 
-def test_a_sample_has_an_id_of_every_partition_that_its_read_needs(rig: Rig) -> None:
-    async def sample(ids: np.ndarray) -> np.ndarray:
+@pytest.mark.parametrize("count", [2_000, 20_000])
+def test_reads_that_wait_beyond_half_the_room_hold_up_no_other(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, count: int
+) -> None:
+    """A medium read is answered once it can be, and a large one is refused."""
+    ids, has_recovered, real = np.arange(count), asyncio.Event(), Backend.read
+    body = bytes(arrow_streams.encode(pa.table({"id": ids})))
+    monkeypatch.setattr(read_room, "ROOM_BYTES", 2 * ids.nbytes)
+
+    async def lag_at_1(backend: Backend, asked: np.ndarray, at_least: int, *rest):
+        if at_least == 1:
+            await has_recovered.wait()
+        return await real(backend, asked, 0 if at_least == 1 else at_least, *rest)
+
+    async def crowd() -> list:
         async with open_backend(rig) as backend:
-            return await backend.sample(ids, PATIENCE_S, None)
+            monkeypatch.setattr(Backend, "read", lag_at_1)
+            endpoints = DataEndpoints(backend)
+            never, late, prompt = (
+                asyncio.create_task(post(endpoints, ARROW, body, f"timeout=60&at_least={each}"))
+                for each in (2**62, 1, 0)
+            )
+            await prompt  # by when `late` has had to give way
+            has_recovered.set()
+            answers = await asyncio.gather(prompt, late, return_exceptions=True)
+            assert never.cancel()
+            await asyncio.wait([never])
+            return answers
 
-    owners = PARTITIONER.owners(ids := np.arange(MAX_JSON_IDS), 61)
-    ids = np.append(ids[owners % 2 == 0], ids[owners == 29][0])
-    few = asyncio.run(sample(ids))
-    assert len(few) <= 128
-    assert set(PARTITIONER.owners(few, 61)) == set(PARTITIONER.owners(ids, 61))
+    prompt, late = asyncio.run(crowd())
+    assert late == prompt if count == 2_000 else isinstance(late, Unavailable)
 
 
-@pytest.mark.xfail(reason="journal/bugs/waiting_reads_take_all_the_room.md", raises=Unavailable)
 def test_the_largest_reads_hold_up_no_other_as_they_wait(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     ids = np.arange(20_000)
     body = bytes(arrow_streams.encode(pa.table({"id": ids})))
-    monkeypatch.setattr(data, "WAITING_READS_BYTES", ids.nbytes)
+    monkeypatch.setattr(read_room, "ROOM_BYTES", ids.nbytes)
 
     async def pass_one_that_waits() -> None:
         async with open_backend(rig) as backend:

@@ -7,14 +7,15 @@ one made-up token would hold up everybody for ever.
 import asyncio
 import logging
 import time
-from typing import Any
+from dataclasses import replace
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from graphtide.client.asynchronous import AsyncClient, Backlog, connect_async
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.min_positions import MinPositions
+from graphtide.gateway.read_room import Rooms
 from graphtide.gateway.sharing import Shared
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import Unavailable
@@ -35,6 +36,7 @@ class Backend:
     """Keep `run` running, on the loop that serves the requests."""
 
     def __init__(self, access: Access) -> None:
+        self.rooms = Rooms()
         self._access = access
         self._client: AsyncClient
         self._connected = asyncio.Event()
@@ -46,7 +48,8 @@ class Backend:
 
     @property
     def backlog(self) -> Backlog:
-        return self._client.backlog if self._connected.is_set() else Backlog()
+        sent = self._client.backlog if self._connected.is_set() else Backlog()
+        return replace(sent, reads=sent.reads + self.rooms.paused_reads)
 
     async def run(self) -> None:
         """Connect, whenever the cluster is there, and stay connected until cancelled.
@@ -92,18 +95,6 @@ class Backend:
                 min_positions.lift_each(ranges, result.positions)
                 return result, min_positions.encode(cluster)
             at_least = int(wanted[is_behind].max())
-
-    async def sample(self, ids: NDArray[Any], timeout_s: float, type: str | None) -> NDArray[Any]:
-        """A few of the ids, whose rows wait for whatever those of all would.
-
-        They are the two ends of each range, so with up to `RANGES` workers none is passed over.
-        """
-        client = await self.client(timeout_s)
-        checked = check_ids(ids, client.schema, vertex_type_number(type, client.schema))
-        order = client.partitioner.scramble(checked).argsort()
-        ranges = client.partitioner.owners(checked[order], RANGES)
-        is_edge = np.diff(ranges, prepend=-1, append=-1) != 0
-        return ids.take(order.compress(is_edge[:-1] | is_edge[1:]))
 
     async def is_ready(self) -> bool:
         """Whether a read is answered, even if with stale rows."""

@@ -1,7 +1,9 @@
 """The requests that write and read. A read is answered in its own form: JSON, or Arrow."""
 
 import asyncio
-from contextlib import AsyncExitStack
+from collections.abc import Callable, Coroutine
+from contextlib import closing
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -29,8 +31,8 @@ from graphtide.gateway.messages import (
     WriteRequest,
     Written,
 )
+from graphtide.gateway.read_room import Reservation
 from graphtide.gateway.requests import Deadline
-from graphtide.log.record_batches import ByteBudget
 from graphtide.protocol.access import LogLocation
 from graphtide.protocol.arrow import embedding_column, integers, updates_from_table
 from graphtide.protocol.errors import InvalidInput, Overloaded
@@ -39,9 +41,8 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import MAX_UPDATES, Updates, check
 
 SEEN_KEY, MODEL_KEY = b"graphtide.seen", b"graphtide.model"  # in an Arrow schema's metadata
-SMALL_READ_BYTES = 9 << 10  # of ids and `seen`; only the bound on connections holds these
-MEDIUM_READ_BYTES = 128 << 10  # which any read of `MAX_JSON_IDS` fits in
-WAITING_READS_BYTES = 32 << 20  # of all medium reads that wait for their rows, and again of larger
+
+_Read = Callable[[], Coroutine[None, None, tuple[ReadResult, str]]]
 
 
 def json_response(message: object, status: int = 200) -> Response:
@@ -53,8 +54,6 @@ class DataEndpoints:
         self._backend = backend
         # Apart, so that writes which wait for the log hold up no read.
         self._write_bodies, self._read_bodies = requests.Bodies(), requests.Bodies()
-        self._medium_reads = ByteBudget(WAITING_READS_BYTES)
-        self._large_reads = ByteBudget(WAITING_READS_BYTES)
         self._json_rows = JsonRows()
 
     async def write(self, request: Request) -> Response:
@@ -68,9 +67,10 @@ class DataEndpoints:
     async def read(self, request: Request) -> Response:
         query, is_arrow = requests.query(request, ReadQuery), requests.is_arrow(request)
         deadline = Deadline.of(request, query.timeout)
-        async with AsyncExitStack() as held:
-            ids, seen = await self._receive_read(request, is_arrow, deadline, held)
-            answering = self._answer(ids, seen, query, deadline, is_arrow)
+        ids, seen, room = await self._receive_read(request, is_arrow, deadline)
+        with closing(room):
+            reading = partial(self._read, ids, seen, query, deadline)
+            answering = self._answer(ids, room, reading, is_arrow)
             return await requests.while_connected(request, answering)
 
     async def vertex(self, request: Request) -> Response:
@@ -100,34 +100,22 @@ class DataEndpoints:
             return await requests.while_connected(request, saving)
 
     async def _receive_read(
-        self, request: Request, is_arrow: bool, deadline: Deadline, held: AsyncExitStack
-    ) -> tuple[NDArray[Any], str | None]:
+        self, request: Request, is_arrow: bool, deadline: Deadline
+    ) -> tuple[NDArray[Any], str | None, Reservation]:
         """Its ids and `seen`. Only they take room while it waits, and its body takes none."""
         async with self._read_bodies.receive(request, deadline) as body:
             ids, seen = _arrow_read(body) if is_arrow else _json_read(body)
-            if (size_bytes := _size_bytes(ids, seen)) > MEDIUM_READ_BYTES:
-                await _take_room(self._large_reads, size_bytes, deadline, held)
-        return ids, seen
+            room = Reservation(self._backend.rooms, 8 * len(ids) + len(seen or ""), deadline)
+            await room.make_room_for_ids()
+        return ids, seen, room
 
     async def _answer(
-        self,
-        ids: NDArray[Any],
-        seen: str | None,
-        query: ReadQuery,
-        deadline: Deadline,
-        is_arrow: bool,
+        self, ids: NDArray[Any], room: Reservation, read: _Read, is_arrow: bool
     ) -> Response:
-        """Reads that have to wait get only half of the room, and leave the rest to the others."""
-        async with AsyncExitStack() as held:
-            if SMALL_READ_BYTES < (size_bytes := _size_bytes(ids, seen)) <= MEDIUM_READ_BYTES:
-                if self._medium_reads.used_bytes >= WAITING_READS_BYTES // 2:
-                    few = await self._backend.sample(ids, deadline.left_s, _vertex_type(query))
-                    await self._read(few, seen, query, deadline)
-                await _take_room(self._medium_reads, size_bytes, deadline, held)
-            found, seen = await self._read(ids, seen, query, deadline)
-            if is_arrow:
-                return _arrow_rows(ids, found, seen)
-            return Response(await self._json_rows.encode(found, seen), media_type=JSON)
+        found, seen = await room.fetch(read)
+        if is_arrow:
+            return _arrow_rows(ids, found, seen)
+        return Response(await self._json_rows.encode(found, seen), media_type=JSON)
 
     async def _read(
         self, ids: NDArray[Any], seen: str | None, query: ReadQuery, deadline: Deadline
@@ -138,18 +126,6 @@ class DataEndpoints:
 
 def _vertex_type(query: ReadQuery) -> str | None:
     return None if query.type is msgspec.UNSET else query.type
-
-
-def _size_bytes(ids: NDArray[Any], seen: str | None) -> int:
-    return 8 * len(ids) + len(seen or "")
-
-
-async def _take_room(
-    room: ByteBudget, size_bytes: int, deadline: Deadline, held: AsyncExitStack
-) -> None:
-    async with deadline.for_room():
-        await room.acquire(size_bytes)
-    held.callback(room.release, size_bytes)
 
 
 def _json_read(body: bytes) -> tuple[NDArray[Any], str | None]:

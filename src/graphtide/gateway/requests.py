@@ -19,6 +19,7 @@ from graphtide.protocol.tokens import Role, role_granted
 SMALL_BODY_BYTES = 64 << 10
 LARGE_BODIES = 8  # in memory at once, of reads and again of writes; others wait in their sockets
 UPLOAD_S = 60.0
+BUSY = "this gateway is busy, and did nothing"
 
 _INTEGERS = "sequence", "at_least"  # in a query
 
@@ -48,7 +49,7 @@ class Deadline(NamedTuple):
             async with asyncio.timeout_at(self.at_s):
                 yield
         except TimeoutError as error:
-            raise Unavailable("this gateway is busy, and did nothing") from error
+            raise Unavailable(BUSY) from error
 
 
 def authorize(request: Request, own_token: str, needed: Role) -> None:

@@ -26,7 +26,8 @@ from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, follow
 from graphtide.log.messages import Cut, Location, Placement
 from graphtide.log.nats.streams import READ_PATIENCE_S
-from graphtide.log.record_batches import ByteBudget, fetch, unpack
+from graphtide.log.record_batches import fetch, unpack
+from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, decode, padding_bytes

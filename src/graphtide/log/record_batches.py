@@ -23,6 +23,7 @@ from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
 from graphtide.log.nats.streams import PATIENCE_S, RECORD_BATCH_KEY, SHARDS, Refused, as_record
 from graphtide.log.shared_requests import Group
+from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
@@ -43,34 +44,6 @@ _record_batch_decoder: msgspec.msgpack.Decoder[list[bytes]] = msgspec.msgpack.De
 )
 
 logger = logging.getLogger(__name__)
-
-
-class ByteBudget:
-    """A semaphore that counts bytes, first come first served. One item always fits."""
-
-    def __init__(self, limit_bytes: int) -> None:
-        self.used_bytes = 0
-        self.limit_bytes = limit_bytes
-        self._queue = asyncio.Lock()
-        self._released = asyncio.Event()
-
-    async def acquire(self, size_bytes: int) -> None:
-        """Wait for room, and take it."""
-        async with self._queue:
-            while self.used_bytes and self.used_bytes + size_bytes > self.limit_bytes:
-                self._released.clear()
-                await self._released.wait()
-            self.used_bytes += size_bytes
-
-    def resize(self, limit_bytes: int) -> None:
-        """Change the limit, also for whoever is waiting."""
-        self.limit_bytes = limit_bytes
-        self._released.set()
-
-    def release(self, size_bytes: int) -> None:
-        """Give room back."""
-        self.used_bytes -= size_bytes
-        self._released.set()
 
 
 class _Pacer:

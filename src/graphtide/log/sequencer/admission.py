@@ -97,10 +97,6 @@ class Admission:
         ]
         return tuple(nodes[:_MOST_NAMED])
 
-    @property
-    def lacking(self) -> str:
-        return ""
-
     def inherit(self, position: int, backlog_bytes: int, room: int, now_s: float) -> None:
         """Go on from what the last sequencer's last cut said."""
         if backlog_bytes:
