@@ -5,6 +5,7 @@ import tarfile
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -18,7 +19,14 @@ from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.topology import Design, Topology
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
-from tests.cluster.recording import EDGES, RECORDED, WRITER, bucket_in_environment
+from tests.cluster.recording import (
+    EDGES,
+    READ_TYPES,
+    RECORDED,
+    TYPED_IDS,
+    WRITER,
+    bucket_in_environment,
+)
 from tests.cluster.test_commands import Expected
 from tests.cluster.test_replacing import trimmed_position
 from tests.cluster.waiting import eventually
@@ -37,6 +45,14 @@ def move_to_free_ports(config_file: Path) -> None:
     save_config(moved, config_file)
 
 
+def unpack(name: str, root: Path) -> list[dict]:
+    """Returns what its release wrote, and got back."""
+    with tarfile.open(RECORDED / f"{name}.tar.xz") as archive:
+        archive.extractall(root, filter="data")
+    move_to_free_ports(root / "cluster" / "cluster.json")
+    return json.loads((root / "writes.json").read_text())
+
+
 @pytest.mark.parametrize("name", ["4293658-stores", "4293658-s3"])
 def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name: str) -> None:
     def snapshots() -> set[str]:
@@ -47,11 +63,8 @@ def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name
     def blobs(paths: set[str]) -> set[Path]:
         return {Path(path).parent for path in paths}
 
-    with tarfile.open(RECORDED / f"{name}.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
     folder, objects, bucket = tmp_path / "cluster", tmp_path / "objects", None
-    writes, expected = json.loads((tmp_path / "writes.json").read_text()), Expected()
-    move_to_free_ports(folder / "cluster.json")
+    writes, expected = unpack(name, tmp_path), Expected()
     with ExitStack() as stack:
         if objects.exists():
             bucket = stack.enter_context(bucket_in_environment(tmp_path))
@@ -78,6 +91,33 @@ def test_a_recorded_cluster_serves_on_from_where_it_stopped(tmp_path: Path, name
             assert recorded < snapshots()
         else:
             eventually(lambda: not recorded & snapshots())
+
+
+def check_rows(client: graphtide.Client, last: dict) -> None:
+    for type, recorded in zip(READ_TYPES, last["embeddings"], strict=True):
+        rows = client.read(TYPED_IDS, type=type, timeout=60).embeddings
+        np.testing.assert_allclose(rows, recorded, rtol=0, atol=1e-5)
+
+
+def test_a_recorded_cluster_with_types_has_its_rows_and_its_writers(tmp_path: Path) -> None:
+    writes, folder = unpack("7adf3aaf-typed", tmp_path), tmp_path / "cluster"
+    with (
+        local.running(folder, arrival=local.Arrival.MOVED),
+        graphtide.connect(folder, seen=writes[-1]["seen"]) as client,
+    ):
+        for write in writes:
+            named = {"writer": write["writer"], "sequence": write["sequence"]}
+            assert client.write(graphtide.Updates(**write["updates"]), **named) == write["position"]
+        position = client.remove_vertices([99], type="buyer")  # after any second application
+        client.read(TYPED_IDS, type="buyer", at_least=position, timeout=60)
+        check_rows(client, writes[-1])
+
+
+def test_a_recorded_backup_is_restored(tmp_path: Path) -> None:
+    writes, backup = unpack("7adf3aaf-typed", tmp_path), tmp_path / "backup"
+    options = Options(graph=backup, model=backup / "model.safetensors", cores=1, compact=True)
+    with local.running(tmp_path / "new", options), graphtide.connect(tmp_path / "new") as client:
+        check_rows(client, writes[-1])
 
 
 def test_init_may_be_repeated_after_a_resize_though_the_first_size_was_not_recorded() -> None:
