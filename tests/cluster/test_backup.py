@@ -1,10 +1,7 @@
 """Backups of a graph with split vertices, from snapshots that lag the log by different amounts."""
 
 import asyncio
-import json
-import time
 
-import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -12,7 +9,7 @@ import pytest
 from graphtide.cluster import backup, capture
 from graphtide.cluster.backup import back_up
 from graphtide.cluster.graph_files import find_pieces, read_piece
-from graphtide.cluster.inventory import take_inventory
+from graphtide.cluster.inventory import discrepancy, read_list, take_inventory
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
@@ -25,6 +22,7 @@ from graphtide.metadata.split_list import extend_split_list
 from graphtide.metadata.topology import Design, Layout, change_topology
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.tokens import token_fingerprint
 from graphtide.protocol.updates import Updates, check, encode
 from graphtide.snapshots.holds import gather_holds
 from graphtide.snapshots.saving import Snapshots, open_storage
@@ -50,7 +48,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
 
     async def scenario(log, storage):
         registry, writer = Registry(log), LogWriter(log)
-        await found_cluster(log, schema, layout.workers, founded_s=7.0)
+        await found_cluster(log, schema, layout.workers)
         await registry.put("models.no-model", b"a model")
         split_ids = await extend_split_list(registry, ids[:4])
         snapshots = Snapshots(
@@ -70,7 +68,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
                     await snapshots.save_first(index, take_image(graphs[index], position))
         manifest = await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
         assert manifest.position >= position
-        assert manifest.founded_s == 7.0
+        assert manifest.tokens == (token_fingerprint(cluster.token),)
 
     async def main(storage):
         async with cluster.connected() as log:
@@ -84,17 +82,11 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
     for piece in (pieces := find_pieces(tmp_path / "backup", schema)):
         for batch in read_piece(piece, schema):
             backed_up.apply(batch)
-    files = take_inventory(tmp_path / "backup", (piece.path for piece in pieces))
-    assert json.loads((tmp_path / "backup" / backup.MANIFEST).read_bytes())["files"] == files
+    found = take_inventory(tmp_path / "backup", (each.path for each in pieces), with_digests=True)
+    assert discrepancy([read_list(tmp_path / "backup")], found) is None
+    assert all(file.mark for file in found)
     assert (backed_up.features, backed_up.edges) == expected(written)[:2]
     assert {ids[0], ids[1]} <= {end for edge in written.edges for end in edge[:2]}
-
-
-def test_a_restored_cluster_is_later_than_its_original_whatever_the_clock_says(tmp_path):
-    ahead_s = time.time() + 1e6
-    manifest = backup.BackupManifest(position=1, model="", feature_limit=1, founded_s=ahead_s)
-    (tmp_path / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
-    assert backup.founding_time_s(None) < ahead_s < backup.founding_time_s(tmp_path)
 
 
 @pytest.mark.parametrize("step", ["_keep", "image"], ids=["while copying", "while converting"])

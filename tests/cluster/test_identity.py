@@ -109,7 +109,7 @@ def test_nothing_that_outlives_the_log_acts_on_the_restored_cluster(fleet: Fleet
         with pytest.raises(AnotherCluster):
             read_again()
     with fleet.connect() as client:
-        assert client._client._origin.succeeds(outlived._client._origin)
+        assert client.cluster_identity != outlived.cluster_identity
         with pytest.raises(graphtide.InvalidInput, match="another cluster"):
             client.adopt(seen)
         expected = Expected()

@@ -83,12 +83,10 @@ async def all_copies_current(log: Log) -> None:
         await asyncio.sleep(0.1)
 
 
-async def found_cluster(log, schema, workers=1, replicas=1, output_width=4, founded_s=0.0):
+async def found_cluster(log, schema, workers=1, replicas=1, output_width=4):
     """Describe a cluster, and give it replicas, without loading any graph."""
     registry, design = Registry(log), Design(replicas, workers, "no-model", output_width)
-    description = Description(
-        schema=schema, storage=Stores(), partitioner=PARTITIONER, founded_s=founded_s
-    )
+    description = Description(schema=schema, storage=Stores(), partitioner=PARTITIONER)
     await describe(registry, description)
     await change_topology(
         registry, lambda old: old.with_load_begun().with_first_replicas(design, 0)

@@ -32,11 +32,11 @@ def free_ports(count: int) -> list[int]:
 class LogCluster:
     """Three nodes, each with a log server, a proxy and, if asked for, a sequencer."""
 
-    token = TOKEN
-
-    def __init__(self, folder: Path, *, sequencers: bool = True, **sequencer_options) -> None:
+    def __init__(
+        self, folder: Path, *, sequencers: bool = True, token: str = TOKEN, **sequencer_options
+    ) -> None:
         ports = free_ports(len(NODES))
-        self.folder = folder
+        self.folder, self.token = folder, token
         self.urls = tuple(f"nats://127.0.0.1:{port}" for port in ports)
         self.processes: dict[tuple[str, str], subprocess.Popen] = {}
         self._configs: dict[str, dict[str, msgspec.Struct]] = {}
@@ -45,19 +45,19 @@ class LogCluster:
             self._configs[node] = {
                 "logserver": ServerConfig(
                     node=node,
-                    token=TOKEN,
+                    token=token,
                     folder=str(folder / node),
                     port=port + SERVER_OFFSET,
                     route_port=route_port,
                     peers=tuple(("127.0.0.1", each) for each in route_ports if each != route_port),
                 ),
                 "proxy": ProxyConfig(
-                    node=node, token=TOKEN, port=port, server_port=port + SERVER_OFFSET
+                    node=node, token=token, port=port, server_port=port + SERVER_OFFSET
                 ),
             }
             if sequencers:
                 self._configs[node]["sequencer"] = SequencerConfig(
-                    node=node, log_urls=self.urls, token=TOKEN, **sequencer_options
+                    node=node, log_urls=self.urls, token=token, **sequencer_options
                 )
 
     def __enter__(self) -> "LogCluster":
@@ -75,7 +75,7 @@ class LogCluster:
 
     @contextlib.asynccontextmanager
     async def connected(self) -> AsyncIterator[Log]:
-        log = await connect(self.urls, TOKEN)
+        log = await connect(self.urls, self.token)
         try:
             yield log
         finally:

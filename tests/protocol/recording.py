@@ -129,10 +129,15 @@ def _walk_fields(path: str, kind: Any) -> Iterator[tuple[str, str, type | None]]
         yield from walk(inner, field.type)
 
 
+# Fields of JSON objects that older formats stored, and that nothing needs now. Decoding skips them.
+UNREAD = {"stored description.founded_s: float"}
+
+
 def incompatibilities(old: list[str], new: list[str]) -> list[str]:
     """Why what was stored by the `old` lines might be misread or refused by the `new`."""
     old, new = ([line for line in lines if line.startswith(STORED)] for lines in (old, new))
     places = {line.partition(": ")[0] for line in old}
+    old = [line for line in old if line not in UNREAD]
     lost = [line for line in old if line not in new and not line.endswith(REQUIRED)]
     demanded = [
         line
@@ -149,6 +154,7 @@ def _log() -> Format:
         "checkpoint": checkpoints.Checkpoint,
         "log-start": cuts.LogStart,
         "description": description.Description,
+        "identities": description.Identities,
         "member": membership.Member,
         "topology": topology.Topology,
         "manifest": manifest.Manifest,

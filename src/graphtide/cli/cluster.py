@@ -54,6 +54,7 @@ def up(
     model: shared.Model = None,
     graph: shared.Graph = None,
     loaders: shared.Loaders = None,
+    unchecked: shared.Unchecked = False,
     spares: Spares = None,
     relays: Relays = None,
     feature_limit: shared.FeatureLimit = None,
@@ -88,6 +89,7 @@ def up(
     options = replace(
         shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option),
         loaders=loaders,
+        unchecked=unchecked,
         cores=cores,
         spares=spares,
         relays=relays,

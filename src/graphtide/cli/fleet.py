@@ -154,6 +154,7 @@ def init(
     model: shared.Model = None,
     graph: shared.Graph = None,
     loaders: shared.Loaders = None,
+    unchecked: shared.Unchecked = False,
     feature_limit: shared.FeatureLimit = None,
     s3: shared.S3 = None,
     s3_option: shared.S3Options = None,
@@ -167,7 +168,7 @@ def init(
 
     graph = None if loaders else graph  # one file of options may serve `load` too
     options = shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option)
-    options = replace(options, loaders=loaders)
+    options = replace(options, loaders=loaders, unchecked=unchecked)
     access = shared.as_admin(log, token)
     if not plaintext:
         fleet.require_tls(access)

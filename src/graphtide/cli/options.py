@@ -92,6 +92,12 @@ Graph = Annotated[
     Path | None,
     setting("graph", "The folder of vertices/*.parquet and edges/*.parquet to start from."),
 ]
+# Loads a backup that was changed on purpose, or that lists no files. Off because a copy that has
+# lost a file would then be served as the whole graph. See journal/copies-and-restores.md.
+Unchecked = Annotated[
+    bool,
+    typer.Option("--unchecked", help="Load a backup or a saved graph that may not be whole."),
+]
 FeatureLimit = Annotated[
     float | None, setting("feature-limit", "Refuse features of a greater magnitude (default 1e4).")
 ]

@@ -80,7 +80,6 @@ class _Session:
         self.loop = asyncio.get_running_loop()
         self.follower = follower
         self.backlog = Backlog()
-        self.predecessors = log.predecessors
         self.is_replaced = log.is_replaced
         self._log = log
         self._writer = LogWriter(log)
@@ -127,7 +126,6 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         self.schema = description.schema
         self.partitioner = description.partitioner
         self.cluster_identity = description.identity
-        self._origin = description.origin
         self._access = access
         self._role = role_claimed(access.token)
         self._session = session
@@ -244,8 +242,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         else:
             abandon(session)
             log = Log(self._access.urls, self._access.token)
-            log.predecessors |= session.predecessors
-            bind(log, self._origin)
+            bind(log, self.cluster_identity)
             directory = Directory(Registry(log), self.partitioner)
             self._session = _Session(log, session.follower.forked(directory))
         return self._session

@@ -6,24 +6,24 @@ One partition is in memory at a time. The folder gets its name only once it is w
 import asyncio
 import logging
 import shutil
-import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
 from graphtide.cluster.graph_files import TABLES, write_batch
-from graphtide.cluster.inventory import Inventory, take_inventory
+from graphtide.cluster.inventory import BACKUP_LIST, FileList, list_files, new_list_id, read_list
 from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import Ranks, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
-from graphtide.log.named_writers import followed_source, list_writers
 from graphtide.log.registry import Registry
-from graphtide.metadata.description import Description, read_description
+from graphtide.metadata.description import read_description
 from graphtide.metadata.topology import (
     Replica,
     current_topology,
@@ -37,9 +37,10 @@ from graphtide.protocol.conventions import Conventions, lasting
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
+from graphtide.protocol.tokens import token_fingerprint
 from graphtide.protocol.updates import Batch, Op
 
-MANIFEST, MODEL = "backup.json", "model.safetensors"
+MANIFEST, MODEL = BACKUP_LIST, "model.safetensors"
 
 _ATTEMPTS = 5
 _COPYING_FRACTION = 0.2  # of the progress bar
@@ -47,16 +48,14 @@ _COPYING_FRACTION = 0.2  # of the progress bar
 logger = logging.getLogger(__name__)
 
 
-class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
-    """What `MANIFEST` holds. The graph can be loaded without it."""
+class BackupManifest(FileList, frozen=True, kw_only=True):
+    """What `MANIFEST` holds."""
 
     format: int = 1
     position: int  # the backup has exactly the batches up to here
     model: str
     feature_limit: float
-    followed: tuple[str, ...] = ()  # as `Founding.followed`
-    founded_s: float = 0.0  # as `Description.founded_s`
-    files: Inventory | None = None  # earlier releases listed none
+    tokens: tuple[str, ...] = ()  # fingerprints: of its cluster's, and those it was restored from
 
 
 async def back_up(
@@ -104,26 +103,26 @@ def trained_model_in(folder: Path) -> bytes | None:
     return None if model == stand_in() else model
 
 
-def followed_in(folder: Path) -> tuple[str, ...]:
-    """The sources whose records a folder holds, if it is a backup. Raises `InvalidInput`."""
+def used_tokens(folder: Path, token: str) -> tuple[str, ...]:
+    """If it is a backup, as `BackupManifest.tokens`. Raises `InvalidInput` if `token` is one.
+
+    Old log nodes that still ran would acknowledge writes that were meant for the new cluster.
+    """
     manifest = _manifest_in(folder)
-    return manifest.followed if manifest else ()
+    if manifest and token_fingerprint(token) in manifest.tokens:
+        raise InvalidInput(
+            "a restored cluster needs new tokens, and this one has those of a cluster that the "
+            "backup comes from. Restart every node with one that `graphtide token` has printed"
+        )
+    return manifest.tokens if manifest else ()
 
 
-def files_listed_in(folder: Path) -> Inventory | None:
-    """If it is a backup that lists them. Raises `InvalidInput`, also if its model is damaged."""
-    manifest, model = _manifest_in(folder), folder / MODEL
-    if manifest is None or manifest.files is None:
-        return None
-    if model.exists() and model_name(model.read_bytes()) != manifest.model:
-        raise InvalidInput(f"{model} is damaged, or is not the backup's own model: copy it again")
-    return manifest.files
-
-
-def founding_time_s(graph: Path | None) -> float:
-    """For a new cluster. It follows the one that it restores, even if this clock is behind."""
-    manifest = _manifest_in(graph) if graph else None
-    return max(time.time(), manifest.founded_s + 1 if manifest else 1)
+def files_listed_in(folder: Path) -> FileList | None:
+    """As `read_list`, which does not cover the model in a backup of `7adf3aaf`."""
+    listed, manifest, model = read_list(folder), _manifest_in(folder), folder / MODEL
+    if manifest and not (model.exists() and model_name(model.read_bytes()) == manifest.model):
+        raise InvalidInput(f"{model} is missing, or is not the backup's own model: copy it again")
+    return listed
 
 
 def _manifest_in(folder: Path) -> BackupManifest | None:
@@ -140,6 +139,7 @@ async def _attempt_patiently(
 ) -> BackupManifest:
     for _ in range(_ATTEMPTS):
         await asyncio.to_thread(_clear, draft)
+        list_id = new_list_id()
         async with asyncio.timeout(patience_s):
             replica = (await read_topology(Registry(log))).serving[0]
             description = await read_description(Registry(log))
@@ -147,40 +147,32 @@ async def _attempt_patiently(
         with capturing(log, description, replica.layout, draft, patience_s) as capture:
             try:
                 position, listed = await capture.copy(
-                    token, lambda done: progress(_COPYING_FRACTION * done)
+                    token,
+                    lambda done: progress(_COPYING_FRACTION * done),
+                    keep_writers=partial(save_writers, draft),
                 )
                 await _require_same_model(log, replica, patience_s)
                 for partition in range(replica.workers):
-                    await asyncio.to_thread(_convert, capture, partition, position, listed, draft)
+                    await asyncio.to_thread(
+                        _convert, capture, partition, position, listed, draft, list_id
+                    )
                     done = (partition + 1) / replica.workers
                     progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * done)
             except OVERTAKEN as error:
                 logger.warning("beginning again: %s", error)
                 continue
-        async with asyncio.timeout(patience_s):
-            followed = await _followed(log, description)
+        files = await asyncio.to_thread(list_files, draft, list_id, may_change=False)
+        earlier = description.founding.used_tokens if description.founding else ()
         return BackupManifest(
             position=position,
             model=replica.model,
             feature_limit=description.schema.feature_limit,
-            followed=followed,
-            founded_s=description.founded_s,
-            files=await asyncio.to_thread(_files_in, draft),
+            tokens=(*earlier, token_fingerprint(token)),
+            **msgspec.structs.asdict(files),
         )
     raise ClusterError(
         "the log is trimmed, or the replicas are replaced, faster than one process can read them"
     )
-
-
-async def _followed(log: Log, description: Description) -> tuple[str, ...]:
-    """A cluster that was itself restored also holds what the one before it had followed."""
-    sources = {followed_source(writer.name) for writer in await list_writers(log)}
-    sources.update(description.founding.followed if description.founding else ())
-    return tuple(sorted(filter(None, sources)))
-
-
-def _files_in(draft: Path) -> Inventory:
-    return take_inventory(draft, sorted(draft.rglob("*.parquet")))
 
 
 def _clear(draft: Path) -> None:
@@ -200,12 +192,12 @@ async def _require_same_model(log: Log, replica: Replica, patience_s: float) -> 
 
 
 def _convert(
-    capture: Capture, partition: int, position: int, listed: SplitList, draft: Path
+    capture: Capture, partition: int, position: int, listed: SplitList, draft: Path, list_id: str
 ) -> None:
     image, schema = capture.image(partition, position, listed), capture.description.schema
     schema = schema._replace(conventions=lasting(schema.conventions))
     for batch in (_vertices(image), _edges(image, Ranks(listed.ids), Widths.of(schema))):
-        write_batch(draft, f"{partition:05}", batch, schema)
+        write_batch(draft, f"{partition:05}", batch, schema, list_id)
 
 
 def _vertices(image: Image) -> Batch:

@@ -151,7 +151,6 @@ def initialise(
     `scratch` is the folder in which loaders on this machine keep their nameless files.
     If a graph has been loaded already, this only checks that the options agree with the cluster.
     """
-    from graphtide.cluster.backup import founding_time_s
     from graphtide.cluster.loading.load import Load
     from graphtide.model.files import load_model, read_program
 
@@ -163,7 +162,6 @@ def initialise(
         partitioner=options.partitioner or Partitioner.random(),
         identity=new_identity(),
         founding=_founding(options, schema),
-        founded_s=founding_time_s(options.graph),
     )
     design = Design(
         shape.replicas,
@@ -179,7 +177,7 @@ def initialise(
     if options.bucket is None:
         await_stores(access, shape.workers, patience)
     progress = partial(patience.report, "loading the graph")
-    load = Load(access, wanted, design, progress, options.model is not None)
+    load = Load(access, wanted, design, progress, options.model is not None, not options.unchecked)
     if options.loaders is not None:
         load.from_loaders(options.loaders, patience.timeout_s)
     elif options.graph is not None:
@@ -282,14 +280,14 @@ def _limit(feature_limit: float | None) -> float:
 
 
 def _founding(options: Options, schema: Schema) -> Founding:
-    from graphtide.cluster.backup import followed_in, is_backup
+    from graphtide.cluster.backup import is_backup
     from graphtide.cluster.graph_files import find_pieces, fingerprint
 
     size, folder = (options.shape.workers, options.shape.replicas, options.loaders), options.graph
     if folder is None:
         return Founding(*size)
     graph = fingerprint(find_pieces(folder, schema))
-    return Founding(*size, graph, followed_in(folder), is_backup(folder))
+    return Founding(*size, graph, is_restored=is_backup(folder))
 
 
 async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:

@@ -24,6 +24,7 @@ import xxhash
 
 from graphtide.cluster.graph_folder import TABLES as TABLES
 from graphtide.cluster.graph_folder import children_on_disk, refuse_managed, table_files
+from graphtide.cluster.inventory import MARK_KEY, mark_of
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.arrow import (
     COLUMNS,
@@ -160,8 +161,11 @@ def read_piece(piece: Piece, schema: Schema) -> Iterator[Batch]:
             first_row += len(rows)
 
 
-def write_batch(folder: Path, name: str, batch: Batch, schema: Schema) -> None:
-    """Add files of this name to a graph's folder, for updates that set features or add edges."""
+def write_batch(folder: Path, name: str, batch: Batch, schema: Schema, list_id: str = "") -> None:
+    """Add files of this name to a graph's folder, for updates that set features or add edges.
+
+    With a `list_id`, they are marked as files that load only with that `FileList`.
+    """
     assert np.isin(batch.op, (Op.ADD_EDGE, Op.SET_FEATURES)).all()
     for table, convert in zip(TABLES, (_vertex_tables, _edge_tables), strict=True):
         (folder / table).mkdir(parents=True, exist_ok=True)
@@ -172,7 +176,11 @@ def write_batch(folder: Path, name: str, batch: Batch, schema: Schema) -> None:
             group_rows = min(_PIECE_ROWS, max(1, 16 * _BATCH_NUMBERS // (1 + schema.width)))
             recorded = {_CONVENTIONS: msgspec.json.encode(schema.conventions)}
             rows = rows.replace_schema_metadata(recorded)
-            pq.write_table(rows, path, group_rows, write_page_checksum=True)
+            with pq.ParquetWriter(path, rows.schema, write_page_checksum=True) as writer:
+                writer.write_table(rows, group_rows)
+                if list_id:  # not in the schema's metadata, which tools copy to their own files
+                    mark = mark_of(list_id, path.relative_to(folder).as_posix())
+                    writer.add_key_value_metadata({MARK_KEY: mark})
 
 
 def _vertex_tables(batch: Batch, schema: Schema) -> Iterator[tuple[int, pa.Table]]:

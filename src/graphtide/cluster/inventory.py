@@ -1,43 +1,139 @@
-"""Which files a backup has, so that a copy that is incomplete or damaged is not taken for it.
+"""Which files a backup or a saved graph has, so that a part of it is not taken for the whole.
 
-Files are known by their contents, since those that are divided among loaders may be renamed.
+Each Parquet file is marked in its footer, and a marked file is loaded only with a list that has it.
+A backup's files are known by their contents, and it takes no others. A saved graph's are known by
+their marks or else their names, since its owner may edit them and add more. Either kind may be
+renamed within its table's folder, as when the files are divided among loaders.
 """
 
+import secrets
 from collections.abc import Iterable
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
+import msgspec
+import pyarrow.parquet as pq
 import xxhash
 
-Inventory = dict[str, str]  # the digest of each file, by its path within the graph's folder
+from graphtide.cluster.graph_folder import TABLES
+from graphtide.protocol.errors import InvalidInput
+
+BACKUP_LIST, SAVED_LIST = "backup.json", "saved.json"
+MARK_KEY = b"graphtide.file"  # in a file's footer
 
 _READ_BYTES = 1 << 20
-_REMEDY = 'Copy the backup again. If you changed it on purpose, take "files" out of backup.json'
+_REMEDY = "Copy the folder again, or add --unchecked to load it as it is"
 
 
-def take_inventory(folder: Path, paths: Iterable[Path]) -> Inventory:
-    return {path.relative_to(folder).as_posix(): _digest(path) for path in paths}
+class FileList(msgspec.Struct, frozen=True, kw_only=True):
+    """All of `SAVED_LIST`, and a part of `BACKUP_LIST`. Paths are within the graph's folder."""
+
+    id: str = ""  # is in its files' marks. `7adf3aaf` and earlier marked none
+    files: dict[str, str | None] | None = None  # each Parquet file's digest, unless it may change
+    beside: dict[str, str] = {}  # the digests of the other files that are next to the list
 
 
-def discrepancy(listed: list[Inventory], found: list[Inventory]) -> str | None:
-    """Why the files that loaders have found are not those that backups list, if any does."""
-    if not listed:
+class FoundFile(msgspec.Struct, frozen=True, array_like=True):
+    name: str  # its path within the graph's folder
+    mark: str
+    digest: str
+
+
+def new_list_id() -> str:
+    return secrets.token_hex(8)
+
+
+def mark_of(list_id: str, name: str) -> str:
+    return f"{list_id}/{name}"
+
+
+def list_files(folder: Path, list_id: str, *, may_change: bool) -> FileList:
+    """Of a folder that has just been written."""
+    paths = (path for table in TABLES for path in (folder / table).rglob("*.parquet"))
+    names = sorted(path.relative_to(folder).as_posix() for path in paths)
+    if may_change:
+        return FileList(id=list_id, files=dict.fromkeys(names))
+    beside = {path.name: _digest(path, "") for path in sorted(folder.iterdir()) if path.is_file()}
+    files = {name: _digest_in_table(folder / name) for name in names}
+    return FileList(id=list_id, files={**files}, beside=beside)
+
+
+def find_list(folder: Path) -> Path | None:
+    return next(filter(Path.exists, [folder / BACKUP_LIST, folder / SAVED_LIST]), None)
+
+
+def read_list(folder: Path) -> FileList | None:
+    """If it has one, once the files beside that are checked. Raises `InvalidInput`."""
+    if (path := find_list(folder)) is None:
         return None
-    wanted = {digest: name for each in listed for name, digest in each.items()}
-    seen: dict[str, str] = {}
-    for name, digest in (file for each in found for file in each.items()):
-        if digest not in wanted:
-            return f"{name} is damaged, or is not one of the backup's files. {_REMEDY}"
-        if digest in seen and name.startswith("edges/"):  # a vertex's row may come twice
-            return f"the backup has a file twice, as {seen[digest]} and {name}. {_REMEDY}"
-        seen[digest] = name
-    if missing := sorted(name for digest, name in wanted.items() if digest not in seen):
-        return f"the backup lacks {len(missing)} of its files, such as {missing[0]}. {_REMEDY}"
+    try:
+        listed = msgspec.json.decode(path.read_bytes(), type=FileList)
+        for name, digest in listed.beside.items():
+            if _digest(folder / name, "") != digest:
+                raise InvalidInput(f"{folder / name} is damaged, or is another's. {_REMEDY}")
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInput(f"cannot check {path}: {error}. {_REMEDY}") from error
+    if listed.files is None:
+        raise InvalidInput(
+            f"{path} lists no files, as those of older releases do not, so nothing shows that the "
+            "backup is whole. Add --unchecked to load it as it is"
+        )
+    return listed
+
+
+def take_inventory(folder: Path, paths: Iterable[Path], *, with_digests: bool) -> list[FoundFile]:
+    """Of Parquet files whose footers have been read once."""
+    return [
+        FoundFile(
+            path.relative_to(folder).as_posix(),
+            (pq.read_metadata(path).metadata or {}).get(MARK_KEY, b"").decode(errors="replace"),
+            _digest_in_table(path) if with_digests else "",
+        )
+        for path in paths
+    ]
+
+
+def discrepancy(lists: list[FileList], found: list[FoundFile]) -> str | None:
+    """Why the files that all the loaders have found may not be loaded, if they may not."""
+    if any(each != lists[0] for each in lists):
+        return f"the loaders have different backups, or different saved graphs. {_REMEDY}"
+    if lists:
+        return _difference(lists[0], found)
+    if not found:
+        return "the graph's folder has no rows. For an empty graph, leave --graph out"
+    if marked := next((file.name for file in found if file.mark), None):
+        return (
+            f"{marked} is a part of a backup or a saved graph, whose {BACKUP_LIST} or "
+            f"{SAVED_LIST} is missing. {_REMEDY}"
+        )
     return None
 
 
-def _digest(path: Path) -> str:
+def _difference(listed: FileList, found: list[FoundFile]) -> str | None:
+    files = listed.files or {}
+    may_change = None in files.values()
+    names = {digest or mark_of(listed.id, name): name for name, digest in files.items()}
+    seen: dict[str, str] = {}  # by its name in the list, the one that a file has now
+    for file in found:
+        name = names.get(file.mark or mark_of(listed.id, file.name) if may_change else file.digest)
+        if name is None and may_change and not file.mark:
+            continue
+        if name is None or PurePosixPath(name).parent != PurePosixPath(file.name).parent:
+            return f"{file.name} is damaged, or does not belong with the other files. {_REMEDY}"
+        if name in seen and name.startswith("edges/"):  # a vertex's row may come twice
+            return f"the graph has a file twice, as {seen[name]} and {file.name}. {_REMEDY}"
+        seen[name] = file.name
+    if missing := sorted(files.keys() - seen.keys()):
+        return f"the graph lacks {len(missing)} of its files, such as {missing[0]}. {_REMEDY}"
+    return None
+
+
+def _digest_in_table(path: Path) -> str:
     """Its folder counts too, since that names its type."""
-    digest = xxhash.xxh3_64(f"{path.parent.name}/".encode())
+    return _digest(path, f"{path.parent.name}/")
+
+
+def _digest(path: Path, prefix: str) -> str:
+    digest = xxhash.xxh3_64(prefix.encode())
     with path.open("rb") as file:
         while block := file.read(_READ_BYTES):
             digest.update(block)

@@ -3,14 +3,20 @@
 With S3, its log names the original's objects, which the original will delete. Those are copied.
 """
 
+import asyncio
 import math
 from functools import partial
 
 from msgspec.structs import replace
 
-from graphtide.log.connection import connected
+from graphtide.log.connection import RETRY_PAUSE_S, connected
 from graphtide.log.registry import Registry
-from graphtide.metadata.description import change_identity, new_identity
+from graphtide.metadata.description import (
+    DESCRIPTION_KEY,
+    change_identity,
+    identities_in,
+    new_identity,
+)
 from graphtide.metadata.storage import Bucket
 from graphtide.metadata.topology import current_topology
 from graphtide.protocol.access import Access
@@ -26,6 +32,8 @@ async def separate_from_original(access: Access) -> None:
     async with connected(access) as log:
         registry = Registry(log)
         description = await change_identity(registry, new_identity())
+        for url in access.urls:
+            await _await_identity(Access([url], access.token), description.identity)
         if not isinstance(description.storage, Bucket):
             return
         storage = open_storage(registry, description.storage, access.token)
@@ -34,6 +42,13 @@ async def separate_from_original(access: Access) -> None:
             for snapshot in filter(None, await catalogue.snapshots()):
                 own = await _copy(storage, snapshot, description.identity)
                 await catalogue.change(own.blob.partition, partial(_saving, own))
+
+
+async def _await_identity(node: Access, identity: str) -> None:
+    """A log node that still named the original would be taken for another cluster's."""
+    async with connected(node) as log:
+        while identities_in(await Registry(log).constant(DESCRIPTION_KEY)).identity != identity:  # noqa: ASYNC110
+            await asyncio.sleep(RETRY_PAUSE_S)
 
 
 async def _copy(storage: Storage, snapshot: Snapshot, identity: str) -> Snapshot:

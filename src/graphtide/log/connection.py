@@ -9,7 +9,7 @@ A log node's URL is that of its proxy, which is all that readers and writers eve
 goes on to the server behind it.
 
 Once it is bound to a cluster, it uses no new link until that has proved to lead to the same one.
-A link that leads to a later cluster ends it, even while others still lead to its own.
+A link that leads to another cluster ends it, even while others still lead to its own.
 
 Delivery is at most once: callers retry, and subscribers must be able to miss messages.
 """
@@ -28,7 +28,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
-from graphtide.log.binding import Binding, Origin
+from graphtide.log.binding import Binding
 from graphtide.log.lateness import Lateness
 from graphtide.log.nats.link import Endpoint, Handler, Link
 from graphtide.log.nats.link import Message as Message
@@ -143,7 +143,7 @@ class Log:
         self.role = role_claimed(token)
         self.unanswered = 0  # requests that were sent in vain
         self.is_replaced = asyncio.Event()  # by another cluster; requests raise `AnotherCluster`
-        self.predecessors: set[Origin] = set()  # earlier clusters that answered beside its own
+        self._checks: list[asyncio.Task[None]] = []  # of the links that were open before `bind`
         self._binding: Binding | None = None
         self._login = (user or USERS[self.role], password(token))
         self._behind: dict[Endpoint, Endpoint] = {}  # by proxy, its server
@@ -180,7 +180,7 @@ class Log:
     @property
     def identity(self) -> str:
         """Of the cluster that it is bound to, if any."""
-        return self._binding.origin.identity if self._binding else ""
+        return self._binding.identity if self._binding else ""
 
     @property
     def is_bound(self) -> bool:
@@ -190,28 +190,24 @@ class Log:
         """Stay with the cluster that a link has led to. Raises `AnotherCluster`."""
         if self._binding is None:
             self._binding = binding
-            for link in self._inboxes:
-                binding.guard(link)
-                self._reconnectors.append(asyncio.create_task(binding.end_unless_admitted(link)))
-        elif not self._binding.admits(binding.origin):
+            self._checks = [asyncio.create_task(self._check(link)) for link in self._inboxes]
+            self._reconnectors += self._checks
+        elif binding.identity != self._binding.identity:
             raise AnotherCluster
 
-    async def prefer_successor(self, binding: Binding) -> bool:
-        """Call it before `bind`. If an address leads to a later cluster, bind to that, and say so.
-
-        The nodes of the earlier one may be unable to hear of it, and would acknowledge writes.
-        """
+    async def require_one_cluster(self) -> None:
+        """Call it after `bind`. Raises `AnotherCluster` if an address that answers leads to one."""
         await self._all_tried.wait()
-        patience_s = _SLOWEST_ADDRESS_S + self._distance_s
-        found = await binding.origins_behind(self._inboxes, patience_s)
-        latest = max([binding.origin, *found.values()], key=lambda each: each.founded_s)
-        self.predecessors.update(filter(latest.succeeds, [binding.origin, *found.values()]))
-        for link, origin in found.items():
-            if origin in self.predecessors:
-                link.abort()
-        if has_successor := latest.succeeds(binding.origin):
-            self.bind(binding._replace(origin=latest))
-        return has_successor
+        if self._checks:
+            await asyncio.wait(self._checks, timeout=_SLOWEST_ADDRESS_S + self._distance_s)
+        if self.is_replaced.is_set():
+            raise AnotherCluster
+
+    async def _check(self, link: Link) -> None:
+        with contextlib.suppress(OSError):
+            if await self._leads_to_own_cluster(link):
+                return
+        link.abort()
 
     @property
     def sockets(self) -> list[socket.socket]:
@@ -278,7 +274,7 @@ class Log:
         timeout is stretched while answers on this subject have been coming late.
         """
         if self._binding and self._current:
-            await self._all_tried.wait()  # another address may lead to a successor
+            await self._all_tried.wait()  # another address may lead to another cluster
         if self.is_replaced.is_set():
             raise AnotherCluster
         failure = "no server is reachable"
@@ -451,14 +447,9 @@ class Log:
         if self._binding is None:
             return True
         self._binding.guard(link)
-        if self._binding.admits(origin := await self._binding.origin_behind(link)):
+        if await self._binding.identity_behind(link) == self._binding.identity:
             return True
-        if self._current and self._binding.origin.succeeds(origin):
-            self.predecessors.add(origin)
-        # Any other that answers in place of its own has replaced it, whatever their clocks said.
-        has_its_place = self._current is None and origin not in self.predecessors
-        if has_its_place or origin.succeeds(self._binding.origin):
-            self.is_replaced.set()
+        self.is_replaced.set()
         return False
 
     async def _use(self, link: Link, endpoint: Endpoint) -> None:

@@ -19,7 +19,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from graphtide.log.binding import Binding, Origin
+from graphtide.log.binding import Binding
 from graphtide.log.connection import RETRY_PAUSE_S, Log, Message, NoAnswer
 from graphtide.log.nats.streams import (
     BARRIER_KEY,
@@ -213,11 +213,11 @@ class Registry:
             await asyncio.sleep(0.002)
 
 
-def binding_by(key: str, origin: Origin, origin_in: Callable[[bytes], Origin]) -> Binding:
-    """One to the log whose value at `key` names this origin."""
+def binding_by(key: str, identity: str, identity_in: Callable[[bytes], str]) -> Binding:
+    """One to the log whose value at `key` names this cluster."""
     subject = f"{REGISTRY.name}.{key}"
     question = msgspec.json.encode({"multi_last": [subject]})
-    return Binding(origin, REGISTRY.direct, question, f"stored.{subject}", origin_in)
+    return Binding(identity, REGISTRY.direct, question, f"stored.{subject}", identity_in)
 
 
 async def change_record(

@@ -12,11 +12,9 @@ from typing import NoReturn
 
 import msgspec
 
-from graphtide.log.binding import Binding, Origin
 from graphtide.log.connection import RETRY_PAUSE_S, Log
 from graphtide.log.cuts import last_position
-from graphtide.log.nats.streams import REGISTRY
-from graphtide.log.registry import Entry, Registry, change_record
+from graphtide.log.registry import Entry, Registry, binding_by, change_record
 from graphtide.metadata.storage import StorageConfig
 from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
 from graphtide.protocol.errors import AnotherCluster
@@ -57,14 +55,15 @@ class Founding(msgspec.Struct, frozen=True):
     graph: int | None = None  # the fingerprint of a folder's files
     followed: tuple[str, ...] = ()  # if that was a backup, the sources whose records it holds
     is_restored: bool = False  # whether it was a backup
+    used_tokens: tuple[str, ...] = ()  # if so, as `BackupManifest.tokens`
     loaded: Loaded | None = None  # None if it had no graph, or an earlier release loaded it
 
 
 class Description(msgspec.Struct, frozen=True, kw_only=True):
     """What only an upgrade changes about a cluster, once its graph has been loaded.
 
-    Its replicas are in `graphtide.metadata.topology`. Before format 5 there were none of the last
-    four fields, and a cluster from then keeps their defaults.
+    Its replicas are in `graphtide.metadata.topology`. Before format 5 there were no fields after
+    `format`, and a cluster from then keeps their defaults.
     """
 
     schema: Schema
@@ -74,31 +73,31 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     identity: str = ""  # tells the cluster from any other, even one with its address and token
     load: int | None = None  # the number of the layout into which its writer loads the graph
     founding: Founding | None = None
-    founded_s: float = 0.0  # since format 7; later than that of any cluster that it replaces
+    former_identities: tuple[str, ...] = ()  # if its folder is a copy, those of its originals
 
-    @property
-    def origin(self) -> Origin:
-        return Origin(self.identity, self.founded_s)
+
+class Identities(msgspec.Struct, frozen=True):
+    """That part of a description, whatever its format."""
+
+    identity: str = ""
+    former_identities: tuple[str, ...] = ()
 
 
 def new_identity() -> str:
     return secrets.token_hex(8)
 
 
-def origin_in(record: bytes) -> Origin:
-    """That of a description, whatever its format."""
-    return msgspec.json.decode(record, type=Origin)
+def identities_in(record: bytes) -> Identities:
+    return msgspec.json.decode(record, type=Identities)
 
 
-def bind(log: Log, origin: Origin) -> None:
+def bind(log: Log, identity: str) -> None:
     """From now on, let the connection use only the servers of this cluster."""
-    log.bind(_binding(origin))
+    log.bind(binding_by(DESCRIPTION_KEY, identity, _identity_in))
 
 
-def _binding(origin: Origin) -> Binding:
-    subject = f"{REGISTRY.name}.{DESCRIPTION_KEY}"
-    question = msgspec.json.encode({"multi_last": [subject]})
-    return Binding(origin, REGISTRY.direct, question, f"stored.{subject}", origin_in)
+def _identity_in(record: bytes) -> str:
+    return identities_in(record).identity
 
 
 async def describe(registry: Registry, description: Description) -> Description:
@@ -117,7 +116,7 @@ async def describe(registry: Registry, description: Description) -> Description:
         )
 
     recorded = change(await change_record(registry, DESCRIPTION_KEY, _as_description, change))
-    bind(registry.log, recorded.origin)
+    bind(registry.log, recorded.identity)
     return recorded
 
 
@@ -164,7 +163,7 @@ async def is_own_log(registry: Registry) -> bool:
     if not registry.log.is_bound:
         return True
     entry = await registry.peek(DESCRIPTION_KEY)
-    return entry is not None and origin_in(entry.value).identity == registry.log.identity
+    return entry is not None and _identity_in(entry.value) == registry.log.identity
 
 
 async def upgrade_format(registry: Registry) -> None:
@@ -188,7 +187,14 @@ async def upgrade_format(registry: Registry) -> None:
 
 async def change_identity(registry: Registry, identity: str) -> Description:
     """For a copy of a cluster, before any of its workers has started."""
-    description = await _amend(registry, identity=identity)
+
+    def changed(old: Description | None) -> Description | None:
+        if old is None or old.identity == identity:
+            return old
+        former = (*old.former_identities, old.identity)
+        return msgspec.structs.replace(old, identity=identity, former_identities=former)
+
+    description = await change_record(registry, DESCRIPTION_KEY, _as_description, changed)
     assert description, "only a cluster that has been loaded is copied"
     return description
 
@@ -198,26 +204,14 @@ async def check_format(registry: Registry) -> None:
     _as_description(await registry.get(DESCRIPTION_KEY))
 
 
-async def _amend(registry: Registry, **fields: object) -> Description | None:
-    def amended(old: Description | None) -> Description | None:
-        return msgspec.structs.replace(old, **fields) if old else None
-
-    return await change_record(registry, DESCRIPTION_KEY, _as_description, amended)
-
-
-async def _latest_record(registry: Registry) -> bytes:
-    """Of all the clusters that the connection's addresses lead to, unless it is bound to one."""
-    log, record = registry.log, await registry.constant(DESCRIPTION_KEY)
-    if not log.is_bound and await log.prefer_successor(_binding(origin_in(record))):
-        return await registry.constant(DESCRIPTION_KEY)
-    return record
-
-
 async def _read_draft(registry: Registry) -> Description:
-    description = _description(await _latest_record(registry))
+    description = _description(await registry.constant(DESCRIPTION_KEY))
     for _ in range(_READS_OF_AN_OLDER_FORMAT):  # one copy may lag behind an upgrade
         if description.format == LOG_FORMAT:
-            bind(registry.log, description.origin)
+            is_new = not registry.log.is_bound
+            bind(registry.log, description.identity)
+            if is_new:
+                await registry.log.require_one_cluster()
             return description
         await asyncio.sleep(RETRY_PAUSE_S)
         description = _description(await registry.constant(DESCRIPTION_KEY))

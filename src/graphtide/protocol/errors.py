@@ -51,12 +51,13 @@ class Unauthorized(Error):
 
 
 class AnotherCluster(Unauthorized):
-    """The cluster that was connected to is gone, and another has its address."""
+    """The addresses lead to a cluster other than the one that was connected to, or to two."""
 
     def __str__(self) -> str:
         return (
-            "another cluster has taken the place of the one that was connected to, as after a "
-            "restore. Its positions and writers' sequences have begun afresh: connect again"
+            "another cluster with the same token answers at these addresses. If it has replaced "
+            "the first, whose positions do not hold in it, switch off the old log nodes and "
+            "connect again"
         )
 
 

@@ -73,6 +73,12 @@ def role_granted(shown: str, own: str) -> Role | None:
     return role if hmac.compare_digest(password(shown), password(narrow(own, role))) else None
 
 
+def token_fingerprint(token: str) -> str:
+    """The same for all of a cluster's tokens. It gives none of them away."""
+    secret = password(narrow(token, Role.READ)).encode()
+    return hmac.digest(secret, b"fingerprint", "sha256")[:16].hex()
+
+
 def password(token: str) -> str:
     """A token without its certificate: what a peer has to be shown."""
     return token.partition(".")[0]

@@ -5,9 +5,11 @@ import os
 from pathlib import Path
 from typing import Unpack
 
+import msgspec
 import torch
 
 from graphtide.cluster.graph_files import TABLES, write_batch
+from graphtide.cluster.inventory import SAVED_LIST, list_files, new_list_id
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema, VertexType
 from graphtide.pyg import conventions
@@ -38,9 +40,12 @@ def save_graph(
         )
         schema = _schema(layout)
         batches = list(batches_of(layout.graph(), schema))
-        _clear(Path(folder))
+        root, list_id = Path(folder), new_list_id()
+        _clear(root)
         for number, batch in enumerate(batches):
-            write_batch(Path(folder), f"{_FILES}{number:05}", batch, schema)
+            write_batch(root, f"{_FILES}{number:05}", batch, schema, list_id)
+        listed = list_files(root, list_id, may_change=True)
+        (root / SAVED_LIST).write_bytes(msgspec.json.format(msgspec.json.encode(listed)))
 
 
 def _layout(example: object, options: Options) -> Layout:

@@ -21,7 +21,7 @@ import pytest
 from graphtide import InvalidInput
 from graphtide.cluster import backup
 from graphtide.cluster.graph_files import write_batch
-from graphtide.cluster.inventory import take_inventory
+from graphtide.cluster.inventory import list_files
 from graphtide.cluster.loading import coordinator, loader, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
@@ -44,6 +44,7 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.conventions import DIRECTED, EDGES
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.tokens import Role, narrow, token_fingerprint
 from graphtide.protocol.updates import Batch, Updates, check
 from graphtide.snapshots.saving import Snapshots, open_storage
 from tests.keys import PARTITIONER
@@ -279,9 +280,9 @@ def test_loaders_share_a_graph_in_s3(cluster, tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("is_in_s3", [False, True])
 def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatch, is_in_s3):
-    async def followed():
+    async def used_tokens():
         async with asyncio.timeout(60), log.connected() as connection:
-            return (await read_description(Registry(connection))).founding.followed
+            return (await read_description(Registry(connection))).founding.used_tokens
 
     def restore(**described):
         description = msgspec.structs.replace(load.description, **described)
@@ -289,10 +290,8 @@ def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatc
             load._replace(description=description).from_loaders(2, timeout_s=300)
 
     log, _, load = cluster
-    write_graph(source := tmp_path / "backup", seed=4)
-    manifest = backup.BackupManifest(position=1, model="", feature_limit=9, followed=("a/slot",))
-    (source / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
-    (source / backup.MODEL).write_bytes(stand_in(8))  # which takes edges as undirected
+    model = stand_in(8)  # which takes edges as undirected
+    write_backup(source := tmp_path / "backup", model, tokens=("earlier",))
     with ExitStack() as stack:
         option = "--shared"
         if is_in_s3:
@@ -303,18 +302,30 @@ def test_loaders_heed_what_a_backup_says_of_itself(cluster, tmp_path, monkeypatc
         with pytest.raises(InvalidInput, match="It is a backup"):
             restore(schema=SCHEMA._replace(conventions=((EDGES, DIRECTED),)))
         restore(founding=Founding(WORKERS, 1, loaders=2))
-    assert asyncio.run(followed()) == ("a/slot",)
+    assert asyncio.run(used_tokens()) == ("earlier",)
 
 
-def write_backup(folder: Path) -> tuple[dict[int, list[float]], Counter]:
-    expected, model = write_graph(folder, seed=4), stand_in()
-    files = take_inventory(folder, folder.glob("*/*"))
+def write_backup(
+    folder: Path, model: bytes | None = None, tokens: tuple[str, ...] = ()
+) -> tuple[dict[int, list[float]], Counter]:
+    """Its files have no marks, like those of `7adf3aaf`."""
+    expected, model = write_graph(folder, seed=4), model or stand_in()
+    files = list_files(folder, "", may_change=False).files
     manifest = backup.BackupManifest(
-        position=1, model=model_name(model), feature_limit=9, files=files
+        position=1, model=model_name(model), feature_limit=9, files=files, tokens=tokens
     )
     (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
     (folder / backup.MODEL).write_bytes(model)
     return expected
+
+
+def test_a_backup_is_not_restored_under_a_token_that_it_has_had(cluster, tmp_path):
+    log, _, load = cluster
+    used = token_fingerprint(narrow(load.access.token, Role.WRITE))
+    write_backup(folder := tmp_path / "backup", tokens=(used, "a later one"))
+    with pytest.raises(InvalidInput, match="needs new tokens"):
+        load._replace(is_checked=False).from_folder(folder, tmp_path)
+    assert snapshots(log, load) is None
 
 
 def test_a_backup_is_restored_only_with_all_its_files_and_no_others(cluster, tmp_path):
@@ -330,14 +341,15 @@ def test_a_backup_is_restored_only_with_all_its_files_and_no_others(cluster, tmp
     (other / "model").write_bytes(stand_in(seed=1))
     for source, name, reason in [
         (folder / "edges/a.parquet", "edges/c.parquet", r"twice, as edges/a\.parquet and edges/c"),
-        (other / "edges/a.parquet", "edges/c.parquet", r"edges/c\.parquet is damaged, or is not"),
+        (other / "edges/a.parquet", "edges/c.parquet", r"edges/c\.parquet is damaged, or does not"),
         (other / "model", backup.MODEL, "is not the backup's own model"),
     ]:
         shutil.copy(source, folder / name)
         with pytest.raises(InvalidInput, match=reason):
             restore()
         (folder / name).unlink()
-    moved = {path: path.rename(path.with_suffix(".part")) for path in folder.glob("*/b.parquet")}
+    (folder / backup.MODEL).write_bytes(stand_in())
+    moved = {path: path.rename(tmp_path / path.parent.name) for path in folder.glob("*/b.parquet")}
     with pytest.raises(InvalidInput, match=r"lacks 2 of its files, such as edges/b\.parquet"):
         restore()
     assert snapshots(log, load) is None
@@ -353,17 +365,21 @@ def test_a_backup_with_none_of_its_files_is_not_an_empty_graph(cluster, tmp_path
         path.unlink()
     with pytest.raises(InvalidInput, match="lacks 4 of its files"):
         cluster[-1].from_folder(folder, tmp_path)
+    (folder / backup.MANIFEST).unlink()
+    with pytest.raises(InvalidInput, match="has no rows"):
+        cluster[-1].from_folder(folder, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/partly_copied_backup_is_restored.md")
 def test_a_backup_that_has_no_list_of_its_files_is_not_restored_without_one(cluster, tmp_path):
     write_backup(folder := tmp_path / "backup")
     manifest = msgspec.json.decode((folder / backup.MANIFEST).read_bytes())
     del manifest["files"]  # as earlier releases wrote it
     (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
     (folder / "edges/b.parquet").unlink()
-    with pytest.raises(InvalidInput):
+    with pytest.raises(InvalidInput, match="--unchecked"):
         cluster[-1].from_folder(folder, tmp_path)
+    cluster[-1]._replace(is_checked=False).from_folder(folder, tmp_path)
+    assert snapshots(cluster[0], cluster[-1])
 
 
 def test_the_loaders_of_a_divided_backup_must_have_all_of_it_between_them(cluster, tmp_path):
@@ -396,14 +412,11 @@ def test_the_cluster_records_the_conventions_that_only_its_loaders_see(cluster, 
 
 def test_loaders_do_not_put_the_stand_in_in_place_of_a_backups_model(cluster, tmp_path):
     def restore(model):
-        (source / backup.MODEL).write_bytes(model)
+        write_backup(source := tmp_path / model_name(model), model)
         with loaders(load, [source] * 2, "--shared"):
             load._replace(is_model_chosen=False).from_loaders(2, timeout_s=300)
 
     _, _, load = cluster
-    write_graph(source := tmp_path / "backup", seed=4)
-    manifest = backup.BackupManifest(position=1, model="", feature_limit=9)
-    (source / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
     with pytest.raises(InvalidInput, match="untrained stand-in"):
         restore(stand_in(seed=1))
     restore(stand_in())

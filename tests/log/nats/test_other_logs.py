@@ -2,10 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import shutil
 import signal
-import subprocess
-import sys
 import threading
 from pathlib import Path
 
@@ -14,7 +13,6 @@ import pytest
 
 from graphtide.gateway.backend import Backend
 from graphtide.log import connection
-from graphtide.log.binding import Origin
 from graphtide.log.connection import Log, address_of, connect, connected
 from graphtide.log.copies import create_streams
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
@@ -27,7 +25,6 @@ from graphtide.metadata.description import (
     bind,
     change_identity,
     describe,
-    is_own_log,
     join_cluster,
     new_identity,
 )
@@ -35,7 +32,7 @@ from graphtide.metadata.storage import Stores
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.metadata.topology import Design, change_topology
 from graphtide.protocol.access import Access
-from graphtide.protocol.errors import AnotherCluster
+from graphtide.protocol.errors import AnotherCluster, Unauthorized
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow
@@ -240,58 +237,37 @@ def test_a_server_that_hung_while_both_others_were_restarted_gets_its_routes_bac
     run(tmp_path, scenario)
 
 
-async def found(cluster, identity, founded_s=0.0):
+async def found(cluster, identity):
     async with cluster.connected() as log:
-        description = Description(
-            schema=Schema(4), storage=Stores(), identity=identity, founded_s=founded_s
-        )
+        description = Description(schema=Schema(4), storage=Stores(), identity=identity)
         await describe(Registry(log), description)
 
 
-def test_a_connection_to_the_servers_of_two_clusters_keeps_those_of_one(tmp_path):
-    async def main():
-        await asyncio.gather(found(old, "old"), found(new, "new"))
-        log = await connect([old.urls[0], new.urls[0]], old.token)
-        while len(log.sockets) < 2:  # noqa: ASYNC110
-            await asyncio.sleep(0.05)
-        await join_cluster(Registry(log))
-        while len(log.sockets) != 1:  # noqa: ASYNC110
-            await asyncio.sleep(0.05)
-        assert await is_own_log(Registry(log))
-        await log.close()
-
-    with (
-        LogCluster(tmp_path / "old", sequencers=False) as old,
-        LogCluster(tmp_path / "new", sequencers=False) as new,
-    ):
-        asyncio.run(asyncio.wait_for(main(), 60))
-
-
 @pytest.fixture
-def old_and_new(tmp_path, monkeypatch):
-    """A log and its successor, whose nodes cannot reach each other."""
+def old_and_new(tmp_path, monkeypatch, request):
+    """Two logs whose nodes cannot reach each other. By default, one token was used for both."""
+    token = getattr(request, "param", rig.TOKEN)
 
     async def found_both():
-        await asyncio.gather(found(old, "old"), found(new, "new", founded_s=1.0))
+        await asyncio.gather(found(old, "old"), found(new, "new"))
         await asyncio.gather(until_all_verified(old), until_all_verified(new))
 
     monkeypatch.setattr(connection, "_SLOWEST_ADDRESS_S", 30.0)  # none hangs, but any may be slow
     with (
         LogCluster(tmp_path / "old", sequencers=False) as old,
-        LogCluster(tmp_path / "new", sequencers=False) as new,
+        LogCluster(tmp_path / "new", sequencers=False, token=token) as new,
     ):
         asyncio.run(asyncio.wait_for(found_both(), 60))
         yield old, new
 
 
 @pytest.mark.parametrize("kept", [2, 1])
-def test_old_nodes_that_reach_no_new_one_lead_no_newcomer_to_their_log(old_and_new, kept):
+def test_a_newcomer_whose_addresses_lead_to_two_clusters_joins_neither(old_and_new, kept):
     async def main():
         for token in [old.token, narrow(old.token, Role.WRITE)] * 10:
             async with connected(Access([*new.urls[:kept], *old.urls[kept:]], token)) as log:
-                await join_cluster(Registry(log))
-                assert log.identity == "new"
-                assert await is_own_log(Registry(log))
+                with pytest.raises(AnotherCluster):
+                    await join_cluster(Registry(log))
 
     old, new = old_and_new
     old.kill(NODES[0])
@@ -314,32 +290,21 @@ def test_whoever_was_with_two_old_nodes_stops_on_reaching_a_new_one(old_and_new)
     asyncio.run(asyncio.wait_for(main(), 60))
 
 
-def test_whoever_chose_the_new_log_waits_for_it_while_only_the_old_answers(old_and_new):
+def test_whoever_was_with_the_new_log_writes_nothing_to_the_old_when_that_answers(old_and_new):
     async def main():
         async with connected(Access([new.urls[0], *old.urls[1:]], old.token)) as log:
             await join_cluster(Registry(log))
             new.kill(NODES[0])
-            assert not await happens_within(log.is_replaced, 1)  # it asks them 4 times a second
-            new.start(NODES[0])
-            await Registry(log).put("after", b"")
+            old.start(*NODES[1:])
+            with pytest.raises(AnotherCluster):
+                await Registry(log).put("after", b"")
+        await until_all_verified(old)
+        async with old.connected() as log:
+            assert await Registry(log).get("after") is None
 
     old, new = old_and_new
+    old.kill(*NODES[1:])
     asyncio.run(asyncio.wait_for(main(), 60))
-
-
-# There is no sequencer, so each child's write must time out.
-FORKING = """
-import contextlib, os, sys, graphtide
-from graphtide.log import connection
-connection._SLOWEST_ADDRESS_S = 30.0  # as `old_and_new` has it in the test's own process
-with graphtide.connect(sys.argv[2:], token=sys.argv[1], timeout=60) as client:
-    for _ in range(10):
-        if os.fork() == 0:
-            with contextlib.suppress(graphtide.OutcomeUnknown):
-                client.remove_vertices([1], timeout=0.3)
-            os._exit(0)
-        assert os.wait()[1] == 0
-"""
 
 
 async def give_replicas(cluster):
@@ -365,13 +330,6 @@ def test_a_gateway_whose_client_joined_the_old_log_ends_on_reaching_the_new(old_
     asyncio.run(asyncio.wait_for(main(), 60))
 
 
-def test_the_children_of_a_client_that_chose_the_new_log_stay_with_it(old_and_new):
-    old, new = old_and_new
-    asyncio.run(asyncio.wait_for(give_replicas(new), 60))
-    urls = [new.urls[0], *old.urls[1:]]
-    subprocess.run([sys.executable, "-c", FORKING, new.token, *urls], check=True, timeout=120)
-
-
 def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(old_and_new):
     async def main():
         for attempt in range(10):
@@ -379,7 +337,7 @@ def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(
                 new.signal(signal.SIGSTOP, NODES[0])
                 asyncio.get_running_loop().call_later(0.2, new.signal, signal.SIGCONT, NODES[0])
             log = Log([new.urls[0], *old.urls[1:]], old.token)
-            bind(log, Origin("old"))
+            bind(log, "old")
             with pytest.raises(AnotherCluster):
                 await Registry(log).put("forked", b"")
             await log.close()
@@ -390,16 +348,29 @@ def test_a_forked_client_of_the_old_log_writes_nothing_while_it_reaches_the_new(
     asyncio.run(asyncio.wait_for(main(), 60))
 
 
-@pytest.mark.xfail(reason="journal/bugs/unreached_old_log_node_captures_clients.md", strict=True)
-def test_two_old_nodes_acknowledge_nothing_to_one_who_reaches_no_new_one_either(old_and_new):
+@pytest.mark.parametrize("old_and_new", ["the restored cluster's token"], indirect=True)
+def test_old_nodes_acknowledge_nothing_to_a_client_of_the_restored_cluster(old_and_new):
+    """For every set of nodes that it can reach. The two clusters never hear of each other."""
+
+    async def write(urls, key):
+        with contextlib.suppress(Unauthorized):
+            async with connected(Access(list(urls), new.token)) as log:
+                await join_cluster(Registry(log))
+                await Registry(log).put(key, b"")
+                return True
+        return False
+
     async def main():
-        async with connected(Access([new.urls[0], *old.urls[1:]], old.token)) as log:
-            await join_cluster(Registry(log))
-            with pytest.raises(AnotherCluster):
-                await Registry(log).put("lost", b"")
+        nodes = [*old.urls, *new.urls]
+        reached = [each for size in range(1, 7) for each in itertools.combinations(nodes, size)]
+        async with old.connected() as old_log, new.connected() as new_log:
+            for number, urls in enumerate(reached):
+                is_acknowledged = await write(urls, key := f"write-{number}")
+                assert is_acknowledged or set(urls) & set(old.urls)
+                assert bool(await Registry(new_log).get(key)) == is_acknowledged
+                assert await Registry(old_log).get(key) is None
 
     old, new = old_and_new
-    new.kill(NODES[0])
     asyncio.run(asyncio.wait_for(main(), 60))
 
 

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from graphtide.cluster.inventory import Inventory, discrepancy
+from graphtide.cluster.inventory import FileList, FoundFile, discrepancy
 from graphtide.cluster.loading import mirrors
 from graphtide.cluster.loading.messages import (
     LOAD_SUBJECT,
@@ -51,8 +51,8 @@ class Standing:
         self._heard_s: dict[int, float] = {}
         self._told: set[int] = set()  # of the failure
         self._samples: dict[int, Int64s] = {}
-        self._files: dict[int, Inventory] = {}
-        self._backup_files: dict[int, Inventory] = {}
+        self._files: dict[int, list[FoundFile]] = {}
+        self._lists: dict[int, FileList] = {}
         self._claimants: dict[int, int] = {}  # the part that has each fingerprint
         self._first_listing: tuple[int, int | None] | None = None  # and whose it is
 
@@ -98,8 +98,8 @@ class Standing:
         conventions = merged(wanted.schema.conventions, *(each.conventions for each in bulletins))
         founding = wanted.founding
         if founding and any(each.is_backup for each in bulletins):
-            followed = sorted({source for each in bulletins for source in each.followed})
-            founding = replace(founding, followed=tuple(followed), is_restored=True)
+            used = sorted({token for each in bulletins for token in each.used_tokens})
+            founding = replace(founding, used_tokens=tuple(used), is_restored=True)
         if founding:
             founding = replace(founding, loaded=self._loaded())
         schema = wanted.schema._replace(conventions=conventions)
@@ -147,11 +147,12 @@ class Standing:
     def _note_files(self, bulletin: Bulletin) -> None:
         """A backup may be divided among the loaders, so only all together can have it whole."""
         self._files[bulletin.part] = bulletin.files
-        if bulletin.backup_files is not None:
-            self._backup_files[bulletin.part] = bulletin.backup_files
-        listed, found = list(self._backup_files.values()), list(self._files.values())
-        if self.has_routed() and (reason := discrepancy(listed, found)):
-            self.failure = self.failure or Failure(reason, is_invalid_input=True)
+        if bulletin.file_list is not None:
+            self._lists[bulletin.part] = bulletin.file_list
+        if self._orders.is_checked and self.has_routed():
+            found = [file for each in self._files.values() for file in each]
+            if reason := discrepancy(list(self._lists.values()), found):
+                self.failure = self.failure or Failure(reason, is_invalid_input=True)
 
     def _objection(self, bulletin: Bulletin) -> Failure | None:
         part, loaders = bulletin.part, self._orders.loaders

@@ -8,12 +8,13 @@ from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import WRITERS
 from graphtide.cluster.graph_files import listing_of, share_of
 from graphtide.cluster.graph_folder import TABLES, other_data, table_files
+from graphtide.cluster.inventory import SAVED_LIST
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.snapshots.stores.bucket import open_objects, talking_to_bucket
 
-_BESIDE = (backup.MANIFEST, backup.MODEL, WRITERS)
+_BESIDE = (SAVED_LIST, backup.MANIFEST, backup.MODEL, WRITERS)
 _RANGE_BYTES = 16 << 20  # so that no request outlasts its timeout
 
 

@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from graphtide.cluster.backup import files_listed_in
 from graphtide.cluster.backup_writers import drop_earlier_writers
 from graphtide.cluster.graph_files import find_pieces
+from graphtide.cluster.inventory import find_list
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.coordinator import Standing, coordinate
 from graphtide.cluster.loading.loader import Part, load_part
@@ -49,12 +49,13 @@ class Load(NamedTuple):
     design: Design
     progress: Callable[[float], None]  # is told the fraction done
     is_model_chosen: bool = True  # and not the stand-in for lack of one
+    is_checked: bool = True  # whether a backup or a saved graph has to be whole
 
     def from_folder(self, folder: Path, scratch: Path | None) -> None:
         """With loaders on this machine."""
         pieces = find_pieces(folder, self.description.schema)
-        if not pieces and not files_listed_in(folder):  # or a loader will say what is missing
-            return self.from_nothing()
+        if not pieces and not find_list(folder) and any(folder.glob("*/**/*.parquet")):
+            return self.from_nothing()  # any other folder without rows is for a loader to judge
         cores = len(os.sched_getaffinity(0))
         loaders = min(_MOST_LOCAL_LOADERS, cores, len(pieces) or 1)
         threads = math.ceil(cores / min(loaders, self.design.workers))
@@ -102,7 +103,13 @@ class Load(NamedTuple):
             self.progress(min(standing.done(), 1.0))
 
         async def save(registry: Registry, layout: Layout, description: Description) -> None:
-            orders = Orders(layout, loaders, description, is_model_chosen=self.is_model_chosen)
+            orders = Orders(
+                layout,
+                loaders,
+                description,
+                is_model_chosen=self.is_model_chosen,
+                is_checked=self.is_checked,
+            )
             standing = await coordinate(registry, orders, watch)
             await describe(registry, standing.description())
 

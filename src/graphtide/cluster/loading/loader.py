@@ -143,7 +143,7 @@ class _Loader:
     async def run(self, timeout_s: float) -> None:
         if (orders := await self._report(timeout_s)) is None:
             raise ClusterError("the cluster has loaded a graph already")
-        bind(self._log, orders.description.origin)
+        bind(self._log, orders.description.identity)
         self._bulletin.layout = orders.layout.number
         work = asyncio.create_task(self._work(orders))
         try:
@@ -188,7 +188,7 @@ class _Loader:
             if orders.failure:
                 raise orders.failure.as_error()
             if sent.sample is not None:
-                bulletin.sample, bulletin.files, bulletin.backup_files = None, {}, None
+                bulletin.sample, bulletin.files, bulletin.file_list = None, [], None
             if sent.claims:
                 bulletin.claims = {}
             return orders
@@ -265,7 +265,7 @@ class _Loader:
         self._bulletin.is_backup = backup.is_backup(folder)
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
-        self._bulletin.followed = backup.followed_in(folder)
+        self._bulletin.used_tokens = backup.used_tokens(folder, self._token)
 
     def _require_own_rows(self, pieces: list[Piece], orders: Orders) -> None:
         if orders.is_model_chosen:
@@ -290,7 +290,8 @@ class _Loader:
                     yield batch
 
         spill.write(batches())
-        self._take_inventory(folder, pieces)
+        if orders.is_checked:
+            self._take_inventory(folder, pieces)
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
 
@@ -305,11 +306,12 @@ class _Loader:
 
     def _take_inventory(self, folder: Path, pieces: list[Piece]) -> None:
         """Unless it sees the whole graph, it cannot know that no other has a backup's list."""
-        listed, part = backup.files_listed_in(folder), self._part
-        if listed is not None or not part.is_shared or isinstance(part.graph, Bucket):
-            paths = [piece.path for piece in pieces if piece.first_row == 0]
-            self._bulletin.files = take_inventory(folder, paths)
-        self._bulletin.backup_files = listed
+        sees_all = self._part.is_shared and not isinstance(self._part.graph, Bucket)
+        paths = [piece.path for piece in pieces if piece.first_row == 0]
+        self._bulletin.file_list = backup.files_listed_in(folder)
+        self._bulletin.files = take_inventory(
+            folder, paths, with_digests=backup.is_backup(folder) or not sees_all
+        )
 
     async def _build(self, orders: Orders, sources: Sources, split_ids: Int64s) -> None:
         layout, registry = orders.layout, Registry(self._log)

@@ -6,7 +6,7 @@ repeated, so they say how things stand, and not what has happened.
 
 import msgspec
 
-from graphtide.cluster.inventory import Inventory
+from graphtide.cluster.inventory import FileList, FoundFile
 from graphtide.cluster.loading.mirrors import Balances
 from graphtide.metadata.description import Description
 from graphtide.metadata.topology import Layout
@@ -40,7 +40,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     claims: dict[int, str] = {}  # its own files of edges, by fingerprint; until it is answered
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
     is_backup: bool = False  # whether its folder is
-    followed: tuple[str, ...] = ()  # if its folder is a backup, as `Founding.followed`
+    used_tokens: tuple[str, ...] = ()  # if its folder is a backup, as `BackupManifest.tokens`
     conventions: Conventions = ()  # that its files record, or its backup's model
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them
@@ -49,8 +49,8 @@ class Bulletin(msgspec.Struct, kw_only=True):
     literal_relations: set[int] = set()  # that have edges in its other files
     other_data: list[str] = []  # a few names from beside the tables
     sample: bytes | None = None  # int64 ids; from when its rows are routed until it is answered
-    files: Inventory = {}  # whose first rows it has read; sent with the sample
-    backup_files: Inventory | None = None  # if its folder lists them; sent with the sample
+    files: list[FoundFile] = []  # whose first rows it has read; sent with the sample
+    file_list: FileList | None = None  # if its folder has one; sent with the sample
     awaits_sources: bool = False
     has_saved: bool = False
     failure: Failure | None = None
@@ -72,6 +72,7 @@ class Orders(msgspec.Struct, frozen=True):
     sources: Sources | None = None  # only for a loader that awaits them
     failure: Failure | None = None  # which ends the load
     is_model_chosen: bool = True  # and not the stand-in for lack of one
+    is_checked: bool = True  # whether a backup or a saved graph has to be whole
 
 
 def bulletin_interval_s(loaders: int) -> float:

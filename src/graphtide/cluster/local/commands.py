@@ -253,7 +253,7 @@ def _up(
     try:
         if folder.stop_mark.exists():
             config = _withdraw_joining(folder, config, patience)
-        _start(folder, config, origin, expected_model, patience)
+        _start(folder, config, origin, expected_model, options.unchecked, patience)
         if is_cold:
             nodes = len(config.worker_nodes) or None
             bootstrap.require_room(config.access, patience, nodes, is_new=not origin.loaded)
@@ -404,6 +404,7 @@ def _start(
     config: ClusterConfig,
     origin: Origin,
     expected_model: bytes | None,
+    unchecked: bool | None,
     patience: bootstrap.Patience,
 ) -> None:
     with bootstrap.compiling_kernels(patience.report) as compiled:
@@ -415,7 +416,7 @@ def _start(
         patience = patience.checking(keep_running)
         keep_running()
         if not origin.loaded:
-            options = _existing_options(folder, origin)
+            options = Options(unchecked=unchecked).over(_existing_options(folder, origin))
             model = bootstrap.model_or_stand_in(options.model)
             if origin.loaders:
                 settings = f'log = "{",".join(config.urls)}"\ntoken = "{config.token}"\n'

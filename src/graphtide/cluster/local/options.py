@@ -29,6 +29,7 @@ class Options:
     model: Path | None = None  # by default, the stand-in
     graph: Path | None = None  # by default, an empty graph
     loaders: int | None = None  # instead of `graph`: how many machines each load a part of it
+    unchecked: bool | None = None  # load a backup or a saved graph even if it may not be whole
     feature_limit: float | None = None
     bucket: Bucket | None = None
     snapshot_interval_s: float | None = None
@@ -132,7 +133,7 @@ class Options:
 
 _ALL = [field.name for field in fields(Options)]
 _CHANGEABLE = ["model", "certificate", "memory_limit_bytes", "plaintext"]
-_FIXED = [name for name in _ALL if name not in _CHANGEABLE]
+_FIXED = [name for name in _ALL if name not in (*_CHANGEABLE, "unchecked")]
 _RESIZED = ["workers", "cores", "replicas"]
 _COUNTS = ["workers", "replicas", "spares", "relays"]
 _SHAPE = [*_COUNTS, "cores"]

@@ -16,7 +16,7 @@ from typing import NoReturn
 from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import if_answered
-from graphtide.metadata.description import DESCRIPTION_KEY, origin_in
+from graphtide.metadata.description import DESCRIPTION_KEY, Identities, identities_in
 from graphtide.metadata.stores import (
     COPIES,
     RETIRED_KEY,
@@ -123,13 +123,13 @@ class Upkeep:
         wanted = [DESCRIPTION_KEY, TOPOLOGY_KEY, RETIRED_KEY, *set(keys.values())]
         found = await self._registry.peek_all(wanted)
         described = found.get(DESCRIPTION_KEY)
-        identity = origin_in(described.value).identity if described else ""
+        own = identities_in(described.value) if described else Identities()
         topology = as_topology(found.get(TOPOLOGY_KEY))
         layouts = {layout.number: layout for layout in topology.without("retiring").layouts}
         held, lent = list[Snapshot](), self._folder.lent()
         for blob, key in keys.items():
-            if blob.cluster != identity:  # it may be all that is left of a cluster that was here
-                continue
+            if blob.cluster not in (own.identity, *own.former_identities):
+                continue  # it may be all that is left of a cluster that was here
             manifest = as_manifest(found.get(key))
             if topology.has_dropped(blob.layout) or manifest.is_garbage(blob):
                 if blob not in lent:

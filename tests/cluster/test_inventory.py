@@ -1,0 +1,101 @@
+"""A backup loads only whole. So does a saved graph, but its owner may edit it."""
+
+import itertools
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from graphtide.cluster import backup
+from graphtide.cluster.graph_files import write_batch
+from graphtide.cluster.inventory import (
+    SAVED_LIST,
+    discrepancy,
+    list_files,
+    new_list_id,
+    take_inventory,
+)
+from graphtide.metadata.topology import model_name
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Updates, check
+
+SCHEMA = Schema(2)
+FIRST, SECOND = "edges/0.parquet", "edges/1.parquet"
+
+
+def write(folder: Path, *, is_backup: bool) -> Path:
+    """Two such folders have the same rows, and differ in their marks."""
+    list_id = new_list_id()
+    for name, ops in enumerate([[0, 2], [0, 0]]):
+        updates = Updates(ops, [name, 5], [7, 8], features=np.ones((2, 2), np.float32))
+        write_batch(folder, str(name), check(updates, SCHEMA), SCHEMA, list_id)
+    if not is_backup:
+        listed = list_files(folder, list_id, may_change=True)
+        (folder / SAVED_LIST).write_bytes(msgspec.json.encode(listed))
+        return folder
+    for name in backup.MODEL, "writers":
+        (folder / name).write_text(list_id)
+    listed = msgspec.structs.asdict(list_files(folder, list_id, may_change=False))
+    model = model_name(list_id.encode())
+    manifest = backup.BackupManifest(position=1, model=model, feature_limit=9, **listed)
+    (folder / backup.MANIFEST).write_bytes(msgspec.json.encode(manifest))
+    return folder
+
+
+def objection(*folders: Path) -> str | None:
+    """That of one loader for each folder."""
+    try:
+        lists = list(filter(None, map(backup.files_listed_in, folders)))
+    except InvalidInput as error:
+        return str(error)
+    found = [take_inventory(each, each.glob("*/*"), with_digests=True) for each in folders]
+    return discrepancy(lists, list(itertools.chain(*found)))
+
+
+@pytest.mark.parametrize("is_backup", [True, False], ids=["backup", "saved graph"])
+@pytest.mark.parametrize("harm", ["delete", "swap"])
+def test_no_subset_of_the_files_may_be_missing_or_anothers(tmp_path, is_backup, harm):
+    whole, other = (write(tmp_path / name, is_backup=is_backup) for name in ("whole", "other"))
+    names = [path.relative_to(whole) for path in whole.rglob("*") if path.is_file()]
+    assert len(names) == (6 if is_backup else 4) and objection(whole) is None
+    for size in range(1, len(names) + (harm == "delete")):  # all swapped are the other, whole
+        for number, subset in enumerate(itertools.combinations(names, size)):
+            copy = shutil.copytree(whole, tmp_path / f"{size}-{number}")
+            for name in subset:
+                (copy / name).unlink() if harm == "delete" else shutil.copy(
+                    other / name, copy / name
+                )
+            assert objection(copy), subset
+
+
+@pytest.mark.parametrize("is_backup", [True, False], ids=["backup", "saved graph"])
+def test_files_may_be_renamed_and_divided_but_not_doubled(tmp_path, is_backup):
+    first, second = write(tmp_path / "first", is_backup=is_backup), tmp_path / "second"
+    (second / "edges").mkdir(parents=True)
+    shutil.copy(first / SECOND, second / "edges/renamed.parquet")
+    assert "has a file twice" in objection(first, second)
+    (first / SECOND).unlink()
+    assert objection(first, second) is None
+    shutil.copy(first / FIRST, second / "edges/renamed.parquet")
+    assert "has a file twice" in objection(first, second)
+    assert "have different" in objection(first, write(tmp_path / "other", is_backup=is_backup))
+
+
+@pytest.mark.parametrize("read", [pq.read_table, lambda path: pq.ParquetFile(path).read()])
+def test_a_saved_graph_may_be_edited_and_added_to_but_a_backup_may_not(tmp_path, read):
+    for is_backup in True, False:
+        folder = write(tmp_path / str(is_backup), is_backup=is_backup)
+        pq.write_table(read(folder / SECOND)[:1], folder / SECOND)
+        pq.write_table(pq.read_table(folder / FIRST), folder / "edges/own.parquet")
+        assert bool(objection(folder)) == is_backup
+
+
+def test_rows_that_a_tool_has_written_elsewhere_need_no_list(tmp_path):
+    (tmp_path / "own/edges").mkdir(parents=True)
+    rows = pq.read_table(write(tmp_path / "backup", is_backup=True) / "edges")
+    pq.write_table(rows, tmp_path / "own" / FIRST)
+    assert objection(tmp_path / "own") is None
