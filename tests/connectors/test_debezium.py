@@ -121,21 +121,23 @@ def test_a_column_that_only_looks_like_a_mark_of_deletion_can_be_ignored(make: M
 
 
 @pytest.mark.parametrize("entry", [FOLLOWS, USERS])
-@pytest.mark.parametrize(("op", "lsn"), [("r", 9), ("u", 5)], ids=["another", "after a change"])
+@pytest.mark.parametrize(
+    ("op", "source", "lsn"),
+    [("r", {"lsn": 5}, 9), ("u", {}, 5), ("r", {"snapshot": "incremental"}, 5)],
+    ids=["another", "after a change", "after an incremental one"],
+)
 def test_a_second_snapshot_stops_it_until_that_very_one_is_accepted(
-    make: Make, entry: Entry, op: str, lsn: int
+    make: Make, entry: Entry, op: str, source: dict, lsn: int
 ) -> None:
     reasons = note_bad_records(scene := make(entry))
     put(scene, 1, 2, "r", source={"lsn": 5, "snapshot": "first", "ts_ms": 1})
-    put(scene, 2, 3, "r", source={"lsn": 5, "snapshot": "last", "ts_ms": 2})
-    put(scene, 3, 4, "r", source={"snapshot": "incremental"})
-    put(scene, 1, 2, op, source={"lsn": 5 if op == "u" else lsn})
+    put(scene, 2, 3, "r", source={"lsn": 5, "snapshot": "true", "ts_ms": 2})
+    put(scene, 3, 4, op, source=source)
     put(scene, 1, 2, "r", source={"lsn": lsn})
-    place = f"t/0/{3 + (op == 'u')}"
-    assert "second snapshot" in stop_of(scene) and f'"{place}"' in stop_of(scene)
-    scene.follow(place)
+    assert "second snapshot" in stop_of(scene) and '"t/0/3"' in stop_of(scene)
+    scene.follow("t/0/3")
     put(scene, 1, 2, "r", source={"lsn": 11})
-    assert '"t/0/5"' in stop_of(scene, place)
+    assert '"t/0/3 t/0/4"' in stop_of(scene, "t/0/3")
     assert not reasons and (dsts(scene) == [2, 3, 4] or len(scene.cluster.features) == 3)
 
 
@@ -188,7 +190,7 @@ def test_a_topic_that_was_trimmed_before_the_first_start_stops_it(make: Make, en
     scene.follow("t/0/0")
     put(scene, 1, 2)
     scene.topic.trim(0, 2)
-    assert 'accept_loss = "t/0/1"' in stop_of(scene, "t/0/0")
+    assert 'accept_loss = "t/0/0 t/0/1"' in stop_of(scene, "t/0/0")
 
 
 @pytest.mark.parametrize("entry", [FOLLOWS, USERS])

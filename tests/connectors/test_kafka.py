@@ -316,7 +316,7 @@ def test_retention_may_take_applied_records_but_no_others(
         return connectors.start(mapping(broker.address, topic, settings))
 
     produce(broker, topic, edge)
-    assert f'accept_loss = "{topic}/0/0"' in follow_once_trimmed(1, accepted=9).last_words()
+    assert f'accept_loss = "{topic}/0/0 ' in follow_once_trimmed(1, accepted=9).last_words()
     for trimmed in 1, 3:  # before it ever ran, and then all of its last batch
         produce(broker, topic, edge, edge)
         connector = follow_once_trimmed(trimmed)
@@ -648,6 +648,17 @@ def test_another_group_goes_on_where_the_first_stopped_even_if_that_still_runs(
     eventually(lambda: old.updates() + new.updates() >= 5)
     await_end(1, new)
     assert graph_of(rig, range(181, 182)).edges == {(181, dst, 0): 1 for dst in range(5)}
+
+
+def test_a_changed_mapping_is_refused_before_the_process_joins_its_group(
+    broker: Broker, connectors: Connectors
+) -> None:
+    """It might be given only the partition that has had no record."""
+    publish_rows(broker, topic := broker.new_topic(2), (1, None))
+    text = vertices_mapping(broker, topic)
+    await_end(2, old := connectors.start(text))
+    said = connectors.start(text.replace('["x"]', '["y"]').replace(ONLY, "")).last_words()
+    assert "is not the one with which" in said and len(lag(old)) == 2
 
 
 def as_format_7_left_it(rig: Rig, broker: Broker, group: str, topic: str, end: int) -> None:

@@ -100,7 +100,7 @@ class Changes:
 
     def _snapshot_after(self, change: Change, before: int | None) -> int | None:
         if change.snapshot is None:
-            return before if change.is_incremental else CHANGES
+            return CHANGES
         if before not in (None, change.snapshot):
             self._accept(
                 "it is from a second snapshot of Debezium's, so rows may have been deleted "

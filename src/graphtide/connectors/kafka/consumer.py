@@ -270,7 +270,7 @@ class KafkaSource:
                     opened[each.topic, each.partition] = partition
                     failure.callback(partition.close)
             if losses:
-                raise Loss(losses[0].reason, [place for each in losses for place in each.places])
+                raise Loss(losses[0].reason, frozenset().union(*(x.places for x in losses)))
             failure.pop_all()
         return opened
 

@@ -30,7 +30,6 @@ class Change(NamedTuple):
     key_form: int  # a hash of all else in the key's bytes that decides its partition
     row: Row | None  # None for a delete or a tombstone
     snapshot: int | None  # a hash of an ordinary snapshot's place in the database's log
-    is_incremental: bool = False  # a row of a snapshot that is taken while changes go on
     problem: InvalidInput | None = None  # the row marks itself as deleted, and is taken as that
 
 
@@ -70,13 +69,13 @@ class DebeziumDecoder:
         if envelope.after is None and op != "d":
             raise InvalidInput("it has no `after`")
         values, form = self._read_key(key)
-        snapshot, is_incremental = _snapshot_of(envelope) if op == "r" else (None, False)
+        snapshot = _snapshot_of(envelope) if op == "r" else None
         row, problem = None if op == "d" else envelope.after, None
         try:
             refuse_marked(row or {}, False, self._unjudged)
         except InvalidInput as error:
             row, problem = None, InvalidInput(f"{error}, or list it in the entry's `ignore`")
-        return Change(values, form, row, snapshot, is_incremental, problem)
+        return Change(values, form, row, snapshot, problem)
 
     def set_vertices(self, change: Change, out: BatchBuilder) -> list[InvalidInput]:
         """Add all that is valid. Returns what is wrong with the rest."""
@@ -140,12 +139,12 @@ class DebeziumDecoder:
         return b",".join(values), xxhash.xxh32_intdigest(form)
 
 
-def _snapshot_of(envelope: _Envelope) -> tuple[int | None, bool]:
-    """As `Change.snapshot` and `is_incremental`."""
+def _snapshot_of(envelope: _Envelope) -> int | None:
+    """None for an incremental one, whose rows come in order with the changes, and count as such."""
     source = parsed(_ANY, bytes(envelope.source))
     if not isinstance(source, dict):
         raise InvalidInput("it has no `source`, which tells Debezium's snapshots apart")
     if str(source.get("snapshot")).lower() == "incremental":
-        return None, True
+        return None
     place = sorted(each for each in source.items() if each[0] not in _OF_ONE_ROW)
-    return xxhash.xxh3_64_intdigest(msgspec.json.encode(place)), False
+    return xxhash.xxh3_64_intdigest(msgspec.json.encode(place))

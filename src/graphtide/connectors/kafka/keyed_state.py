@@ -14,7 +14,7 @@ import secrets
 import sqlite3
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -53,7 +53,7 @@ class KeyedState:
         self._unsaved = deque[tuple[int, bytes, bytes | None, bytes | None]]()  # offset, old, new
         self._latest: dict[bytes, tuple[int, bytes | None]] = {}  # of each key among those
         try:
-            path.parent.mkdir(parents=True, exist_ok=True)
+            path.parent.mkdir(0o700, parents=True, exist_ok=True)
             self._file = sqlite3.connect(path, LOCK_WAIT_S, isolation_level=None)
             self._file.execute("PRAGMA journal_mode = WAL")
             self._file.executescript(f"PRAGMA synchronous = {SYNCHRONOUS}; {_TABLES}")
@@ -118,6 +118,8 @@ class KeyedState:
         return self._total.to_bytes(SUM_BYTES)
 
     def close(self) -> None:
+        with suppress(sqlite3.Error):
+            self._file.rollback()  # or a cursor that is still open would keep the lock
         self._file.close()
 
     def _overwrite(self, changes: Iterable[Keyed]) -> None:

@@ -1,7 +1,6 @@
 """Stops that a user may go past, once, by naming the very offset in `accept_loss`."""
 
 import re
-from collections.abc import Sequence
 
 from graphtide.connectors.streams import SourceError
 
@@ -17,10 +16,10 @@ _PLACE = re.compile(r"[\w.-]+/\d+/\d+")
 class Loss(SourceError):
     """Some records, or some deletes, will never be read."""
 
-    def __init__(self, reason: str, places: Sequence[str]) -> None:
+    def __init__(self, reason: str, places: frozenset[str]) -> None:
         super().__init__(
             f"{reason}. To go on with a graph that may differ from its source, put "
-            f'{ACCEPT_LOSS} = "{" ".join(places)}" in [kafka]'
+            f'{ACCEPT_LOSS} = "{" ".join(sorted(places))}" in [kafka]'
         )
         self.reason, self.places = reason, places
 

@@ -7,6 +7,7 @@ import xxhash
 
 from graphtide.connectors.kafka.samples import Sample
 from graphtide.connectors.mapping import Edges, Entry, Vertices, key_of
+from graphtide.connectors.streams import OffsetBookmark, SourceError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 
@@ -51,6 +52,16 @@ def digest_of(entries: list[Entry], schema: Schema) -> bytes:
     key = sorted(key_of(entries)) if form == "debezium" else []
     meanings = sorted(_meaning(entry, schema) for entry in entries)
     return xxhash.xxh3_64_digest(msgspec.json.encode([form, key, meanings]))
+
+
+def require_mapping(topic: str, digest: bytes, bookmark: OffsetBookmark) -> None:
+    """Raises `SourceError` if records were applied under another."""
+    if bookmark.has_begun and read_memo(bookmark.memo).mapping not in (b"", digest):
+        raise SourceError(
+            f"the mapping of {topic} is not the one with which its earlier records were applied. "
+            "Put that back, or follow the topic into an empty cluster. To apply it as another "
+            "source, give its entries an alias"
+        )
 
 
 def _meaning(entry: Entry, schema: Schema) -> bytes:

@@ -5,7 +5,10 @@ format 7 used `kafka/GROUP/TOPIC`. A topic that one of them began keeps that nam
 still decides between all its processes, and no crash can come between two steps of a renaming.
 """
 
-from graphtide.connectors.kafka.memo import digest_of, read_memo
+from collections.abc import Callable
+from functools import cache
+
+from graphtide.connectors.kafka.memo import digest_of, read_memo, require_mapping
 from graphtide.connectors.kafka.topics import Topics
 from graphtide.connectors.mapping import Mapping, has_edges, keeps_state
 from graphtide.connectors.sources import list_sources
@@ -14,23 +17,38 @@ from graphtide.log.messages import checksum
 
 
 def name_topic(topic: str, mapping: Mapping, topics: Topics, destination: Destination) -> str:
-    """Raises `SourceError` if it is unclear which bookmarks of an earlier release apply."""
-    entries, partitions = mapping.sources[topic], range(topics.confirm(topic))
+    """Raises `SourceError` if it is unclear which bookmarks apply, or they had another mapping."""
+    partitions = range(topics.confirm(topic))
 
+    @cache
     def bookmarks(name: str) -> list[OffsetBookmark]:
-        """None if another group took over, which it marked in the count of an offset."""
+        """Empty if another group took over, which it marked in the count of an offset."""
         found = list(filter(None, (bookmark_of(destination, f"{name}/{n}") for n in partitions)))
         return [] if any(each.first[1] for each in found) else found
 
+    name = _choose(topic, mapping, topics.origin(topic), destination, bookmarks)
+    for each in bookmarks(name):  # or a process that is given no such partition would not see it
+        require_mapping(topic, digest_of(mapping.sources[topic], destination.schema), each)
+    return name
+
+
+def _choose(
+    topic: str,
+    mapping: Mapping,
+    origin: bytes,
+    destination: Destination,
+    bookmarks: Callable[[str], list[OffsetBookmark]],
+) -> str:
+    entries = mapping.sources[topic]
     plain = f"kafka/{entries[0].alias or topic}"
     if entries[0].alias or bookmarks(plain):
         return plain
     own = f"kafka/{mapping.settings['group.id']}/{topic}"
-    digest, origin = digest_of(entries, destination.schema), checksum(topics.origin(topic))
+    digest = digest_of(entries, destination.schema)
     others: dict[str, bool] = {}  # each with whether it is known to have this mapping
     for name in set(list_sources(destination)) - {plain, own, *mapping.beside}:
         if name.startswith("kafka/") and name.endswith(f"/{topic}"):
-            theirs = [each for each in bookmarks(name) if each.origin == origin]
+            theirs = [each for each in bookmarks(name) if each.origin == checksum(origin)]
             digests = {read_memo(each.memo).mapping for each in theirs} - {b""}
             if digest in digests or (not digests and any(each.has_begun for each in theirs)):
                 others[name] = digest in digests

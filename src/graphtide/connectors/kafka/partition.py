@@ -16,7 +16,14 @@ from graphtide.connectors.kafka.earlier_records import KeepAlive
 from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.kafka.keyed_state import KeyedState
 from graphtide.connectors.kafka.losses import Loss, place_of
-from graphtide.connectors.kafka.memo import FirstRead, Memo, digest_of, in_order, read_memo
+from graphtide.connectors.kafka.memo import (
+    FirstRead,
+    Memo,
+    digest_of,
+    in_order,
+    read_memo,
+    require_mapping,
+)
 from graphtide.connectors.kafka.samples import Sample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Entry, has_edges, keeps_state
@@ -161,6 +168,8 @@ class Partition:
         )
         if saved and saved.has_begun:
             return saved.end[0], saved.sequence + 1
+        if saved and self._state:
+            return 0, 0  # whatever another mapping had chosen
         if saved:
             return committed if is_set_by_hand else saved.end[0], 0
         if (forgotten := self.stream.forgotten_sequence()) >= 0:
@@ -199,12 +208,8 @@ class Partition:
         topics, topic, saved = self._group.topics, self._key[0], self.stream.saved
         digest = digest_of(self._entries, self._group.destination.schema)
         memo = read_memo(saved.memo) if saved else Memo(digest, self._first_partitions())
-        if self._has_begun and memo.mapping not in (b"", digest):
-            raise SourceError(
-                f"the mapping of {topic} is not the one with which its earlier records were "
-                "applied. Put that back, or follow the topic into an empty cluster. To apply it as "
-                "another source, give its entries an alias"
-            )
+        if saved:
+            require_mapping(topic, digest, saved)
         if not memo.partitions or (self._is_debezium and not memo.mapping):
             memo = memo._replace(partitions=topics.confirm(topic))
         if self._is_debezium and not self._has_begun:
@@ -224,7 +229,7 @@ class Partition:
 
     def _trimmed(self) -> Loss:
         reason = f"{self._name} no longer has offset {self._next}, which the graph lacks"
-        return Loss(f"{reason}: retention has deleted it", [self._place()])
+        return self._loss(f"{reason}: retention has deleted it")
 
     def _apply(self, record: Message) -> str | None:
         """Returns why the record is bad, if it is."""
@@ -256,7 +261,11 @@ class Partition:
         """Raises `Loss`, unless the user has accepted one at this very offset."""
         if self._place() not in self._group.accepted_losses:
             self._drain()
-            raise Loss(f"{self._name}, offset {self._next}: {reason}", [self._place()])
+            raise self._loss(f"{self._name}, offset {self._next}: {reason}")
+
+    def _loss(self, reason: str) -> Loss:
+        """It names the accepted places again, since their partitions may not be past them yet."""
+        return Loss(reason, self._group.accepted_losses | {self._place()})
 
     def _place(self) -> str:
         return place_of(*self._key, self._next)
