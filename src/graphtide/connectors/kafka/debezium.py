@@ -18,7 +18,7 @@ from graphtide.protocol.errors import InvalidInput
 KEY_CHANGE_HEADERS = ("__debezium.newkey", "__debezium.oldkey")
 
 # The fields of `source` that differ among the rows of one snapshot. Any other tells two apart.
-_OF_ONE_ROW = {"ts_ms", "ts_us", "ts_ns", "snapshot", "schema", "table", "collection", "row_id"}
+_OF_ONE_ROW = {"ts_ms", "ts_us", "ts_ns", "snapshot", "db", "schema", "table", "row_id"}
 
 
 class Truncation(InvalidInput):
