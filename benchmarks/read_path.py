@@ -30,6 +30,7 @@ import uvloop
 from graphtide.client.read import pacing, replicas
 from graphtide.client.read.lookup import Counters, ReplicaSet
 from graphtide.client.read.reader import Reader
+from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.node import tuning
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.threads import compile_threads
@@ -166,13 +167,17 @@ def align_ticks(run, offset_s):
         pacing.Pacer.expect = expect
 
 
+async def an_idle_log():
+    return [0]
+
+
 async def load(run, index, results):
     pacing.LINGER_S = run.linger_ms / 1000
     align_ticks(run, 0)
     if run.policy == "sticky":
         use_sticky_policy()
     schedule, counters = requests(run, np.random.default_rng([run.seed, index])), Counters()
-    client = Reader("token", run.replica_set, counters)
+    client = Reader("token", run.replica_set, counters, RecentPositions(an_idle_log))
     gc.freeze()
     await run.reach(-0.5)
     client.set_servers(run.worker_addresses, run.relay_addresses)

@@ -13,6 +13,7 @@ import uvloop
 
 from graphtide.client.read.lookup import Counters, ReplicaSet
 from graphtide.client.read.reader import Reader
+from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.threads import compile_threads
 from graphtide.node.relay.server import RelayServer
@@ -162,6 +163,10 @@ class FakeCluster(dict):
         self.relays = []
         self.readers = []
         self.counters = Counters()  # of all the readers
+        self.recent_positions = [0] * 20  # what the log says, while it answers
+        self.log_is_up = asyncio.Event()
+        self.log_is_up.set()
+        self.questions_to_the_log = 0
         self._token = token
 
     @property
@@ -179,8 +184,14 @@ class FakeCluster(dict):
         relay.server.set_workers([self.replica_set], self.addresses)
         return await relay.start()
 
+    async def ask_log(self):
+        self.questions_to_the_log += 1
+        await self.log_is_up.wait()
+        return self.recent_positions
+
     async def add_reader(self):
-        self.readers.append(Reader(self._token, self.replica_set, self.counters))
+        recent = RecentPositions(self.ask_log)
+        self.readers.append(Reader(self._token, self.replica_set, self.counters, recent))
         self.announce()
         await self.readers[-1].meet_workers()
         return self.readers[-1]

@@ -7,6 +7,7 @@ import pytest
 from graphtide import Unavailable
 from graphtide.client.read.follower import Follower
 from graphtide.client.read.lookup import ReplicaSet
+from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.teams import Placement
 from graphtide.protocol.reads import MAX_IDS
 from tests.client.fakes import TOKEN, WIDTH, FakeWorker, fake_cluster, ids_of, on_loop, until
@@ -19,6 +20,7 @@ class ScriptedDirectory:
         self.workers = cluster.addresses
         self.relays = [relay.address for relay in cluster.relays]
         self.placement = Placement()
+        self.recent = RecentPositions(cluster.ask_log)
         self.news = asyncio.Queue()
         self.news.put_nowait(None)
         self.changed = self.news.get

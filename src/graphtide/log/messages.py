@@ -16,8 +16,10 @@ from graphtide.protocol.formats import LOG_FORMAT, with_log_format, without_log_
 
 # These name the format, so a client that stays connected through an upgrade is no longer heard.
 WRITERS_SUBJECT = f"sequencer.{LOG_FORMAT}.writers"
+READERS_SUBJECT = f"sequencer.{LOG_FORMAT}.readers"
 NODES_SUBJECT = f"sequencer.{LOG_FORMAT}.nodes"  # apart, so that a writer can be denied it
 HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
+RECENT_STEP_S = 0.1  # between the moments in the answer to a `Recap`
 MAX_BATCHES_PER_RECORD = 256
 MAX_WRITER_LENGTH = 200
 MAX_BOOKMARK_BYTES = 256
@@ -114,6 +116,10 @@ class Probe(msgspec.Struct, frozen=True, array_like=True, tag=3):
     progress: Progress | None
 
 
+class Recap(msgspec.Struct, frozen=True, array_like=True, tag=7):
+    """Which position is the newest, which was one step ago, and so on for 2 s? One outcome each."""
+
+
 class Mark(msgspec.Struct, frozen=True, array_like=True, tag=4):
     """Audit one of `stripes` slices of the vertices."""
 
@@ -160,7 +166,10 @@ class Inherit(msgspec.Struct, frozen=True, array_like=True, tag=21):
     writers: bytes  # an encoded sequencer state
 
 
-Request = Commit | Withdraw | Enquiry | Probe | Mark | Forget | MoveBookmark | AddSources | Inherit
+Request = (
+    Commit | Withdraw | Enquiry | Probe | Recap | Mark | Forget | MoveBookmark | AddSources
+    | Inherit
+)  # fmt: skip
 
 
 class Verdict(IntEnum):
@@ -198,7 +207,7 @@ class Usage(msgspec.Struct, frozen=True):
 class Answer(msgspec.Struct, frozen=True, array_like=True):
     """Sent only after a cut that was made after the request arrived is on two disks."""
 
-    outcomes: list[Outcome]  # one for each claim of a commit, and otherwise just one
+    outcomes: list[Outcome]  # one for each claim of a commit or step of a recap, or else just one
     clock_ms: int
     sequencer: str
     # for how long a stream of writes should fill a record batch; 0 if the log is quiet
@@ -297,6 +306,8 @@ def decode_cut(record: bytes, index: int) -> Cut | None:
 
 def subject_for(request: Request) -> str:
     """Where to send the request."""
+    if isinstance(request, Recap):
+        return READERS_SUBJECT
     if isinstance(request, MoveBookmark) and request.is_import:
         return NODES_SUBJECT
     return (

@@ -17,6 +17,7 @@ from graphtide.log.messages import (
     Enquiry,
     Probe,
     Progress,
+    Recap,
     Request,
     Usage,
     Verdict,
@@ -70,6 +71,14 @@ async def newest_position(log: Log) -> int:
             return await probe(log)
         except NoAnswer as error:
             logger.debug("probing again: %s", error)
+
+
+async def recent_positions(log: Log) -> list[int]:
+    """The newest position at a moment during this call, and at each `RECENT_STEP_S` before that.
+
+    Raises `NoAnswer`.
+    """
+    return [each.position for each in (await ask(log, Recap())).outcomes]
 
 
 class SequencerStatus(msgspec.Struct, frozen=True):

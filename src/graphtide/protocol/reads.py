@@ -46,6 +46,7 @@ MAX_SILENCE_S = 1.0  # how long a healthy server may leave a request without any
 BUSY_AFTER_S = 0.1  # of reads queueing all the time
 STALE, BUSY = 1, 2  # an answer's flags
 UNSURE = 2  # beside STALE in a relayed row: the relay cannot reach every replica
+UNPROVEN = 4  # in a relayed row: its worker's clock may have stood still unnoticed
 
 FORMAT = b"GTr3"
 GREETING = struct.Struct("<4s32sII")  # format, digest of the token, replica, partition

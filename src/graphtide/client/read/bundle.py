@@ -14,9 +14,11 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.client.read.lookup import MISSING, Lookup, ReplicaSet
+from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.relayed import RelayedRoute
-from graphtide.protocol.arrays import Bools, Float32s, Int64s
+from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
 from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.reads import STALE, UNPROVEN
 
 
 class ReadResult(NamedTuple):
@@ -32,7 +34,8 @@ class Read(NamedTuple):
     """One caller's request."""
 
     ids: Int64s  # [1 or more]
-    deadline: float  # by `time.monotonic`
+    began_s: float  # by `time.monotonic`
+    deadline: float  # likewise
     result: asyncio.Future[ReadResult]
 
 
@@ -45,6 +48,7 @@ class Bundle:
         at_least: int,
         replica_set: ReplicaSet,
         route: RelayedRoute,
+        recent: RecentPositions,
         on_end: Callable[["Bundle"], None],
     ) -> None:
         wanted = np.concatenate([read.ids for read in reads])
@@ -52,6 +56,7 @@ class Bundle:
         self.lookup = Lookup(wanted, at_least, deadline, replica_set, self._progress)
         self._model = replica_set.model
         self._route = route
+        self._recent = recent
         self._on_end = on_end
         self._starts = [0, *accumulate(len(read.ids) for read in reads[:-1])]  # in `wanted`
         self._reads = dict(enumerate(reads))  # those that have not ended
@@ -78,7 +83,8 @@ class Bundle:
 
     def _end_answered_reads(self) -> None:
         lookup = self.lookup
-        embeddings, positions, stale = lookup.embeddings, lookup.positions, lookup.stale
+        embeddings, positions, marks = lookup.embeddings, lookup.positions, lookup.marks
+        stale, may_be_unproven = (marks & STALE).view(np.bool_), marks.max() >= UNPROVEN
         lowest = np.minimum.reduceat(positions[lookup.rows], self._starts).tolist()
         for index, read in list(self._reads.items()):
             if read.result.done():  # its caller was cancelled
@@ -87,7 +93,12 @@ class Bundle:
                 rows = self._rows(index)
                 columns = embeddings.take(rows, 0), positions[rows], stale[rows]
                 result = ReadResult(*columns, self._model)
-                self._reads.pop(index).result.set_result(result)
+                del self._reads[index]
+                if may_be_unproven and (marks[rows] == UNPROVEN).any():
+                    judge = partial(_end_unproven, read, result, marks[rows])
+                    self._recent.tell(read.began_s, read.deadline, judge)
+                else:
+                    read.result.set_result(result)
 
     def _rows(self, index: int) -> Int64s:
         start = self._starts[index]
@@ -117,6 +128,12 @@ class Bundle:
         self._route.end(self.lookup)
         self.lookup.close()
         self._on_end(self)
+
+
+def _end_unproven(read: Read, result: ReadResult, marks: Bytes, fresh_from: float) -> None:
+    result.stale[(marks == UNPROVEN) & (result.positions < fresh_from)] = True
+    if not read.result.done():
+        read.result.set_result(result)
 
 
 def fail(read: Read, error: Exception) -> None:

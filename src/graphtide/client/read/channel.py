@@ -10,6 +10,7 @@ import time
 from abc import ABC, abstractmethod
 from typing import NamedTuple, Self, cast
 
+from graphtide.client.read.lost_time import LostTime
 from graphtide.client.read.overload import BUSY_FOR_S, Backlog
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
@@ -83,6 +84,8 @@ class Channel(ABC):
         self._clock_s = -math.inf  # the server's, in its last answer
         self.heard_s = -math.inf  # when anything last came
         self._clock_offset_s = math.inf  # the server's clock less ours, or a little below that
+        self._lost_time = LostTime()
+        self._connected_s = 0.0
         self._greeting = greeting
         self._pacer = pacer
         self._loop = asyncio.get_running_loop()
@@ -106,6 +109,7 @@ class Channel(ABC):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._connected_s = time.monotonic()
         hide_from_children(transport)
         self._send(self._greeting.message)
 
@@ -151,6 +155,10 @@ class Channel(ABC):
     @abstractmethod
     def _forget_connection(self) -> None:
         """Nothing that was sent will be answered."""
+
+    def _judge_clock(self, asked_s: float) -> int:
+        """The mark that the server's clock earns its last answer. Call it for every answer."""
+        return self._lost_time.judge(self._clock_s, asked_s, time.monotonic())
 
     def _count_silence(self, checks: int = 1) -> None:
         """To be called every `checks` times `CHECK_INTERVAL_S` while an answer is due."""

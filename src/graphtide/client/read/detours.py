@@ -69,5 +69,5 @@ class Detours:
             is_new = (part.positions[part.rows] != MISSING) & (whole.positions[rows] == MISSING)
             to, come = rows[is_new], part.rows[is_new]
             whole.embeddings[to] = part.embeddings[come]
-            whole.positions[to], whole.stale[to] = part.positions[come], part.stale[come]
+            whole.positions[to], whole.marks[to] = part.positions[come], part.marks[come]
         whole.on_progress()

@@ -58,6 +58,17 @@ class DirectRoute:
                 for link in [link for each in partitions for link in each.links.values()]:
                     await link.tried.wait()
 
+    async def await_position(self, position: int) -> None:
+        """Wait a little for the workers that have been met, and say that they are fresh."""
+        links = [link for each in self._partitions.values() for link in each.links.values()]
+        deadline = time.monotonic() + MEETING_S
+        while time.monotonic() < deadline and (
+            behind := [link for link in links if not link.stale and link.position < position]
+        ):
+            for link in behind:
+                link.watch()
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
     def begin(self, lookup: Lookup) -> None:
         """Fetch the rows, for as long as it takes or until `end`."""
         request = self._requests[lookup] = _PendingRequest(lookup, self.min_positions)
@@ -157,12 +168,12 @@ class _PendingRequest:
         self._expected.clear()
         return parts
 
-    def _deliver(self, part: Part, position: int, stale: bool, embeddings: Float32s) -> None:
+    def _deliver(self, part: Part, position: int, mark: int, embeddings: Float32s) -> None:
         self._min_positions.lift(part.partition, position)
         lookup, rows = self._lookup, self.missing.pop(part)
         lookup.embeddings[rows] = embeddings.reshape(len(part.ids), -1)
         lookup.positions[rows] = position
-        lookup.stale[rows] = stale
+        lookup.marks[rows] = mark
         self._stop_expecting(part)
 
     def _stop_expecting(self, part: Part) -> None:

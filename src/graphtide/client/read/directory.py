@@ -8,13 +8,16 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
 from graphtide.client.read.direct import Addresses
 from graphtide.client.read.lookup import ReplicaSet
+from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.teams import UNKNOWN_PLACEMENT, own_host
 from graphtide.log.registry import Registry
+from graphtide.log.sequencer_client import recent_positions
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.relays import watch_relays
 from graphtide.metadata.topology import Replica, State, watch_topology
@@ -38,6 +41,7 @@ class Directory:
 
     def __init__(self, registry: Registry, partitioner: Partitioner) -> None:
         self.placement = UNKNOWN_PLACEMENT
+        self.recent = RecentPositions(partial(recent_positions, registry.log))
         self._registry = Registry(registry.log)  # its own, since it sets `watchers`
         self._partitioner = partitioner
         self._unheard = {"topology", "members", "relays"}
@@ -56,6 +60,7 @@ class Directory:
                 watch.result()
 
     def close(self) -> None:
+        self.recent.close()
         for watch in self._watches:
             watch.cancel()
 

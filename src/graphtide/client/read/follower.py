@@ -59,7 +59,7 @@ class Follower:
         directory.workers, directory.relays = self._directory.workers, self._directory.relays
         directory.placement = self._directory.placement
         counters = Counters()
-        reader = Reader(self._token, self.reader.replica_set, counters)
+        reader = Reader(self._token, self.reader.replica_set, counters, directory.recent)
         reader.min_positions.adopt(self.reader.min_positions.encode())
         reader.set_servers(directory.workers, directory.relays, directory.placement)
         return Follower(directory, self._token, reader, counters)
@@ -112,7 +112,7 @@ def _report_failure(following: asyncio.Task[None]) -> None:
 
 
 async def _ready_reader(directory: Directory, token: str, counters: Counters) -> Reader:
-    reader = Reader(token, directory.replica_sets["serving"], counters)
+    reader = Reader(token, directory.replica_sets["serving"], counters, directory.recent)
     reader.set_servers(directory.workers, directory.relays, directory.placement)
     try:
         await reader.meet_workers()

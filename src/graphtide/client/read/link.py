@@ -4,7 +4,6 @@ Each read sent on a link is reported to its listener exactly once, as answered, 
 Its position is `UNPUBLISHED` whenever it cannot be read from.
 """
 
-import asyncio
 import time
 from collections import deque
 from typing import Generic, Protocol, TypeVar
@@ -12,12 +11,11 @@ from typing import Generic, Protocol, TypeVar
 import numpy as np
 
 from graphtide.client.read.channel import GIBBERISH, Channel, Greeting
-from graphtide.client.read.lost_time import LostTime
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol import reads
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.reads import MAX_SILENCE_S, UNPUBLISHED, Answer
+from graphtide.protocol.reads import MAX_SILENCE_S, STALE, UNPUBLISHED, Answer
 
 LATE_AFTER_S = 0.025
 MAX_UNANSWERED = 256  # reads, so 8 MiB at most
@@ -30,7 +28,7 @@ class Listener(Protocol[Tag]):
     """Whoever sends reads on a link, each with a tag of its choosing."""
 
     def answered(self, link: "Link[Tag]", tag: Tag, rows: Float32s) -> None:
-        """The rows came, flattened. They are at the link's position, and as stale as it is."""
+        """The rows came, flattened. They are at the link's position, and have its mark."""
 
     def expired(self, link: "Link[Tag]", tag: Tag) -> None:
         """The worker came to the read after its deadline, as far as it can tell."""
@@ -50,18 +48,16 @@ class Link(Channel, Generic[Tag]):
     ) -> None:
         super().__init__(address, greeting, pacer, RECONNECT_DELAY_S)
         self.position = UNPUBLISHED
-        self.stale = True
+        self.mark = STALE  # or `UNPROVEN`, or 0
         self.late = False  # its oldest unanswered read is overdue
         self.full = False  # it must be sent no reads, until half of those in flight are answered
         self._listener = listener
         self._unanswered: deque[tuple[float, int, Tag]] = deque()  # when sent, and how many ids
         self._watching = False
-        self._lost_time = LostTime()
-        self._connected_s = 0.0
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._connected_s = time.monotonic()
-        super().connection_made(transport)
+    @property
+    def stale(self) -> bool:
+        return self.mark == STALE
 
     def read(self, ids: Int64s, deadline: float, tag: Tag) -> None:
         """Ask for the rows of `ids`, int64 [1 to MAX_IDS]."""
@@ -98,7 +94,7 @@ class Link(Channel, Generic[Tag]):
             return
         sent_s, count, tag = self._unanswered.popleft()
         before = (self.position, self.stale, self.late, self.full)
-        self.position, self.stale = number, self._is_doubted(sent_s) or stale
+        self._note(number, stale, sent_s)
         self.late = self.late and self._is_overdue()
         self.full = self.full and len(self._unanswered) > MAX_UNANSWERED // 2
         if kind == Answer.ROWS:
@@ -111,19 +107,20 @@ class Link(Channel, Generic[Tag]):
             self._listener.changed(self)
 
     def _take_status(self, position: int, stale: bool) -> None:
-        self.position, self.stale = position, self._is_doubted(self._connected_s) or stale
+        self._note(position, stale, self._connected_s)
         self._watching = False
         self._listener.changed(self)
 
-    def _is_doubted(self, asked_s: float) -> bool:
-        return self._lost_time.casts_doubt(self._clock_s, asked_s, time.monotonic())
+    def _note(self, position: int, stale: bool, asked_s: float) -> None:
+        mark = self._judge_clock(asked_s)
+        self.position, self.mark = position, STALE if stale else mark
 
     def _is_overdue(self) -> bool:
         limit_s = LATE_AFTER_S + self._pacer.pause_ms / 1000 / 2  # a pause spaces its turns too
         return bool(self._unanswered) and time.monotonic() - self._unanswered[0][0] > limit_s
 
     def _forget_connection(self) -> None:
-        self.position, self.stale = UNPUBLISHED, True
+        self.position, self.mark = UNPUBLISHED, STALE
         self.late = self.full = self._watching = False
         tags = self.unanswered()
         self._unanswered.clear()

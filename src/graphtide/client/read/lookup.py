@@ -43,7 +43,7 @@ class Lookup:
         self.on_progress = on_progress
         self.embeddings = np.empty((len(self.ids), replica_set.width), np.float32)
         self.positions = np.full(len(self.ids), MISSING, np.int64)
-        self.stale = np.empty(len(self.ids), np.bool_)
+        self.marks = np.zeros(len(self.ids), np.uint8)  # `STALE`, `UNPROVEN`, both or neither
 
     def close(self) -> None:
         """Tell of no more progress. This breaks a cycle, so the rows are freed at once."""

@@ -4,6 +4,7 @@ A bundle leaves when the pacer says so, or as soon as it is full.
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -11,10 +12,11 @@ from functools import partial
 import numpy as np
 
 from graphtide.client.read.bundle import Bundle, Read, ReadResult, fail
-from graphtide.client.read.direct import Addresses
+from graphtide.client.read.direct import MEETING_S, Addresses
 from graphtide.client.read.lookup import Counters, ReplicaSet
 from graphtide.client.read.overload import FEW_IDS, Admission
 from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.relayed import RelayedRoute
 from graphtide.client.read.teams import UNKNOWN_PLACEMENT, Placement
 from graphtide.protocol.access import Address
@@ -37,9 +39,12 @@ class _Gathering:
 class Reader:
     """Belongs to the loop that it was made on."""
 
-    def __init__(self, token: str, replica_set: ReplicaSet, counters: Counters) -> None:
+    def __init__(
+        self, token: str, replica_set: ReplicaSet, counters: Counters, recent: RecentPositions
+    ) -> None:
         self.replica_set = replica_set
         self._counters = counters
+        self._recent = recent
         self._pacer = Pacer(self._depart)
         self._route = RelayedRoute(token, replica_set, self._pacer, counters)
         self._admission = Admission(
@@ -68,8 +73,13 @@ class Reader:
 
     async def meet_workers(self) -> None:
         """Get ready for a first read, where that is cheap."""
+        began_s = time.monotonic()
+        self._recent.fresh_from(began_s)  # so that the log is asked meanwhile
         if not self._has_relays and self.replica_set.workers <= MAX_WORKERS_TO_MEET:
             await self._route.direct.meet_workers()
+        await self._recent.learn(began_s, began_s + 2 * MEETING_S)
+        # If the log's machine is the workers', it was frozen with them and misdates its positions.
+        await self._route.direct.await_position(self._recent.newest)
 
     def read(self, ids: Int64s, at_least: int, deadline: float) -> Awaitable[ReadResult]:
         """Read checked ids, int64 [n]. Many ids go a piece at a time, so that others get by."""
@@ -120,7 +130,7 @@ class Reader:
         result: asyncio.Future[ReadResult] = self._loop.create_future()
         result.add_done_callback(partial(self._note_end, len(ids)))  # before its caller wakes
         self._awaited_ids += len(ids)
-        gathering.reads.append(Read(ids, deadline, result))
+        gathering.reads.append(Read(ids, time.monotonic(), deadline, result))
         gathering.ids += len(ids)
         if gathering.ids == self._full:
             self._send(at_least)
@@ -137,7 +147,9 @@ class Reader:
         if not reads:  # their callers were cancelled
             return
         self._last_was_shared = len(reads) > 1
-        bundle = Bundle(reads, at_least, self.replica_set, self._route, self._bundles.remove)
+        bundle = Bundle(
+            reads, at_least, self.replica_set, self._route, self._recent, self._bundles.remove
+        )
         self._bundles.add(bundle)
         self._counters.add(len(reads), bundle.lookup)
         self._route.begin(bundle.lookup)

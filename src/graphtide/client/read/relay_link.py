@@ -26,7 +26,7 @@ SHUN_S = 3.0  # longer than it takes to hang up on a silent one
 class Receiver(NamedTuple):
     """What to call about one read."""
 
-    rows: Callable[[bytearray], None]  # with some `relayed_row`s
+    rows: Callable[[bytearray, bool], None]  # with some `relayed_row`s, and if they are unproven
     ended: Callable[[bool], None]  # with whether that is because the connection was lost
 
 
@@ -39,7 +39,7 @@ class RelayLink(Channel):
     def __init__(self, address: Address, greeting: Greeting, pacer: Pacer) -> None:
         super().__init__(address, greeting, pacer, RECONNECT_DELAY_S)
         self._tickets = itertools.count()
-        self._open: dict[int, tuple[Receiver, int]] = {}  # by ticket, with how many ids
+        self._open: dict[int, tuple[Receiver, int, float]] = {}  # by ticket: how many ids, and when
         self._asked_s = math.inf  # when the first read since the last rows was sent
         self._early: list[bytes] = []  # frames that wait for the first connection
         self._shunned_until_s = 0.0
@@ -55,7 +55,7 @@ class RelayLink(Channel):
     def read(self, ids: Int64s, receiver: Receiver, eager: bool, deadline: float) -> None:
         """Ask for `ids`, int64 [1 to MAX_IDS]."""
         ticket = next(self._tickets)
-        self._open[ticket] = receiver, len(ids)
+        self._open[ticket] = receiver, len(ids), time.monotonic()
         self.backlog.note_read(len(ids), time.monotonic())
         self._asked_s = min(self._asked_s, time.monotonic())
         if self.trouble is None:
@@ -72,6 +72,7 @@ class RelayLink(Channel):
             self._count_silence(CHECKS_AT_ONCE)
 
     def _take_status(self, position: int, stale: bool) -> None:
+        self._judge_clock(self._connected_s)
         for frame in self._early:
             self._send(frame)
         self._early.clear()
@@ -80,18 +81,20 @@ class RelayLink(Channel):
         if kind not in (Answer.SOME_ROWS, Answer.LAST_ROWS) or number not in self._open:
             self._hang_up(GIBBERISH)
             return
-        receiver, count = self._open[number]
+        receiver, count, sent_s = self._open[number]
+        # It may have been frozen together with the workers whose clocks it watches.
+        is_unproven = bool(self._judge_clock(sent_s))
         if kind == Answer.LAST_ROWS:
             del self._open[number]
             self.backlog.note_answer(count, time.monotonic())
         if body:
             self._asked_s, self._shunned_until_s = math.inf, 0.0
-            receiver.rows(body)
+            receiver.rows(body, is_unproven)
         if kind == Answer.LAST_ROWS:
             receiver.ended(False)
 
     def _forget_connection(self) -> None:
-        receivers = [receiver for receiver, _ in self._open.values()]
+        receivers = [receiver for receiver, *_ in self._open.values()]
         self._open.clear()
         self._asked_s = math.inf
         self._early.clear()

@@ -35,7 +35,7 @@ from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.relay_link import CHECKS_AT_ONCE, Receiver, RelayLink
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float64s, Int64s
-from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, UNSURE, relayed_row
+from graphtide.protocol.reads import ANY_PARTITION, MAX_IDS, UNPROVEN, UNSURE, relayed_row
 
 PAUSE_MS_PER_STRETCH = 1  # for the client's own sake: a message costs it about 0.1 ms
 LEAST_PATIENCE_S = 0.08
@@ -212,7 +212,11 @@ class RelayedRoute:
             if self._links[address].is_up:
                 yield self._links[address]
 
-    def _hear(self, request: _PendingRequest, ask: _Ask, body: bytearray) -> None:
+    def _hear(
+        self, request: _PendingRequest, ask: _Ask, body: bytearray, is_unproven: bool
+    ) -> None:
+        if is_unproven:
+            np.frombuffer(body, self._row)["stale"] |= UNPROVEN
         trip_s = min(time.monotonic() - ask.sent_s, self._patience_s)  # late ones count for little
         self._round_trip_s += ROUND_TRIP_SMOOTHING * (trip_s - self._round_trip_s)
         request.set_aside.append((ask, body))
@@ -261,7 +265,7 @@ class RelayedRoute:
         self.direct.min_positions.lift_each(lookup.owners[rows], came["position"])
         lookup.embeddings[rows] = came["embedding"]
         lookup.positions[rows] = came["position"]
-        lookup.stale[rows] = came["stale"]
+        lookup.marks[rows] = came["stale"]
         lookup.on_progress()
 
     def _accept_later(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:

@@ -28,7 +28,7 @@ class Part:
     ids: Int64s
     min_position: int
     deadline: float  # by `time.monotonic`
-    deliver: Callable[["Part", int, bool, Float32s], None]  # position, stale, flattened rows
+    deliver: Callable[["Part", int, int, Float32s], None]  # position, mark, flattened rows
     hold_up: Callable[["Part"], None]  # told that the answer will not come promptly
     done: bool = False  # answered, or no longer wanted
     sent_back: bool = False  # an answer was passed over for the trailing replica's
@@ -106,7 +106,7 @@ class Replicas:
             self.submit(part)
         else:
             self.abandon(part)
-            part.deliver(part, link.position, link.stale, rows)
+            part.deliver(part, link.position, link.mark, rows)
 
     def expired(self, link: Link[Part], part: Part) -> None:
         """See `Listener`."""

@@ -39,6 +39,7 @@ from graphtide.log.messages import (
     Outcome,
     Placement,
     Probe,
+    Recap,
     ReplyTo,
     Request,
     Run,
@@ -47,6 +48,7 @@ from graphtide.log.messages import (
     Withdraw,
 )
 from graphtide.log.sequencer.admission import Admission
+from graphtide.log.sequencer.recent import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
@@ -117,7 +119,7 @@ class _Uncommitted:
         return self._next_offset
 
 
-_Decidable = Commit | Withdraw | Enquiry | Probe | Forget | MoveBookmark
+_Decidable = Commit | Withdraw | Enquiry | Probe | Recap | Forget | MoveBookmark
 
 
 class _Queued(NamedTuple):
@@ -193,7 +195,9 @@ class Leader:
         self._requests: deque[_Queued] = deque()
         self._marks: deque[tuple[ReplyTo, Mark]] = deque()
         self._claims = 0  # of the queued commits
-        self._urgent = 0  # of the queued requests: all but probes and streamed commits
+        self._urgent = 0  # of the queued requests: all but probes, recaps and streamed commits
+        self._has_recaps = False
+        self._recent = Recent(state.position)
         self._has_commits = False
         self._crowd = Crowd()
         self._census = Census()
@@ -232,6 +236,8 @@ class Leader:
         if isinstance(request, Probe):
             if request.progress:
                 self._admission.note_progress(request.progress, now_s)
+        elif isinstance(request, Recap):
+            self._has_recaps = True
         elif not (isinstance(request, Commit) and request.is_streamed):
             self._urgent += 1
 
@@ -239,6 +245,8 @@ class Leader:
         """When to propose: at once for a lone write, and less often when there are many."""
         if self._urgent:
             return self._proposed_s + max(self._pause_s, _LEAST_PAUSE_S)
+        if self._has_recaps:  # a read may be waiting, but readers must not make cuts more frequent
+            return self._proposed_s + _LONGEST_PAUSE_S
         return self._proposed_s + (_STREAM_PAUSE_S if self._has_commits else HEARTBEAT_S)
 
     def propose(self, now_s: float) -> Proposal:
@@ -300,6 +308,7 @@ class Leader:
     def confirm(self, cut: Cut, now_s: float) -> None:
         """The proposed cut has been appended."""
         self._state.apply(cut)
+        self._recent.note(cut.end, self._proposed_s)
         self._crowd.note_append(now_s - self._proposed_s, now_s)
         if cut.placements:
             size_bytes = sum(each.location.size_bytes for each in cut.placements)
@@ -343,13 +352,13 @@ class Leader:
                 decided.append(_Decision(queued.reply, [Outcome(Verdict.DONE)]))
                 break  # a cut has room for one
             abandoned = len(draft.abandoned)
-            outcomes = self._decide(request, draft)
+            outcomes = self._decide(request, draft, now_s)
             decided.append(_Decision(queued.reply, outcomes, isinstance(request, Enquiry)))
             self._claims -= _claims_of(request)
             room -= len(outcomes) + len(draft.abandoned) - abandoned  # each repeats a name
         self._urgent = len(self._requests) + len(self._marks)
         self._requests.extend(early)
-        self._has_commits = bool(self._requests)
+        self._has_commits, self._has_recaps = bool(self._requests), False
         return decided
 
     def _is_early(self, queued: _Queued, now_s: float) -> bool:
@@ -362,7 +371,9 @@ class Leader:
         wait_s = CROWDED_WAIT_S if may_be_queued else ANNOUNCEMENT_WAIT_S
         return waited_s < wait_s and shard.may_yet_come(request.location)
 
-    def _decide(self, request: _Decidable, draft: _Draft) -> list[Outcome]:
+    def _decide(self, request: _Decidable, draft: _Draft, now_s: float) -> list[Outcome]:
+        if isinstance(request, Recap):
+            return [Outcome(Verdict.DONE, each) for each in self._recent.positions(now_s)]
         if isinstance(request, Commit):
             return self._commit(request, draft)
         if isinstance(request, MoveBookmark):

@@ -28,6 +28,7 @@ from graphtide.protocol.reads import (
     BUSY,
     BUSY_AFTER_S,
     ID_BYTES,
+    STALE,
     UNSURE,
     Answer,
     relayed_row,
@@ -275,10 +276,10 @@ class _Convoy:
             start = stop
 
     def _marks(self, rows: Int64s) -> Int64s:
-        marks, owners = self.lookup.stale[rows].astype(np.int64), self.lookup.owners[rows]
-        for partition in set(owners[marks != 0].tolist()):
+        marks, owners = self.lookup.marks[rows].astype(np.int64), self.lookup.owners[rows]
+        for partition in set(owners[marks == STALE].tolist()):
             if self._route.is_unsure(partition):
-                marks[(owners == partition) & (marks != 0)] |= UNSURE
+                marks[(owners == partition) & (marks == STALE)] |= UNSURE
         return marks
 
     def _expire(self) -> None:

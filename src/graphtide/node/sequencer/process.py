@@ -30,6 +30,7 @@ from graphtide.log.cuts import (
 from graphtide.log.health import Growth, HealthReport, LogHealth, watching_growth, watching_reports
 from graphtide.log.messages import (
     NODES_SUBJECT,
+    READERS_SUBJECT,
     WRITERS_SUBJECT,
     Cut,
     Location,
@@ -165,7 +166,7 @@ class Sequencer:
             on_stored = functools.partial(self._on_stored, leader)
             stack.enter_context(watching_stored(self._log, on_stored))
             on_request = functools.partial(self._on_request, leader)
-            for subject in (WRITERS_SUBJECT, NODES_SUBJECT):
+            for subject in (READERS_SUBJECT, WRITERS_SUBJECT, NODES_SUBJECT):
                 stack.enter_context(self._log.subscription(subject, on_request))
             yield
 

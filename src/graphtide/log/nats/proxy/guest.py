@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from graphtide.log.connection import ADVICE_SUBJECT
-from graphtide.log.messages import WRITERS_SUBJECT, decode_request
+from graphtide.log.messages import READERS_SUBJECT, WRITERS_SUBJECT, decode_request
 from graphtide.log.nats.link import Link, Message
 from graphtide.log.nats.proxy import registry_reads, wire
 from graphtide.log.nats.proxy.appends import Appends
@@ -29,8 +29,8 @@ MAX_SUBSCRIPTIONS = 32
 
 _APPENDS = frozenset(f"{shard.name}.{RECORD_BATCH_KEY}" for shard in SHARDS)
 _ALLOWED = {
-    Role.READ: frozenset({REGISTRY.direct}),
-    Role.WRITE: frozenset({REGISTRY.direct, WRITERS_SUBJECT, *_APPENDS}),
+    Role.READ: frozenset({REGISTRY.direct, READERS_SUBJECT}),
+    Role.WRITE: frozenset({REGISTRY.direct, READERS_SUBJECT, WRITERS_SUBJECT, *_APPENDS}),
 }
 _MAX_QUESTION_BYTES = 256 << 10  # a commit of the most claims, with the longest names
 _MAX_WAITING_BYTES = 16 << 20  # of one guest's questions
