@@ -341,11 +341,15 @@ def postgres_stops_rather_than_err(c):
             assert not is_seen_in_part(c, db, [54, 55], 400_000)
             assert is_seen_in_part(c, db, [59, 60], 900_000), "a planted error was missed"
         ok("backup", saved := TOP / "followed")
+        db.execute("INSERT INTO follows (src, dst) VALUES (61, 1)")
+        with following(mapping):  # so the slot no longer has what the backup lacks
+            soon(lambda: copies(61) == [1])
+            time.sleep(2)
         with another("stranger") as (at, _):
             stops("was not made for this cluster", mapping, at)
         model = saved / "model.safetensors"
         with another("restored", "--graph", saved, "--model", model) as (at, _):
-            stops("", mapping, at)
+            stops("no longer has the changes after", mapping, at)
         db.execute("ALTER TABLE follows RENAME TO former")
         db.execute("CREATE TABLE follows (LIKE former INCLUDING ALL)")
         db.execute("ALTER TABLE follows REPLICA IDENTITY FULL")

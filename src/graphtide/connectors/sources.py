@@ -59,7 +59,7 @@ def require_beside(
             f"{source} is a new source of edges, and the cluster may already have edges from "
             f"{listed}. Rows that are there too would each get a second edge, so follow those "
             "into an empty cluster. If it has only other rows, put this line in "
-            f"[{source.partition('/')[0]}]:\n"
+            f"[{source.partition('/')[0]}]: "
             f"beside = {json.dumps(sorted({*beside, *needed}), ensure_ascii=False)}"
         )
 

@@ -113,7 +113,7 @@ def with_another_slot(shop: Shop, entries: str = EDGES + VERTICES) -> str:
 
 def beside(last_words: str) -> str:
     """The line that a refusal says to add."""
-    return last_words.splitlines()[-1] + "\n"
+    return last_words[last_words.index("beside = ") :]
 
 
 def test_another_slot_with_edges_must_name_the_first(shop: Shop) -> None:
