@@ -1,16 +1,19 @@
-"""Files and pipes of updates, as Parquet or as JSON lines, read a few rows at a time.
+"""Files and pipes of updates, as Parquet, JSON lines or text tables, read a few rows at a time.
 
 A row of JSON lines is a line, blank or not. Errors name the input, and the line or the row in it.
 """
 
+import codecs
 import dataclasses
 import os
+import re
 import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 from itertools import takewhile
 from pathlib import Path
 from typing import IO, Any, NamedTuple, Protocol
@@ -23,15 +26,16 @@ import pyarrow as pa
 from graphtide.cluster.graph_files import is_literal, require_conventions
 from graphtide.cluster.graph_folder import refuse_managed
 from graphtide.cluster.loading import mirrors
+from graphtide.protocol import text_tables
 from graphtide.protocol.arrow import (
     COLUMNS,
-    NOTICED_COLUMNS,
     OPTIONAL_COLUMNS,
     our_names,
     refuse_unused,
     updates_from_table,
 )
 from graphtide.protocol.change_markers import refuse_marked
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.conventions import lasting
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import OPS, Update, updates_from_objects
@@ -39,12 +43,10 @@ from graphtide.protocol.parquet import (
     MAGIC,
     MAX_GROWTH_BYTES,
     capped_growth,
-    open_parquet,
-    read_rows,
-    watched_columns,
 )
 from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.type_names import SEPARATOR, no_such_folder, type_folders
 from graphtide.protocol.updates import MAX_BATCH_BYTES, Batch, Op, Updates, check, most_updates
 
@@ -54,6 +56,7 @@ FILL_S = 0.05  # how long a slow pipe's rows wait for company
 _PIPE_NAME = "standard input"
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _SCANNED_ROWS = 20_000
+_NOT_FINITE = re.compile(rb"[\s\[,:-](NaN|Infinity)\b")
 _READ_BYTES = 1 << 18
 _HELD_BYTES = 2 * MAX_BATCH_BYTES  # of JSON, which takes many times as much once it is parsed
 
@@ -79,29 +82,52 @@ class Input(Protocol):
 
 
 @contextmanager
-def open_input(path: Path) -> Iterator[Input]:
+def open_input(path: Path, choices: ColumnChoices = NO_CHOICES) -> Iterator[Input]:
     """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read."""
     name = _PIPE_NAME if path == STANDARD_INPUT else str(path)
     if path.is_dir():
         raise InvalidInput(f"{name} is a folder: name its files, such as {path / '*.parquet'}")
     with ExitStack() as stack:
-        with _reading(name):
-            file = sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb")
-            stack.enter_context(file)
-            head = _read_head(file)
-            if head == MAGIC and path != STANDARD_INPUT:
-                refuse_managed(path)
-            if path.suffix.lower() == ".parquet" and not head:
-                raise InvalidInput(f"{name} is empty, which no Parquet file is: export it again")
-            if head == MAGIC and not file.seekable():  # Parquet's index is at its end
-                pipe, file = file, stack.enter_context(tempfile.TemporaryFile())
-                file.write(head)
-                shutil.copyfileobj(pipe, file)
-            found = _Parquet(name, file) if head == MAGIC else _JsonLines(name, file, head)
+        with _reading(name), _naming(name):
+            found = _opened(name, path, choices, stack)
         yield found
 
 
-def refuse_mirrored(paths: Iterable[Path], schema: Schema) -> None:
+def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> Input:
+    file = stack.enter_context(sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb"))
+    head = _read_head(file)
+    if path.suffix.lower() == ".parquet" and not head:
+        raise InvalidInput("it is empty, which no Parquet file is: export it again")
+    if _is_json(head, path):
+        size_bytes = os.fstat(file.fileno()).st_size if file.seekable() else 0
+        read, is_ready = partial(os.read, file.fileno()), partial(readable, [file.fileno()])
+        return _JsonLines(name, _Bytes(head, read, is_ready, size_bytes), choices)
+    if not file.seekable():  # other formats are not read just once, from start to end
+        copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+        copy.write(head)
+        shutil.copyfileobj(file, copy)
+        copy.flush()
+        file = copy
+    elif head == MAGIC and path != STANDARD_INPUT:
+        refuse_managed(path)
+    if head == MAGIC:
+        return _Table(name, ParquetTable(pa.PythonFile(file, mode="r"), choices))
+    again = Path(f"/dev/fd/{file.fileno()}")  # for Arrow to open, though it may have no name
+    unpacked = stack.enter_context(text_tables.open_bytes(again))
+    if _is_json(head := unpacked.read(len(MAGIC)), path):
+        return _JsonLines(name, _Bytes(head, unpacked.read, lambda _: True, 0), choices)
+    return _Table(name, TextTable(again, choices))
+
+
+def _is_json(head: bytes, path: Path) -> bool:
+    """Where the first bytes are blank, or there are none, the file's name decides."""
+    start = head.removeprefix(codecs.BOM_UTF8).lstrip()
+    return start[:1] in b"{[" if start else not text_tables.NAME.fullmatch(path.name)
+
+
+def refuse_mirrored(
+    paths: Iterable[Path], schema: Schema, choices: ColumnChoices = NO_CHOICES
+) -> None:
     """Raise `InvalidInput` if these files list every edge of an undirected relation both ways.
 
     `--graph` folds such a list. Here a row is applied before the next file is seen, and a later
@@ -110,7 +136,7 @@ def refuse_mirrored(paths: Iterable[Path], schema: Schema) -> None:
     balances: mirrors.Balances = {}
     for path in filter(Path.is_file, paths if mirrors.undirected_relations(schema) else ()):
         # A bad row is reported when its turn comes, after the rows before it.
-        with suppress(InvalidInput), open_input(path) as source:
+        with suppress(InvalidInput), open_input(path, choices) as source:
             while not source.is_literal and (source.fill(_SCANNED_ROWS) or not source.is_ended):
                 if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
                     batch = source.peek(rows, schema)
@@ -210,28 +236,22 @@ def _naming(name: str) -> Iterator[None]:
         raise InvalidInput(f"{name}: {error}") from error
 
 
-class _Parquet:
-    def __init__(self, name: str, file: IO[bytes]) -> None:
+class _Table:
+    def __init__(self, name: str, file: TableFile) -> None:
         self.name = name
         self.is_ended = False
-        with _naming(name):
-            parquet = open_parquet(pa.PythonFile(file, mode="r"))
-            names = parquet.schema_arrow.names
-            pairs = zip(names, our_names(names), strict=True)
-            used = [(theirs, ours) for theirs, ours in pairs if ours in NOTICED_COLUMNS]
-            read = [theirs for theirs, _ in used]
-            read += watched_columns(parquet, read)
-        columns = [ours for _, ours in used]
-        if not set(columns) & set(COLUMNS):
-            raise InvalidInput(f"{name} has none of the columns {', '.join(COLUMNS)}")
-        if len(set(columns)) < len(columns):
-            raise InvalidInput(f"{name} has two columns of one name, among {columns}")
+        self.is_literal = is_literal(file.columns)
+        columns = file.columns.names
         if "dst" in columns and "src" not in columns and "src" in _partition(name):
-            raise InvalidInput(f"{name} is partitioned by src: keep that column in the file")
-        self._recorded = parquet.schema_arrow
-        self.is_literal = is_literal(self._recorded)
-        self._total = parquet.metadata.num_rows
-        self._unread = read_rows(parquet, read, range(parquet.num_row_groups))
+            raise InvalidInput("it is partitioned by src: keep that column in the file")
+        if "src" not in columns and "id" not in columns:
+            raise InvalidInput(
+                f"it has no column src or id, among {file.their_names}. "
+                "Say which is which, as in --column src=NAME --column dst=NAME"
+            )
+        self._recorded = file.columns
+        self._total = file.rows
+        self._unread = file.read(range(len(file.group_rows)))
         self._held = pa.table({})
         self._removed = 0
 
@@ -243,7 +263,7 @@ class _Parquet:
                 self.is_ended = True
             else:
                 held = [self._held] if len(self._held) else []
-                self._held = pa.concat_tables([*held, pa.table(more)])
+                self._held = pa.concat_tables([*held, more])
         return len(self._held)
 
     def peek(self, rows: int, schema: Schema) -> Batch:
@@ -264,8 +284,8 @@ class _Parquet:
         self._held = self._held[rows:]
         self._removed += rows
 
-    def fraction(self) -> float:
-        return float(self._removed / max(self._total, 1))
+    def fraction(self) -> float | None:
+        return self._removed / self._total if self._total else None
 
     def _typed_by_folder(self, updates: Updates, columns: list[str], schema: Schema) -> Updates:
         folder = _type_folder(self.name, schema)
@@ -275,15 +295,22 @@ class _Parquet:
         return dataclasses.replace(updates, **named)
 
 
+class _Bytes(NamedTuple):
+    head: bytes  # which has been read already
+    read: Callable[[int], bytes]
+    is_ready: Callable[[float], object]  # waits for so many seconds at most
+    size_bytes: int  # 0 if it is not known
+
+
 class _JsonLines:
-    def __init__(self, name: str, file: IO[bytes], head: bytes) -> None:
+    def __init__(self, name: str, source: _Bytes, choices: ColumnChoices) -> None:
         self.name = name
         self.is_ended = False
         self.is_literal = False  # until a line has an op
-        self._descriptor = file.fileno()
-        self._size_bytes = os.fstat(self._descriptor).st_size if file.seekable() else 0
-        self._read_bytes = self._held_bytes = len(head)
-        *self._held, self._unfinished = head.split(b"\n")
+        self._source, self._choices = source, choices
+        self._read_bytes = self._held_bytes = len(source.head)
+        text_tables.refuse_unreadable(source.head)
+        *self._held, self._unfinished = source.head.removeprefix(codecs.BOM_UTF8).split(b"\n")
         self._removed = 0
         self._decoder = msgspec.json.Decoder(Update)
 
@@ -291,7 +318,7 @@ class _JsonLines:
         deadline_s = time.monotonic() + FILL_S
         while len(self._held) < rows and not self.is_ended:
             left_s = deadline_s - time.monotonic()
-            if left_s <= 0 or not readable([self._descriptor], left_s):
+            if left_s <= 0 or not self._source.is_ready(left_s):
                 break
             self._read()
             if self._held_bytes > _HELD_BYTES:
@@ -318,11 +345,11 @@ class _JsonLines:
         self._removed += rows
 
     def fraction(self) -> float | None:
-        return self._read_bytes / self._size_bytes if self._size_bytes else None
+        return self._read_bytes / size_bytes if (size_bytes := self._source.size_bytes) else None
 
     def _read(self) -> None:
         with _reading(self.name):
-            more = os.read(self._descriptor, _READ_BYTES)
+            more = self._source.read(_READ_BYTES)
         self._read_bytes += len(more)
         self._held_bytes += len(more)
         self.is_ended = not more
@@ -334,14 +361,42 @@ class _JsonLines:
             raise self._complaint(len(self._held), "it is longer than a batch may be")
 
     def _decode(self, row: int) -> Update:
+        line = self._held[row]
         try:
-            return self._decoder.decode(self._held[row])
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            hint = " (only Parquet and JSON lines are read)" * (self._removed + row == 0)
-            raise self._complaint(row, f"{error}{hint}") from error
+            if self._choices is NO_CHOICES:
+                return self._decoder.decode(line)
+            fields = msgspec.json.decode(line, type=dict[str, Any])
+            return msgspec.convert(_chosen_fields(fields, self._choices), Update)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InvalidInput) as error:
+            raise self._complaint(row, f"{error}{_advice(line, str(error))}") from error
 
     def _complaint(self, row: int, reason: str) -> InvalidInput:
         return InvalidInput(f"{self.name}: line {self._removed + row + 1}: {reason}")
+
+
+def _chosen_fields(fields: dict[str, Any], choices: ColumnChoices) -> dict[str, Any]:
+    if choices.counts_rows:
+        raise InvalidInput("JSON lines have no row numbers to take for ids")
+    chosen = choices.chosen(list(fields))
+    taken = choices.left_out(list(fields)).union(*chosen.values())
+    kept = {name: value for name, value in fields.items() if name not in taken}
+    for field, names in chosen.items():
+        kept[field] = fields[names[0]] if len(names) == 1 else [fields[name] for name in names]
+    if "id" in chosen and "dst" not in kept and "src" not in kept:
+        kept = {"op": "set_features", "src": kept.pop("id")} | kept
+    return kept
+
+
+def _advice(line: bytes, error: str) -> str:
+    if "unknown field `id`" in error and b'"dst"' not in line:
+        return ". For a vertex, name it src and give the op set_features, or use --column id=id"
+    if "unknown field" in error:
+        return ". If it does not change what the row means, leave it out with --ignore"
+    if _NOT_FINITE.search(line):
+        return ". JSON has no NaN or Infinity, and features must be finite"
+    if line.strip() in (b"{", b"[") or line.lstrip().startswith(b"["):
+        return ". Write each update as one object on a line of its own"
+    return ""
 
 
 def _fill_in_partition(objects: list[Update], partition: dict[str, Any], schema: Schema) -> None:

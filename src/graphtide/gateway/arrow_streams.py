@@ -16,7 +16,9 @@ def decode(body: bytes, max_rows: int) -> pa.Table:
     table = read_stream(body, NOTICED_COLUMNS, max_rows, must_be_plain=True)
     for field in table.schema:
         if field.name.strip().lower() in NOTICED_COLUMNS and not _is_plain(field.type):
-            raise InvalidInput(f"{field.name} may not have the type {field.type}")
+            raise InvalidInput(
+                f"{field.name} may not have the type {field.type}: cast it to a plain one"
+            )
     return table
 
 

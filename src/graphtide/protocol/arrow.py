@@ -15,8 +15,13 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Bools, Float32s
-from graphtide.protocol.columns import Coded, Names, Ragged, advice_on_strings, refuse_rows
+from graphtide.protocol.casts import LISTS, TEXT, as_integers, as_rows, plain
+from graphtide.protocol.casts import not_integers as not_integers
+from graphtide.protocol.casts import not_numbers as not_numbers
+from graphtide.protocol.column_choices import FIELDS
+from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.frames import as_table
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import SEPARATOR
 from graphtide.protocol.unused_columns import refuse_marked_rows
@@ -29,22 +34,16 @@ _MISNAMED = {
     "weight": "attributes",
     "edge_type": "kind",
 }
-COLUMNS = ("op", "src", "id", "dst", "kind", "features", "attributes", "type")
+COLUMNS = FIELDS
 NOTICED_COLUMNS = (*COLUMNS, *_MISNAMED)
 OPTIONAL_COLUMNS = ("op", "kind", "type", *_MISNAMED)  # whose absence may raise no error
 
-_TEXT = (pa.string(), pa.large_string(), pa.string_view())
-_LISTS = pa.ListType | pa.LargeListType | pa.FixedSizeListType
 _OP_NAMES = [op.name.lower() for op in Op]
 
 
 def updates_from_table(given: Any, schema: Schema) -> Updates:
     """From an Arrow table or a data frame. Raises `InvalidInput`, and leaves ranges to `check`."""
-    try:
-        table = pa.table(given)
-    except (pa.ArrowException, OverflowError, ValueError) as error:
-        raise InvalidInput(f"this cannot be made an Arrow table: {error}") from error
-    table = with_our_names(table)
+    table = with_our_names(as_table(given, NOTICED_COLUMNS))
     op, names = ops(table), table.column_names
     is_edge, has_features = op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
     unused = [at for at, name in enumerate(names) if name not in COLUMNS]
@@ -61,8 +60,10 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         integers(table, _first_column(names, is_edge), np.ones(len(op), bool)),
         integers(table, "dst", is_edge),
         kind,
-        _rows(table, "features", has_features),
-        _rows(table, "attributes", is_edge) if "attributes" in names else None,
+        _rows(table, "features", has_features, schema.width),
+        _rows(table, "attributes", is_edge, schema.attribute_width)
+        if "attributes" in names
+        else None,
         _names(table, "type", ~is_edge) if "type" in names else None,
     )
 
@@ -82,7 +83,7 @@ def with_our_names(table: pa.Table) -> pa.Table:
     if "op" in names and "op" not in table.column_names and len(table):
         at = names.index("op")
         first = table.column(at)[0].as_py()
-        if not isinstance(first, int) and str(first).lower() not in _OP_NAMES:
+        if not str(first).isdecimal() and str(first).strip().lower() not in _OP_NAMES:
             names[at] = table.column_names[at]
     return table if names == table.column_names else table.rename_columns(names)
 
@@ -117,12 +118,13 @@ def ops(table: pa.Table) -> NDArray[Any]:
         return np.full(len(table), op, np.uint8)
     every_row = np.ones(len(table), bool)
     column = _column(table, "op", every_row)
-    if column is None or column.type not in _TEXT:
+    if column is None or column.type not in TEXT:
         return integers(table, "op", every_row)
     _refuse_nulls("op", column, every_row)
-    numbers = pc.index_in(pc.utf8_lower(column.cast(pa.string())), pa.array(_OP_NAMES))
+    words = pc.utf8_lower(pc.utf8_trim_whitespace(column.cast(pa.string())))
+    numbers = pc.index_in(words, pa.array(_OP_NAMES + [str(op.value) for op in Op]))
     refuse_rows(np.asarray(numbers.is_null()), f"op must be one of {', '.join(_OP_NAMES)}")
-    return np.asarray(numbers)
+    return np.asarray(numbers) % len(_OP_NAMES)
 
 
 def integers(table: pa.Table, name: str, needed: Bools) -> NDArray[Any]:
@@ -131,27 +133,7 @@ def integers(table: pa.Table, name: str, needed: Bools) -> NDArray[Any]:
     if column is None:
         return np.zeros(len(table), np.int64)
     _refuse_nulls(name, column, needed)
-    if not pa.types.is_integer(column.type):
-        has_gaps = bool(column.null_count) and column.type not in _TEXT
-        hint = " (in pandas, give a column with gaps the dtype Int64)" * has_gaps
-        raise InvalidInput(not_integers(name, column.type) + hint)
-    return np.asarray(column.fill_null(0))
-
-
-def not_integers(name: str, found: pa.DataType) -> str:
-    """Why a column of this type is refused."""
-    advice = advice_on_strings(name) if found in _TEXT else ""
-    return f"{name} must hold integers, not {found}{advice}"
-
-
-def not_numbers(name: str, found: pa.DataType) -> str | None:
-    """Why features or attributes of this type are refused, if they are."""
-    is_list = isinstance(found, _LISTS)
-    cell = found.value_type if is_list else found
-    is_number = pa.types.is_floating(cell) or pa.types.is_integer(cell)
-    if (is_number and (is_list or name == "attributes")) or (is_list and pa.types.is_null(cell)):
-        return None
-    return f"{name} must hold lists of numbers, not {found}"
+    return np.asarray(as_integers(name, column, needed).fill_null(0))
 
 
 def embedding_column(embeddings: Float32s) -> pa.Array:
@@ -166,16 +148,9 @@ def _column(table: pa.Table, name: str, needed: Bools) -> pa.Array | None:
     if table.column_names.count(name) != 1:
         raise InvalidInput(f"there must be one column named {name}, among {table.column_names}")
     try:
-        return pa.chunked_array(map(_plain, table.column(name).chunks)).combine_chunks()
+        return pa.chunked_array(map(plain, table.column(name).chunks)).combine_chunks()
     except pa.ArrowException as error:
         raise InvalidInput(f"the column {name} cannot be read: {error}") from error
-
-
-def _plain(values: pa.Array) -> pa.Array:
-    """Without dictionaries and views, which many of Arrow's functions do not take."""
-    if pa.types.is_dictionary(values.type):
-        return _plain(values.dictionary).take(values.indices)
-    return values.cast(pa.large_string()) if values.type == pa.string_view() else values
 
 
 def _refuse_nulls(name: str, column: pa.Array, needed: Bools) -> None:
@@ -187,26 +162,18 @@ def _names(table: pa.Table, name: str, needed: Bools) -> Names | None:
     column = _column(table, name, needed)
     if column is None or pa.types.is_null(column.type):
         return None
-    if isinstance(column.type, _LISTS) and column.type.value_type in _TEXT:
+    if isinstance(column.type, LISTS) and column.type.value_type in TEXT:
         column = pc.binary_join(column.cast(pa.list_(pa.string())), SEPARATOR)
-    if column.type not in _TEXT and not pa.types.is_integer(column.type):
+    if pa.types.is_decimal(column.type):
+        column = as_integers(name, column, needed)
+    if column.type not in TEXT and not pa.types.is_integer(column.type):
         raise InvalidInput(f"{name} must hold names, not {column.type}")
     coded = pc.dictionary_encode(column, null_encoding="encode")
     return Coded(coded.dictionary.to_pylist(), np.asarray(coded.indices))
 
 
-def _rows(table: pa.Table, name: str, needed: Bools) -> Ragged | None:
-    """A null is a row of no numbers, and a null among numbers is NaN."""
+def _rows(table: pa.Table, name: str, needed: Bools, widest: int) -> Ragged | None:
     column = _column(table, name, needed)
     if column is None or pa.types.is_null(column.type):
         return None
-    if problem := not_numbers(name, column.type):
-        raise InvalidInput(problem)
-    if isinstance(column.type, _LISTS):
-        widths = np.asarray(pc.list_value_length(column).fill_null(0), np.int64)
-        values = column.flatten()
-    else:
-        widths, values = np.asarray(column.is_valid()).astype(np.int64), column.drop_null()
-    if pa.types.is_null(values.type):
-        values = values.cast(pa.float32())
-    return Ragged(values.to_numpy(zero_copy_only=False), widths)
+    return as_rows(name, column, widest)

@@ -30,7 +30,7 @@ OPS: dict[object, int] = {key: op.value for op in Op for key in (op.value, op.na
 OPS[msgspec.UNSET] = Op.ADD_EDGE.value
 FEATURES_OF_AN_EDGE = (
     "without an op it adds an edge, which would not use its features: "
-    "name them attributes, or give the op"
+    "give the op set_features for a vertex, or name an edge's attributes"
 )
 
 
@@ -55,9 +55,9 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
     """Raises `InvalidInput` for a field that is missing, and leaves ranges to `check`."""
     op = np.frombuffer(bytes([OPS[row.op] for row in rows]), np.uint8)
     lacks_dst = np.frombuffer(bytes([row.dst is None for row in rows]), np.bool_)
-    refuse_rows((op <= Op.REMOVE_EDGE) & lacks_dst, "an edge needs a dst")
     loses_features = bytes([row.op is msgspec.UNSET and bool(row.features) for row in rows])
     refuse_rows(np.frombuffer(loses_features, np.bool_), FEATURES_OF_AN_EDGE)
+    refuse_rows((op <= Op.REMOVE_EDGE) & lacks_dst, "an edge needs a dst")
     if schema.needs_kinds:
         lacks_kind = np.array([row.kind is None for row in rows], np.bool_)
         refuse_rows((op <= Op.REMOVE_EDGE) & lacks_kind, NEEDS_KIND)

@@ -1,0 +1,50 @@
+"""What a cluster says of the graph that it began with."""
+
+from pathlib import Path
+
+from graphtide.cluster.graph_files import find_pieces, fingerprint
+from graphtide.log.connection import connected
+from graphtide.log.registry import Registry
+from graphtide.metadata.description import Description, Loaded, wait_for_description
+from graphtide.protocol.access import Access
+from graphtide.protocol.errors import ClusterError, InvalidInput
+
+_REMEDY = (
+    "A graph is loaded only into a new cluster. Leave --graph out to start this one as it is, "
+    "add files with `graphtide ingest`, or use a new folder"
+)
+
+
+async def require_graph(access: Access, folder: Path) -> None:
+    """Raise if the folder's files have changed since they were loaded. They may be gone."""
+    description = await _description(access)
+    if description.founding is None or not folder.exists():  # noqa: ASYNC240
+        return
+    try:
+        found = fingerprint(find_pieces(folder, description.schema))
+    except InvalidInput as error:
+        raise ClusterError(f"{error}. {_REMEDY}") from error
+    if found != description.founding.graph:
+        raise ClusterError(f"{folder} has changed since this cluster loaded it. {_REMEDY}")
+
+
+async def loaded_by(access: Access) -> Loaded | None:
+    founding = (await _description(access)).founding
+    return founding.loaded if founding else None
+
+
+def summary(loaded: Loaded) -> str:
+    lines = [
+        f"Loaded {loaded.vertex_rows:,} rows of vertices and {loaded.edge_rows:,} rows of edges, "
+        "as position 0."
+    ]
+    lines += [
+        f"All {name} are listed both ways, so each pair is one undirected edge."
+        for name in loaded.mirrored
+    ]
+    return "\n".join(lines)
+
+
+async def _description(access: Access) -> Description:
+    async with connected(access) as log:
+        return await wait_for_description(Registry(log))

@@ -1,0 +1,139 @@
+"""A Parquet or text file as tables with our names for its columns.
+
+Only the columns that are used are read, and those that could mark a row as deleted.
+"""
+
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from functools import reduce
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from graphtide.protocol import text_tables
+from graphtide.protocol.arrow import NOTICED_COLUMNS, our_names
+from graphtide.protocol.casts import as_numbers, plain
+from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices
+from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.frames import index_ranges
+from graphtide.protocol.parquet import open_parquet, read_rows, watched_columns
+from graphtide.protocol.unused_columns import watched_names
+
+_TEXT_ROW_BYTES = 16  # a guess, for sharing out files whose rows have not been counted
+
+
+class TableFile(ABC):
+    """Its methods raise `InvalidInput`, and PyArrow's own errors."""
+
+    group_rows: list[int]  # of each part that can be read by itself; for text, only a guess
+
+    def __init__(self, found: pa.Schema, choices: ColumnChoices, rows: int | None) -> None:
+        self.rows = rows
+        self._ranges = index_ranges(found, rows) if rows is not None else {}
+        self.their_names = names = [*found.names, *self._ranges]
+        self._sources = choices.chosen(names)
+        self._spoken_for = choices.left_out(names).union(*self._sources.values())
+        others = [name for name in names if name not in self._spoken_for]
+        self._own = [
+            name
+            for name, ours in zip(others, our_names(others), strict=True)
+            if ours in NOTICED_COLUMNS
+        ]
+        used = dict.fromkeys([*self._own, *(x for each in self._sources.values() for x in each)])
+        if twice := [name for name, count in Counter(names).items() if count > 1 and name in used]:
+            raise InvalidInput(f"it has two columns of one name: {twice[0]}")
+        stored = set(found.names)
+        self._used = dict.fromkeys(name for name in used if name in stored)
+        empty = pa.Table.from_batches([], pa.schema(map(found.field, self._used)))
+        table = self._named(empty, 0)
+        self.columns = pa.schema(
+            zip(our_names(table.column_names), table.schema.types, strict=True), found.metadata
+        )
+
+    def read(self, groups: Sequence[int], first_row: int = 0) -> Iterator[pa.Table]:
+        for table in self._read(groups):
+            try:
+                named = self._named(table, first_row)
+            except InvalidRow as bad:
+                raise InvalidRow(first_row + bad.row, bad.reason) from None
+            yield named
+            first_row += len(table)
+
+    @abstractmethod
+    def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
+        """The columns that are used or watched, under the file's names."""
+
+    def _named(self, table: pa.Table, first_row: int) -> pa.Table:
+        numbers = np.arange(first_row, first_row + len(table))
+
+        def column(name: str) -> pa.ChunkedArray:
+            if name in self._used:
+                return table[name]
+            each = range(0) if name == ROW_NUMBER else self._ranges[name]
+            return pa.chunked_array([each.start + each.step * numbers])
+
+        columns = [(name, column(name)) for name in self._own]
+        for field, names in self._sources.items():
+            if len(names) == 1:
+                columns.append((field, column(names[0])))
+            else:
+                columns.append((field, _side_by_side(names, list(map(column, names)))))
+        pairs = zip(table.column_names, table.columns, strict=True)
+        columns += [(name, cells) for name, cells in pairs if name not in self._used]
+        return pa.Table.from_arrays([cells for _, cells in columns], [name for name, _ in columns])
+
+
+class ParquetTable(TableFile):
+    def __init__(self, file: pa.NativeFile, choices: ColumnChoices) -> None:
+        self._parquet = parquet = open_parquet(file)
+        groups = map(parquet.metadata.row_group, range(parquet.num_row_groups))
+        self.group_rows = [each.num_rows for each in groups]
+        super().__init__(parquet.schema_arrow, choices, parquet.metadata.num_rows)
+
+    def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
+        watched = watched_columns(self._parquet, [*self._used, *self._spoken_for])
+        return map(pa.table, read_rows(self._parquet, [*self._used, *watched], groups))
+
+
+class TextTable(TableFile):
+    def __init__(self, path: Path, choices: ColumnChoices) -> None:
+        chosen = (name.lower() for names in choices.sources.values() for name in names)
+        expected = {"src", "id", *(name for name in chosen if not name.isdecimal())}
+        self._path, self._layout = path, text_tables.layout_of(path, expected)
+        names = self._layout.names
+        if not self._layout.has_header and not choices.sources:
+            if len(names) != 2:
+                raise InvalidInput(
+                    f"it has {len(names)} columns and no header: say which mean what, by number"
+                )
+            choices = choices._replace(sources={"src": ["1"], "dst": ["2"]})
+        self._drops_empty_rows = not choices.counts_rows  # which spreadsheets write as ,,,
+        self.group_rows = [1 + path.stat().st_size // _TEXT_ROW_BYTES]
+        self._found = pa.schema((name, pa.string()) for name in names)
+        super().__init__(self._found, choices, None)
+
+    def _read(self, groups: Sequence[int]) -> Iterator[pa.Table]:
+        taken = {*self._used, *self._spoken_for}
+        others = watched_names(each for each in self._found if each.name not in taken)
+        columns = [*self._used, *dict.fromkeys(others)]
+        for table in text_tables.read_text(self._path, self._layout, columns):
+            try:
+                used = [table[name].cast(pa.string()) for name in self._used]
+            except pa.ArrowInvalid as error:
+                raise InvalidInput("it is not in UTF-8: save it so") from error
+            rows = pa.Table.from_arrays(used + table.columns[len(used) :], columns)
+            if self._drops_empty_rows and all(each.null_count for each in rows.columns):
+                rows = rows.filter(reduce(pc.or_, map(pc.is_valid, rows.columns)))
+            yield rows
+
+
+def _side_by_side(names: list[str], columns: list[pa.ChunkedArray]) -> pa.Array:
+    rows = np.empty((len(columns[0]), len(columns)))
+    for at, (name, cells) in enumerate(zip(names, columns, strict=True)):
+        if len(cells):
+            numbers = as_numbers(name, plain(cells.combine_chunks()))
+            rows[:, at] = numbers.to_numpy(zero_copy_only=False)
+    return pa.FixedSizeListArray.from_arrays(rows.ravel(), len(columns))

@@ -1,0 +1,120 @@
+"""CSV, TSV, edge lists and JSON lines, as people save them."""
+
+import bz2
+import gzip
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from graphtide.connectors.files import open_input, refuse_mirrored
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.protocol.conventions import EDGES, UNDIRECTED
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Batch
+
+SCHEMA = Schema(2)
+LINES = b'{"src": 1, "dst": 2}\n{"src": 3, "dst": 4}\n'
+
+
+def read(path: Path, content: bytes | None = None, choices: ColumnChoices = NO_CHOICES) -> Batch:
+    if content is not None:
+        path.write_bytes(content)
+    with open_input(path, choices) as source:
+        while not source.is_ended:
+            rows = source.fill(10**6)
+        return source.peek(rows, SCHEMA)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"src,dst\n1,2\n3,4",
+        b'\xef\xbb\xbf"DST";" Src ";note\r\n2;1;"a;\r\nb"\r\n;;\r\n\r\n4; 3;caf\xe9\r\n',
+        b"Who follows whom\n\nsrc\tdst\tgrade\n1\t2\tA\n# more\n3\t4\tD\n",
+        b"sep=|\nsrc|dst\r1|2\r3|4\r",
+        b",src,dst\n0,1.0,2.0\n1,3.0,4.0\n",
+        b"# Nodes: 4 Edges: 2\n# FromNodeId\tToNodeId\n1\t2\n% more\n  3   4 \n",
+        b"# dst src\n2 1\n4 3\n",
+        gzip.compress(b"1,2\n3,4\n"),
+        bz2.compress(b"src dst\n1 2\n3 4\n"),
+        b"\xef\xbb\xbf" + LINES,
+        gzip.compress(LINES),
+    ],
+)
+def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) -> None:
+    batch = read(tmp_path / "edges.txt", content)
+    assert (batch.op.tolist(), batch.src.tolist(), batch.dst.tolist()) == ([0, 0], [1, 3], [2, 4])
+
+
+@pytest.mark.parametrize(
+    ("content", "reason"),
+    [
+        (b"", "neither a header nor a row"),
+        ("src,dst\n1,2\n".encode("utf-16"), "UTF-16: save it as UTF-8"),
+        (LINES.decode().encode("utf-16"), "UTF-16"),
+        (b"source,target\n1,2\n", r"among \['source', 'target'\]. .*--column src=NAME"),
+        (b"id,source,dst\n7,1,2\n", "id is not taken for it"),
+        (b"1 2 0.5\n", "3 columns and no header"),
+        (b"1 2\n3 4 5\n", "'3 4 5' does not have 2 cells"),
+        (b"src,dst\n1,2\n3\n", "Expected 2 columns, got 1"),
+        (b"src,dst\n1,2\n3,\n", "row 1: dst is null"),
+        (b"src,dst,Op\n1,2,I\n1,2,D\n", "row 1: Op is 'D'"),
+        (b"src,dst,weight\n1,2,3\n", "weight looks meant for the model"),
+        (b"%%MatrixMarket matrix\n2 2 1\n1 2\n", "Matrix Market"),
+        (gzip.compress(b"1 2\n" * 99)[:-9], "Truncated"),
+        (b'{"op": 2, "src": 1, "features": [NaN, 1]}\n', "must be finite"),
+        (b'{"id": 1, "features": [1, 2]}\n', "give the op set_features"),
+        (b'{"src": 1, "features": [1, 2]}\n', "give the op set_features"),
+    ],
+)
+def test_a_refusal_names_its_cause(tmp_path: Path, content: bytes, reason: str) -> None:
+    with pytest.raises(InvalidInput, match=f"0.csv.*{reason}"):
+        read(tmp_path / "0.csv", content)
+
+
+@pytest.mark.parametrize(
+    ("content", "ids", "features"),
+    [
+        (b"key,f1,f2,src,is_active\n0,1,2,x,no\n1,3,4,y,no\n", "KEY", "f*"),
+        (b"0\t1\t2\tpaper\n1\t3\t4\tbook\n", "1", "2..3"),
+        (b"1,2\n3,4\n", "#", "*"),
+        (b'{"id": 0, "v": [1, 2], "is_active": false}\n{"id": 1, "v": [3, 4]}\n', "id", "v"),
+    ],
+)
+def test_users_say_which_columns_mean_what(
+    tmp_path: Path, content: bytes, ids: str, features: str
+) -> None:
+    choices = ColumnChoices.of({"id": [ids], "features": [features]}, ["is_active", "src"])
+    batch = read(tmp_path / "vertices.csv", content, choices)
+    assert (batch.src.tolist(), batch.features.tolist()) == ([0, 1], [[1, 2], [3, 4]])
+
+
+def test_a_parquet_files_index_is_read_and_its_unused_columns_are_not(tmp_path: Path) -> None:
+    index = pd.RangeIndex(5, 70_005, name="src")  # more rows than are read at once
+    table = pa.table(pd.DataFrame({"id": 7, "dst": 1}, index))
+    tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(np.ones((len(index), 2)))
+    pq.write_table(table.append_column("extra", tensors), tmp_path / "0.parquet")
+    assert read(tmp_path / "0.parquet").src.tolist() == list(index)
+
+
+def test_a_parquet_file_of_no_bytes_is_refused(tmp_path: Path) -> None:
+    with pytest.raises(InvalidInput, match="it is empty"):
+        read(tmp_path / "0.parquet", b"")
+
+
+def test_files_that_together_list_undirected_edges_both_ways_are_refused(tmp_path: Path) -> None:
+    schema = SCHEMA._replace(conventions=((EDGES, UNDIRECTED),))
+    forth, back = tmp_path / "forth.jsonl", tmp_path / "back.csv"
+    forth.write_bytes(LINES)
+    back.write_text("2,1\n4,3\n")
+    refuse_mirrored([forth], schema)
+    refuse_mirrored([forth, back], SCHEMA)
+    with pytest.raises(InvalidInput, match="listed both ways"):
+        refuse_mirrored([forth, back], schema)
+    back.write_text("op,src,dst\n0,2,1\n0,4,3\n")
+    refuse_mirrored([forth, back], schema)
