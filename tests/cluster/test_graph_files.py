@@ -72,8 +72,8 @@ def test_a_graph_may_lack_vertices_or_edges(tmp_path):
         ("edges", {"src": [1.0, 2.0, 3.0]}, "src must hold integers, not double"),
         (
             "vertices",
-            {"id": ["1", "2", "3"]},
-            "id must hold integers, not string. Give each vertex",
+            {"id": ["1", "b", "3"]},
+            "row 1: id must hold integers from 0, not 'b'. Give each vertex",
         ),
         ("vertices", {"features": [1.0, 2.0, 3.0]}, "features must hold lists of numbers"),
         ("vertices", {"features": [[1, 2], None, [1, 2]]}, "row 1: features have width 0"),

@@ -92,7 +92,7 @@ def test_the_files_of_a_graph_need_no_op() -> None:
         (pa.table({"id": [1, 2], "features": [[1, 2], [1]]}), "row 1: features have width 1"),
         (pa.table({"id": [1, 2], "features": [[1, 2], [1, None]]}), "row 1: features must be fin"),
         (pa.table({"id": [1], "features": [[1, 2, 3]]}), "row 0: features have width 3"),
-        (pa.table({"id": [1], "features": ["12"]}), "lists of numbers"),
+        (pa.table({"id": [1], "features": [12]}), "lists of numbers"),
     ],
 )
 def test_a_bad_table_is_refused(table: object, complaint: str) -> None:

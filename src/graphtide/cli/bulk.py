@@ -14,6 +14,7 @@ from graphtide.cli import options as shared
 from graphtide.cli import parsing
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.tokens import Role
 
 if TYPE_CHECKING:
@@ -24,8 +25,11 @@ PLAIN_PROGRESS_S = 10.0
 
 METRICS_PORT = 9464
 
+_OTHER_SUFFIXES = {".csv", ".tsv", ".txt", ".json", ".jsonl", ".npy", ".npz", ".pt", ".arrow"}
+
 Files = Annotated[
-    list[Path] | None, typer.Argument(help="Parquet or JSON lines; - is standard input.")
+    list[Path] | None,
+    typer.Argument(help="Parquet, JSON lines, CSV or edge lists; - is standard input."),
 ]
 Follow = Annotated[
     Path | None,
@@ -50,6 +54,18 @@ State = Annotated[
         show_default="graphtide-state, beside the mapping",
     ),
 ]
+Columns = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--column",
+        metavar="FIELD=COLUMN",
+        help="The file's column for a field, such as src=follower, or features=f1..f16.",
+    ),
+]
+Ignored = Annotated[
+    list[str] | None,
+    typer.Option("--ignore", metavar="COLUMN", help="A column that says nothing about the graph."),
+]
 Writer = Annotated[
     str | None, typer.Option(help="A name to resume by: needed for a pipe, or on another machine.")
 ]
@@ -61,6 +77,8 @@ def ingest(
     log: shared.LogUrls = None,
     token: shared.Token = None,
     writer: Writer = None,
+    columns: Columns = None,
+    ignored: Ignored = None,
     follow: Follow = None,
     dead_letter: DeadLetter = None,
     metrics: Metrics = None,
@@ -81,11 +99,26 @@ def ingest(
         raise typer.BadParameter("with --follow, the name is the mapping's topic or slot")
     if files and (dead_letter or metrics or state):
         raise typer.BadParameter("--dead-letter, --metrics and --state go with --follow")
+    if follow and (columns or ignored):
+        raise typer.BadParameter("with --follow, the mapping says which columns mean what")
+    choices = _choices(columns or [], ignored or [])
+    if choices.counts_rows and len(files or ()) > 1:
+        raise typer.BadParameter("rows are numbered from 0 in each file, so give only one")
     cluster = shared.access(folder, log, token)
     if follow:
         _follow(cluster, follow, batch_rows, rate, dead_letter, metrics, state)
     elif files:
-        _ingest_files(cluster, files, writer, batch_rows, rate)
+        _ingest_files(cluster, files, choices, writer, batch_rows, rate)
+
+
+def _choices(columns: list[str], ignored: list[str]) -> ColumnChoices:
+    sources: dict[str, list[str]] = {}
+    for each in columns:
+        field, equals, names = each.partition("=")
+        if not equals:
+            raise typer.BadParameter(f"write --column FIELD=COLUMN, not {each}")
+        sources.setdefault(field, []).extend(names.split(","))
+    return ColumnChoices.of(sources, ignored) if sources or ignored else NO_CHOICES
 
 
 def _follow(
@@ -109,10 +142,15 @@ def _follow(
 
 
 def _ingest_files(
-    cluster: Access, files: list[Path], writer: str | None, batch_rows: int, rate: float | None
+    cluster: Access,
+    files: list[Path],
+    choices: ColumnChoices,
+    writer: str | None,
+    batch_rows: int,
+    rate: float | None,
 ) -> None:
     from graphtide.cli.display import progress_bar
-    from graphtide.connectors.files import bounded_memory
+    from graphtide.connectors.files import bounded_memory, refuse_mirrored
     from graphtide.connectors.ingest import Ingester, Tally
     from graphtide.log.registry import Registry
     from graphtide.metadata.description import read_description
@@ -120,8 +158,9 @@ def _ingest_files(
     async def run(report: "Report") -> Tally:
         async with shared.connected(cluster, Role.WRITE) as connection:
             schema = (await read_description(Registry(connection))).schema
+            await asyncio.to_thread(refuse_mirrored, files, schema, choices)
             ingester = Ingester(connection, schema, batch_rows, rate)
-            await _ingest_all(ingester, files, writer, report)
+            await _ingest_all(ingester, files, choices, writer, report)
             return ingester.tally
 
     with progress_bar("connecting", PLAIN_PROGRESS_S) as report, bounded_memory():
@@ -148,6 +187,9 @@ def dump(
     from graphtide.cli.display import progress_bar
     from graphtide.connectors.dump import Dumped, Limits
     from graphtide.connectors.dump import dump as write_dump
+
+    if str(file) == "-" or _OTHER_SUFFIXES.intersection(map(str.lower, file.suffixes)):
+        raise typer.BadParameter(f"a dump is a Parquet file: call it NAME.parquet, not {file}")
 
     async def run(report: "Report") -> Dumped:
         async with shared.connected(shared.access(folder, log, token), Role.ADMIN) as connection:
@@ -191,7 +233,11 @@ def _input_name(path: Path, writer: str | None) -> str | None:
 
 
 async def _ingest_all(
-    ingester: "Ingester", files: list[Path], writer: str | None, report: "Report"
+    ingester: "Ingester",
+    files: list[Path],
+    choices: ColumnChoices,
+    writer: str | None,
+    report: "Report",
 ) -> None:
     from graphtide.connectors.copies import refuse_copy
     from graphtide.connectors.files import open_input
@@ -205,8 +251,8 @@ async def _ingest_all(
         report(activity, source.fraction())
 
     for path in files:
-        with open_input(path) as source:
+        with open_input(path, choices) as source:
             name = _input_name(path, writer)
             if name and writer is None:
-                await refuse_copy(ingester, path, name)
+                await refuse_copy(ingester, path, name, choices)
             await ingester.ingest(source, name, on_progress)

@@ -18,6 +18,7 @@ from graphtide.connectors.files import open_input
 from graphtide.connectors.ingest import Ingester, writer_name
 from graphtide.log.connection import Log
 from graphtide.log.named_writers import ALIAS_PREFIX, link_from, move_bookmark, read_bookmark
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.parquet import MAGIC
 
@@ -25,7 +26,9 @@ _SAMPLE_BYTES = 4096
 _END_OF_A_ROW = re.compile(rb"[}\n]")
 
 
-async def refuse_copy(ingester: Ingester, path: Path, name: str) -> None:
+async def refuse_copy(
+    ingester: Ingester, path: Path, name: str, choices: ColumnChoices = NO_CHOICES
+) -> None:
     """Raise `InvalidInput` if it is one. Otherwise see to it that its own copies are noticed.
 
     A copy is not simply passed over, since the same updates may be meant to be applied again.
@@ -39,7 +42,7 @@ async def refuse_copy(ingester: Ingester, path: Path, name: str) -> None:
     owners = await asyncio.gather(*(_owners(ingester.log, each) for each in samples))
     known = set[str]().union(*owners)
     if is_new and (others := known - {writer}):
-        await _require_other_rows(ingester, path, others)
+        await _require_other_rows(ingester, path, choices, others)
     if writer not in known:  # or each growth takes a name
         await ingester.take_name(writer)  # or the alias may be dropped, as that of one that is gone
         await _take_alias(ingester.log, sample, writer)
@@ -87,8 +90,10 @@ def _alias(sample: bytes) -> str:
     return ALIAS_PREFIX + xxhash.xxh3_128_hexdigest(sample)
 
 
-async def _require_other_rows(ingester: Ingester, path: Path, originals: set[str]) -> None:
-    with open_input(path) as source:
+async def _require_other_rows(
+    ingester: Ingester, path: Path, choices: ColumnChoices, originals: set[str]
+) -> None:
+    with open_input(path, choices) as source:
         if rows := await ingester.rows_in_common(source, originals):
             raise InvalidInput(
                 f"{path} begins with the {rows:,} rows that were ingested from another path. "
@@ -97,7 +102,7 @@ async def _require_other_rows(ingester: Ingester, path: Path, originals: set[str
 
 
 def _sample(path: Path) -> bytes:
-    """JSON lines may grow. Parquet files often begin alike, and differ in their footers."""
+    """Text may grow. Parquet files often begin alike, and differ in their footers."""
     with path.open("rb") as file:
         sample = file.read(_SAMPLE_BYTES)
         if sample.startswith(MAGIC):

@@ -448,5 +448,6 @@ def _require_bounded(name: str, values: Float32s, batch: Batch, schema: Schema) 
     raise InvalidRow(
         row,
         f"{name} must be at most {schema.feature_limit:g} in magnitude, but column {column} "
-        f"is {value!s}: scale it, or make a cluster with a higher --feature-limit",
+        f"is {value!s}: scale it, or raise the limit: "
+        "--feature-limit for a new cluster, or feature_limit= in Python",
     )
