@@ -78,6 +78,7 @@ def up(
 ) -> None:
     """Start a cluster on this machine or on Ray, or restart whatever of it is down."""
     from graphtide.cli.display import progress_bar
+    from graphtide.cli.loaded import print_loaded
     from graphtide.cluster.config import load_config
     from graphtide.cluster.layout import ClusterFolder
     from graphtide.cluster.local import commands as local
@@ -112,6 +113,8 @@ def up(
         typer.echo(f"Run `graphtide load` on each loader, with {loaders_file} as its --config.")
     with progress_bar() as report:
         local.up(folder, options, report, timeout, arrival)
+    if graph or loaders:
+        print_loaded(load_config(config_file).access, timeout)
     typer.echo(f"Serving. Connect with graphtide.connect({str(folder)!r}).")
     url = load_config(config_file).gateway_url
     typer.echo(f"The HTTP API and the status page are at {url}")

@@ -164,6 +164,7 @@ def init(
 ) -> None:
     """Give running nodes the cluster's size, model and graph, and wait until they serve."""
     from graphtide.cli.display import progress_bar
+    from graphtide.cli.loaded import print_loaded
     from graphtide.cluster import fleet
 
     graph = None if loaders else graph  # one file of options may serve `load` too
@@ -174,6 +175,7 @@ def init(
         fleet.require_tls(access)
     with progress_bar() as report:
         fleet.initialise(access, options, report, timeout)
+    print_loaded(access, timeout)
     typer.echo("Serving.")
 
 

@@ -259,6 +259,13 @@ def require_model(access: Access, model: bytes, patience: Patience) -> None:
     _require_serving(ask_topology(access, patience), model)
 
 
+def require_graph(access: Access, graph: Path, patience: Patience) -> None:
+    """Raise if a loaded cluster began with other files than this folder has now."""
+    from graphtide.cluster.loading import report
+
+    patience.wait(report.require_graph(access, graph), lambda: "comparing the graph")
+
+
 def ask_topology(access: Access, patience: Patience) -> Topology:
     async def ask() -> Topology:
         async with connected(access) as log:

@@ -124,7 +124,7 @@ def ops(table: pa.Table) -> NDArray[Any]:
     words = pc.utf8_lower(pc.utf8_trim_whitespace(column.cast(pa.string())))
     numbers = pc.index_in(words, pa.array(_OP_NAMES + [str(op.value) for op in Op]))
     refuse_rows(np.asarray(numbers.is_null()), f"op must be one of {', '.join(_OP_NAMES)}")
-    return np.asarray(numbers) % len(_OP_NAMES)
+    return np.asarray(numbers.to_numpy() % len(_OP_NAMES))
 
 
 def integers(table: pa.Table, name: str, needed: Bools) -> NDArray[Any]:

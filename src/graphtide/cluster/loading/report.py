@@ -33,18 +33,6 @@ async def loaded_by(access: Access) -> Loaded | None:
     return founding.loaded if founding else None
 
 
-def summary(loaded: Loaded) -> str:
-    lines = [
-        f"Loaded {loaded.vertex_rows:,} rows of vertices and {loaded.edge_rows:,} rows of edges, "
-        "as position 0."
-    ]
-    lines += [
-        f"All {name} are listed both ways, so each pair is one undirected edge."
-        for name in loaded.mirrored
-    ]
-    return "\n".join(lines)
-
-
 async def _description(access: Access) -> Description:
     async with connected(access) as log:
         return await wait_for_description(Registry(log))

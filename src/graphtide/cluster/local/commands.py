@@ -254,6 +254,8 @@ def _up(
         if folder.stop_mark.exists():
             config = _withdraw_joining(folder, config, patience)
         _start(folder, config, origin, expected_model, options.unchecked, patience)
+        if origin.loaded and options.graph:
+            bootstrap.require_graph(config.access, options.graph, patience)
         if is_cold:
             nodes = len(config.worker_nodes) or None
             bootstrap.require_room(config.access, patience, nodes, is_new=not origin.loaded)
