@@ -1,12 +1,14 @@
 """An update travels one way through the package, so imports only point down the list of layers."""
 
 import ast
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 import graphtide
+import graphtide.log
 
 PACKAGE = Path(graphtide.__file__).parent
 LAYERS = [
@@ -58,6 +60,25 @@ def test_imports_only_point_down(layer: str) -> None:
         for where, parts in imports(layer)
         if parts[0] == "graphtide" and layer_of(parts) in above
     ] == []
+
+
+@pytest.mark.parametrize("layer", [layer for layer in LAYERS if layer != "log"])
+def test_the_log_is_used_only_through_the_modules_that_its_header_lists(layer: str) -> None:
+    listed = re.findall(r"^- (.*?):", graphtide.log.__doc__, re.MULTILINE)
+    interface = set(re.findall(r"\w+", " ".join(listed)))
+    assert "registry" in interface and "nats" not in interface
+    assert [
+        where
+        for where, parts in imports(layer)
+        if parts[:2] == ["graphtide", "log"] and interface.isdisjoint(parts[2:3])
+    ] == []
+
+
+def test_only_two_modules_reach_into_what_rests_on_the_servers_internals() -> None:
+    inner = ["graphtide", "log", "nats", "server"]
+    files = {where.partition(":")[0] for where, parts in imports("") if parts[:4] == inner}
+    outside = {file for file in files if not file.startswith("log/nats/server/")}
+    assert outside == {"log/server.py", "log/copies.py"}
 
 
 def test_the_product_never_imports_the_lab() -> None:

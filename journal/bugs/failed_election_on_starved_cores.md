@@ -1,4 +1,4 @@
-# On starved cores, a failed election can stop writes for more than 4 s (partly open)
+# On starved cores, a failed election can stop writes for more than 4 s
 
 **How it showed.** We silently dropped the established connections of the order stream's leader. With three clusters on three cores, writes stopped for 5.5 and 6.0 s
 in 2 of 11 faults, and with more clusters once for 7.0 s. With at most one other cluster there, they stopped for at most 1.9 s in 21 faults.
@@ -15,10 +15,12 @@ An election that is not tied is as before.
 We ran one cluster without the fix and one with it, side by side on three cores. Beside nine busy loops ties were rare, and the longest gaps were 2.9 and 2.8 s, in 12 and 13 faults.
 So we held each request for votes back for 0.2 s, which tied an election in most faults. Without the fix, 4 of 19 faults stopped writes for 4.7 to 6.1 s. With it, the longest of 17 took 3.0 s.
 
-**What remains.** If the old leader is back before the tie is seen, the wait still starts again, and its longer log still wins slowly. Keeping the time of the next call would have saved
-0.4 to 1.4 s of gaps of nearly 6 s. We left it, since a returning node would then also inherit the waits of up to 10 s that follow several failed calls.
+**A second fix.** If the old leader was back before the tie was seen, the wait still started again. Keeping the time of the next call would have saved 0.4 to 1.4 s of gaps of nearly 6 s.
+At first we left it, since a returning node would then also inherit the waits of up to 10 s that follow several failed calls. Now the time is kept while the nodes disagree, and
+is capped at the first wait of 1.2 s. It is dropped as before if any node says that it leads, or if the caller hears nobody. We did not repeat the runs on starved cores.
+The old leader's longer log must still win its election, and on such cores that is slow, so a gap of over 4 s remains possible there.
 
 **Test.** `test_after_a_tie_only_the_other_voter_is_called_at_once_and_only_once` in `tests/log/nats/test_leadership.py`.
-`test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election` in `tests/log/nats/test_quorum.py` shows the second wait, and is expected to fail.
+`test_a_node_that_returns_does_not_put_off_the_repeat_of_a_failed_election` and the test after it, in `tests/log/nats/test_quorum.py`.
 
 **Cost.** None that we measured. Votes are counted as before.

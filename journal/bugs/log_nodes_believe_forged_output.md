@@ -12,5 +12,5 @@ connection.
 believed only from before the server listens, or under the prefixes of its Raft and file code. Word
 of a full disk from anywhere else is checked against the disk.
 
-**Test.** `tests/node/logserver/test_output.py`, also with text that is lined up with the pipe's
+**Test.** `tests/log/nats/test_output.py`, also with text that is lined up with the pipe's
 pages.

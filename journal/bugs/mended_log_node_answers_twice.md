@@ -11,6 +11,6 @@ vouched for the disk of `log-2`, which was no old copy, the two went on without 
 **Fix.** The gate notes which name answers at each of its peers' addresses. If one changes before both answers are in, it forgets the answers, and both peers give theirs again.
 In the same steps, `log-1` now waits for `log-0`, and nothing is lost.
 
-**Test.** `test_a_misnamed_node_that_is_mended_does_not_answer_a_gate_twice` in `tests/node/logserver/test_presence.py`.
+**Test.** `test_a_misnamed_node_that_is_mended_does_not_answer_a_gate_twice` in `tests/log/nats/test_presence.py`.
 
 **Cost.** A peer that answered and went away before such a change must come back.

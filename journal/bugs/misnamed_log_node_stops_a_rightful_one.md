@@ -10,6 +10,6 @@ even after `c` was switched off. At `4293658` writes went on.
 **Fix.** A node says that of its own name only while its server runs. A process that returns a node's pings, at either of its peers' addresses, is never told by it that
 another has the name. A node that is left out sends only pings, so nobody takes its word for the other's.
 
-**Test.** `test_a_newcomer_that_takes_a_running_nodes_name_by_mistake_stops_only_itself` in `tests/node/logserver/test_presence.py`.
+**Test.** `test_a_newcomer_that_takes_a_running_nodes_name_by_mistake_stops_only_itself` in `tests/log/nats/test_presence.py`.
 
 **Cost.** An old node that reaches only the new node with its own name is not told until that one's server has started.

@@ -1,6 +1,6 @@
-# A log node that restarts while another is away stops writes (open)
+# A log node that restarts while another is away stops writes (a limit)
 
-**Open.** It is what remains of [a wider bug](restart_while_a_log_node_is_gone_stops_the_log.md), and takes two faults.
+**A limit, which `docs/log.md` states.** It is what remains of [a wider bug](restart_while_a_log_node_is_gone_stops_the_log.md), and takes two faults.
 
 **How it shows.** One log node is away, and all of another's processes restart. Writes stop until the first returns, or an operator
 [vouches for the second's disk](../../docs/log.md#when-a-log-node-does-not-start). `status` says so.

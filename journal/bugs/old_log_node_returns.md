@@ -20,7 +20,7 @@ the same name. And the sequencer and the store beside it were bound to no identi
 A login from the list of hosts would have broken fleets that spell the list differently. With one for each node, only one end could dial after
 a restart. One that is kept on disk could be lost, damaged or old.
 
-**Test.** Those on routes, logins and clusters in `tests/log/nats/test_other_logs.py`, and the last in `tests/node/logserver/test_presence.py`.
+**Test.** Those on routes, logins and clusters in `tests/log/nats/test_other_logs.py`, and the last in `tests/log/nats/test_presence.py`.
 
 **Cost.** A log node that starts is heard only after one exchange of pings, which go out every 0.1 s. Each connection makes one more request of each server, once.
 Presences and echoes have one more field. After a start by `trust-this-disk`, a server may restart once: with the third node dead, writes then returned after a median

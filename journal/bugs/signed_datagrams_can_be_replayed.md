@@ -10,7 +10,7 @@ with their progress, and play them again at any time.
 **Fix.** A datagram also carries a serial number, and a ticket that its receiver has given out in
 the last minute. Each is taken once, by that run of that receiver.
 
-**Test.** `tests/node/test_datagrams.py` plays a recording to every node, at once and later, with
+**Test.** `tests/protocol/test_datagrams.py` plays a recording to every node, at once and later, with
 and without restarts.
 
 **Cost.** 41 bytes in each datagram, and one more round trip at first contact. A node that hears

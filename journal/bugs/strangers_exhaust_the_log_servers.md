@@ -1,4 +1,4 @@
-# Failed logins, with no token, stopped the log (partly open)
+# Failed logins, with no token, stopped the log (fixed, with a limit)
 
 **How it showed.** For a minute, one loop sent wrong logins to each log server's own port, and another opened connections to its route port. Each
 server reached its limit of 20,000 descriptors and grew by 1.5 GB, one was restarted, and writes timed out for most of that minute.
@@ -12,13 +12,13 @@ the node took a turn of its event loop, and it logged every line. Callers came f
 **Fix.** During a burst the node reads on for 10 ms at a time, still in lockstep. It looks at only 100 lines about connections in a second, and says how many it left out.
 Under the same flood no write failed, and the slowest took 1.6 s.
 
-**Test.** The last two of `tests/node/logserver/test_output.py`.
+**Test.** The last two of `tests/log/nats/test_output.py`.
 
 **Cost.** The node's loop may be held for 10 ms at a time while its server prints.
 
-**Still open.** A server keeps each silent stranger for 2 s, and nothing bounds their number. So 10,000 new connections a second can still use up 20,000 descriptors.
+**The limit.** A server keeps each silent stranger for 2 s, and nothing bounds their number. So 10,000 new connections a second can still use up 20,000 descriptors.
 Its `max_connections` does not tell nodes from strangers, or count routes. A listener of ours in front would copy all of the log's traffic through Python.
-Only nodes need those two ports. `test_strangers_cannot_take_all_of_a_servers_descriptors` is expected to fail.
+Only nodes need those two ports, so `docs/deployment.md` requires that they be closed to others. `test_strangers_cannot_take_all_of_a_servers_descriptors` is expected to fail.
 
 **Tried, and undone.** With a limit of 2,000 descriptors and 1,500 silent connections a second, all three servers failed to open a file, and two were restarted.
 So a seccomp filter had the kernel ask the node before each `accept4`, and the answer waited while the server was short of descriptors. Under that flood, at either port,

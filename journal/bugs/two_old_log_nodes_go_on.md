@@ -14,7 +14,7 @@ and moving a name changes no login.
 **Fix.** It is now told. A ping names its sender and says how long that has run. The echo says whether another process has answered under that name since then,
 so a node's own earlier run never counts. A node stops its server while either peer says so, and no longer trusts its disk.
 
-**Test.** `test_two_nodes_that_outlived_their_cluster_do_not_keep_it_going` in `tests/log/nats/test_other_logs.py`, and the last in `tests/node/logserver/test_presence.py`.
+**Test.** `test_two_nodes_that_outlived_their_cluster_do_not_keep_it_going` in `tests/log/nats/test_other_logs.py`, and the last in `tests/log/nats/test_presence.py`.
 
 **Cost.** Pings have four more fields, and echoes one. If one log node's address is given to a log node of another cluster with the same token, the other two
 take that for a restore, and stop until their own third node is back. A node that wakes runs until its next ping is returned, which takes about 0.1 s.

@@ -8,7 +8,6 @@ For any process:
 - `connection`: connecting, and messages and requests between processes
 - `rpc`: answering questions, and putting one to many
 - `registry`: the key-value store
-- `binding`: keeping a connection to one cluster
 - `writer`: writing batches
 - `feed`: reading them in order
 - `cuts`: where the log starts, and the records that give batches their positions
@@ -31,5 +30,5 @@ For a log node's own processes:
 - `proxy`: what stands between that and readers and writers
 - `sequencer`: what the sequencer decides and remembers
 
-The log runs on NATS JetStream, which only `graphtide.log.nats` speaks to.
+The log runs on NATS JetStream, through `graphtide.log.nats`.
 """

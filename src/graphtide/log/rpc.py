@@ -10,7 +10,19 @@ from typing import TypeVar
 from graphtide.log.connection import Log, Message, NoAnswer
 from graphtide.protocol.events import happens_within
 
+_INBOX_PREFIX = "_INBOX."
+
 T = TypeVar("T")
+
+
+def new_inbox() -> str:
+    """A subject for answers, which nobody else has."""
+    return f"{_INBOX_PREFIX}{secrets.token_hex(12)}"
+
+
+def is_inbox(subject: str) -> bool:
+    """Whether it is only for answers, so that one sent there cannot be taken for a request."""
+    return subject.startswith(_INBOX_PREFIX)
 
 
 def answering(log: Log, subject: str, answer: Callable[[], bytes]) -> AbstractContextManager[None]:
@@ -50,7 +62,7 @@ async def canvass(
         if message.body and take(message.body):  # a server's "nobody is listening" has no body
             is_enough.set()
 
-    inbox = f"_INBOX.{secrets.token_hex(12)}"
+    inbox = new_inbox()
     with log.subscription(inbox, on_answer):
         while timeout_s > 0 and not is_enough.is_set():
             for subject in subjects:

@@ -44,6 +44,7 @@ from graphtide.log.named_writers import import_bookmarks, list_earlier_streams
 from graphtide.log.record_batches import additions_in, watching_stored
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import ALARM_LIFE_S, RolledBack, hearing_alarms, raise_alarm
+from graphtide.log.rpc import is_inbox
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.leader import Leader
@@ -194,7 +195,7 @@ class Sequencer:
 
     def _on_request(self, leader: Leader, message: Message) -> None:
         request = decode_request(message.subject, message.body)
-        if request is None or not message.reply.startswith("_INBOX."):
+        if request is None or not is_inbox(message.reply):
             logger.debug("ignoring %d bytes that are not a request", len(message.body))
             return
         due_s = leader.due_s()

@@ -16,7 +16,6 @@ import asyncio
 import logging
 import math
 import random
-import secrets
 import time
 from collections import Counter
 from collections.abc import Set
@@ -26,7 +25,7 @@ import msgspec
 
 from graphtide.log.connection import MOST_PATIENCE_S, Log
 from graphtide.log.registry import Entry, Registry
-from graphtide.log.rpc import answering, canvass
+from graphtide.log.rpc import answering, canvass, new_inbox
 from graphtide.metadata.membership import Membership, read_membership, watch_membership
 from graphtide.metadata.topology import Topology, current_topology, read_topology
 from graphtide.node.worker.assignments.machine_plan import is_plan_open, planned_replica
@@ -369,7 +368,7 @@ class HeartbeatPoller:
 
     def __init__(self, log: Log) -> None:
         self._log = log
-        self._inbox = f"_INBOX.{secrets.token_hex(12)}"
+        self._inbox = new_inbox()
         self._answered: set[str] = set()
 
     def listening(self) -> AbstractContextManager[None]:

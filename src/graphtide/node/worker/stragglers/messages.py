@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import secrets
 import time
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
@@ -10,7 +9,7 @@ from contextlib import AbstractContextManager
 import msgspec
 
 from graphtide.log.connection import MOST_PATIENCE_S, Log, Message
-from graphtide.log.rpc import answering, canvass, if_answered
+from graphtide.log.rpc import answering, canvass, if_answered, new_inbox
 from graphtide.metadata.membership import Member
 from graphtide.node.worker.stragglers.diagnosis import Fault, Vitals
 from graphtide.protocol.access import Address
@@ -44,7 +43,7 @@ class VitalsPoll:
 
     def __init__(self, log: Log) -> None:
         self._log = log
-        self._inbox = f"_INBOX.{secrets.token_hex(12)}"
+        self._inbox = new_inbox()
         self._heard: dict[str, Vitals] = {}
 
     def listening(self) -> AbstractContextManager[None]:
