@@ -1,4 +1,4 @@
-# A machine that was frozen along with its clocks left old rows unmarked (partly open)
+# A machine that was frozen along with its clocks left old rows unmarked
 
 **How it showed.** The documents admitted it. Some hypervisors stop a guest's clocks while it is paused. Its worker then took a read index
 from before the pause for a recent one, for up to 2 s.
@@ -17,12 +17,10 @@ The worker also compares its clock with the log's in each read index, and gives 
 **Cost.** A client that first hears of such a pause long afterwards marks fresh rows for 2 s, and so may one whose worker's machine has rebooted.
 Read indexes between workers have one more number.
 
-**Still open.** A client has nothing to compare if it has only just connected, or was frozen too. After a long silence it allows 2% of that
-time for drift. Such a client can get old rows unmarked until the worker next hears from the log. It asks every 0.3 s at the least, but with no answer
-this lasts up to 2 s, as it may if the pause was no longer than a failover that it caused. The first case is an expected failure.
+**What that left open.** A client had nothing to compare if it had only just connected. After a long silence it allowed 2% of that time for drift.
+And a relay that was frozen with its workers noticed nothing, since no client looked at the relay's clock.
 
-**Why it stays.** To a frozen machine, a read just after the pause is exactly like one just before. So a read can be safe only by waiting for the log,
-or by being marked. We tried that for new connections alone: the commit "Try holding a new reader's greeting..." is followed by its removal.
+**A failed attempt.** We made a worker hold a new connection's greeting until it had heard from the log: the commit "Try holding a new reader's greeting..." is followed by its removal.
 On an idle cluster, with links made on first use as they are beyond 32 workers:
 
 | | without | with |
@@ -30,5 +28,31 @@ On an idle cluster, with links made on first use as they are beyond 32 workers:
 | a first read, median and slowest of 30 | 3 and 6 ms | 79 and 200 ms |
 | a first read with a timeout of 1 s, just after the log was paused | answered, 3 of 3 | `Unavailable`, 3 of 3 |
 
-That broke two promises in everyday use: reads within 100 ms, and reads that go on without the log. Marking instead of waiting would mark a healthy
-cluster's rows. And for a client that was frozen too, every read would have to wait.
+We concluded, wrongly, that a read could be safe only by waiting for the worker or by being marked. The client can ask the log itself.
+
+**The second fix.** For 2 s after a server's first answer, or its first after 2 s of silence, its rows are *unproven*. The client asks the sequencer which position
+was the newest at each 0.1 s of the last 2 s, and marks the unproven rows that are behind. With no answer it marks them all. Relays pass the doubt on in each row,
+so they need not ask. Read tokens may put this one question through the proxies. It is answered with the next cut, and brings that forward to at most 20 ms after the last.
+
+One worker, a read token, an idle cluster, one run each. The worker was stopped for 3 s, and a preloaded library took that time off its clocks.
+A write was acknowledged at the start, and a client connected after 2.1 s and read.
+
+| | `7adf3aaf` | now |
+|---|---|---|
+| old rows, of 5 reads | 5 unmarked | 5 marked |
+| `connect`, median and slowest of 30, ms | 17 and 209 | 13 and 123 |
+| the first read | 1.8 and 4.2 | 0.7 and 1.1 |
+| a read after 2.3 s of silence, of 5 | 1.3 and 1.6 | 5.4 and 7.2 |
+| healthy rows that were marked | 0 | 0 |
+
+**Options that were not built.**
+- Ask only for the newest position, and wait until the worker has it. That trusts no other clock. But each first read, also after every handover
+  and every replaced worker, would wait out the worker's whole lag, and one with a shorter timeout would be marked in a healthy cluster.
+  `connect` does it, for at most 0.5 s, where waiting costs no read.
+- Judge every row by the log, and drop the comparison of clocks. Every client would ask all the time, and mark everything when it alone was cut off from the log.
+
+**What is left.** A reader that is frozen too sees a world in which no time has passed. A gateway is such a reader for its callers.
+And if the sequencer is frozen with the worker, and no other takes over, it misdates its positions. That matters only to a client which first meets the worker
+after `connect`, or whose 0.5 s ran out, and only until the worker has applied what it lacked.
+
+**Test.** `tests/client/test_lost_time.py` and `tests/log/sequencer/test_recent.py`.

@@ -8,7 +8,7 @@ other rows than the vertices have".
 **Cause.** Such an `x` is kept as a table, and its digest was that of the example's own features.
 
 **Fix.** A table that is just `x` is recorded as that. What a model makes of `x`, as with `one_hot` or a choice of columns, keeps
-its digest, since another model may make something else of it. There, `rollout --new-tables` is the way.
+its digest, since another model may make something else of it. There, `rollout --graph` is the way.
 
 **Test.** `test_an_integer_x_that_is_only_cast_may_differ_between_examples` in `tests/pyg/test_conventions.py`.
 

@@ -11,4 +11,5 @@ were neither the old model's nor the new one's. A restore with that file did the
 
 **Test.** `test_the_table_of_another_training_is_refused_unless_its_rows_are_to_be_written` in `tests/pyg/test_conventions.py`.
 
-**Cost.** Whoever writes the new rows with `set_features` must now say so, with `rollout --new-tables`.
+**Later.** The way round, `rollout --new-tables`, served the same mixture until the rows had been written. So did `up` with a folder that had lost its metadata,
+and `ingest` of another training's rows. All are now refused, and [`rollout --graph`](../rolling-out-tables.md) brings the rows with the model.
