@@ -1,5 +1,6 @@
 """A graph's folder is loaded as what it means, or refused with the name that is in the way."""
 
+import gzip
 import shutil
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphtide import InvalidInput
-from graphtide.cluster.graph_files import find_pieces
+from graphtide.cluster.graph_files import find_pieces, read_piece
 from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.connectors.files import open_input
 from graphtide.protocol.schema import Schema
@@ -47,6 +48,7 @@ def loaded(folder: Path, schema: Schema = SCHEMA) -> list[str]:
         ("edges/.b.parquet", r"\.b.parquet: only"),
         ("edges/b.parquet.gzip", "b.parquet.gzip: only"),
         ("edges/20240501_q7_0", "20240501_q7_0: only"),
+        ("edges/a.csv", "a.csv: only"),
         ("edges/b.orc", "b.orc: only"),
         ("edges/manifest", "manifest: only"),
         ("nodes/0.parquet", "nodes would not be loaded"),
@@ -65,6 +67,23 @@ def test_markers_are_passed_over_and_other_data_is_reported(tmp_path: Path) -> N
     lay_out(tmp_path, *WHOLE, *(f"edges/{each}" for each in markers), *beside)
     assert loaded(tmp_path) == list(WHOLE)
     assert other_data(children_on_disk(tmp_path)) == ["labels.csv", "stream/"]
+
+
+def test_tables_may_be_text_with_columns_of_their_own(tmp_path: Path) -> None:
+    for table in "vertices", "edges":
+        (tmp_path / table).mkdir()
+    (tmp_path / "edges/snap.txt.gz").write_bytes(gzip.compress(b"# Edges: 2\n1\t2\n3\t4\n"))
+    (tmp_path / "vertices/users.csv").write_text("User;x1;x2;active\n7;0.5;2;no\n")
+    with pytest.raises(InvalidInput, match=r"one column named id, .*'User'.* columns\.toml"):
+        loaded(tmp_path)
+    choices = 'id = "user"\nfeatures = "x*"\nignore = ["active"]'
+    (tmp_path / "columns.toml").write_text(f"[vertices]\n{choices}")
+    [vertices], [edges] = (read_piece(each, SCHEMA) for each in find_pieces(tmp_path, SCHEMA))
+    assert (vertices.src.tolist(), vertices.features.tolist()) == ([7], [[0.5, 2]])
+    assert (edges.src.tolist(), edges.dst.tolist()) == ([1, 3], [2, 4])
+    (tmp_path / "columns.toml").write_text(f"[nodes]\n{choices}")
+    with pytest.raises(InvalidInput, match=r"\[nodes\] is not one of vertices, edges"):
+        loaded(tmp_path)
 
 
 def test_any_data_is_refused_where_a_table_is_missing(tmp_path: Path) -> None:

@@ -1,10 +1,10 @@
-"""A graph's Parquet files, read and written as batches of updates.
+"""A graph's files, read and written as batches of updates.
 
 A folder holds `vertices/*.parquet` (id, features) and `edges/*.parquet` (src, dst, kind, and
 attributes if the model takes any). Either may be absent, and so may `kind`, which is then 0,
 unless the model tells kinds apart. A graph with types has a folder for each within those two, such
-as `vertices/user/` and `edges/user__rates__movie/`, and no `kind`. Any integer type will do for an
-integer, and any list of numbers for features or attributes.
+as `vertices/user/` and `edges/user__rates__movie/`, and no `kind`. A table may be of text files
+instead, and `columns.toml` may say which of its columns mean what.
 Whatever else is wrong raises `InvalidInput` naming the file, the reason, and the row (from 0).
 """
 
@@ -23,25 +23,28 @@ import pyarrow.parquet as pq
 import xxhash
 
 from graphtide.cluster.graph_folder import TABLES as TABLES
-from graphtide.cluster.graph_folder import children_on_disk, refuse_managed, table_files
+from graphtide.cluster.graph_folder import (
+    children_on_disk,
+    column_choices,
+    refuse_managed,
+    table_files,
+)
 from graphtide.cluster.inventory import MARK_KEY, mark_of
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.arrow import (
-    COLUMNS,
     embedding_column,
-    not_integers,
-    not_numbers,
     ops,
-    our_names,
     refuse_unused,
     updates_from_table,
     with_our_names,
 )
+from graphtide.protocol.casts import not_integers, not_numbers
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.columns import refuse_rows
 from graphtide.protocol.conventions import Conventions, merged, require_agreement
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.parquet import ParquetFile, open_parquet, read_rows, watched_columns
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.table_files import ParquetTable, TableFile, TextTable
 from graphtide.protocol.type_names import type_folders
 from graphtide.protocol.updates import (
     MAX_ID,
@@ -54,6 +57,7 @@ from graphtide.protocol.updates import (
 )
 
 _NAMING = {"vertices": "type", "edges": "kind"}  # the column that a type's folder stands for
+_UNUSED = {"vertices": ("src", "dst", "kind", "attributes"), "edges": ("id",)}
 _CONVENTIONS = b"graphtide.conventions"  # a key of a file's metadata
 _REMEDY = (
     "Export the model with the whole graph as its example, and save that graph with the same "
@@ -74,8 +78,9 @@ class Piece(NamedTuple):
     type: int  # of its vertices or edges; 0 in a plain graph
     row_groups: range
     first_row: int
-    rows: int
+    rows: int  # of a text file, only a guess
     is_literal: bool = True  # each row is one edge: we wrote the file, or it has a column `op`
+    choices: ColumnChoices = NO_CHOICES
 
 
 def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
@@ -83,9 +88,11 @@ def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
     if not folder.is_dir():
         raise InvalidInput(f"{folder}: there is no such folder")
     names = table_files(str(folder), children_on_disk(folder), schema)
-    pieces = [
-        piece for name in names for piece in _split(folder / name, name.partition("/")[0], schema)
-    ]
+    choices_for, pieces = column_choices(folder, schema), list[Piece]()
+    for name in names:
+        table, choices = name.partition("/")[0], choices_for(name)
+        choices = choices._replace(ignored=(*choices.ignored, *_UNUSED[table]))
+        pieces += _split(folder / name, table, choices, schema)
     for path in {each.path.resolve().parent: each.path for each in pieces}.values():
         refuse_managed(path)
     _refuse_copies(
@@ -102,9 +109,9 @@ def is_literal(columns: pa.Schema) -> bool:
 def conventions_of(pieces: list[Piece]) -> Conventions:
     """Those that their files record."""
     recorded = []
-    for path in {piece.path for piece in pieces}:
-        with _open(path) as file:
-            recorded.append(_recorded_in(file.schema_arrow))
+    for path, choices in {piece.path: piece.choices for piece in pieces}.items():
+        with _open(path, choices) as file:
+            recorded.append(_recorded_in(file.columns))
     return merged(*recorded)
 
 
@@ -145,16 +152,11 @@ def fingerprints(pieces: list[Piece]) -> dict[int, str]:
 
 def read_piece(piece: Piece, schema: Schema) -> Iterator[Batch]:
     """Updates that set the features of the piece's vertices, or add its edges."""
-    first_row, width = piece.first_row, _width(piece.table, piece.type, schema)
-    with _open(piece.path) as file:
-        found = _with_our_names(file.schema_arrow)
-        theirs = dict(zip(found.names, file.schema_arrow.names, strict=True))
-        columns = [theirs[name] for name in _columns_to_read(piece.table, width, found)]
-        ours = [theirs[name] for name in COLUMNS if name in theirs and name != "type"]
-        columns += watched_columns(file, columns + ours)
-        for rows in read_rows(file, columns, piece.row_groups):
+    first_row = piece.first_row
+    with _open(piece.path, piece.choices) as file:
+        for rows in filter(len, file.read(piece.row_groups, first_row)):
             try:
-                batch = _as_batch(with_our_names(pa.table(rows)), piece, schema)
+                batch = _as_batch(with_our_names(rows), piece, schema)
             except InvalidRow as bad:
                 raise InvalidRow(first_row + bad.row, bad.reason) from None
             yield batch
@@ -232,40 +234,33 @@ def _refuse_copies(folder: Path, pieces: list[Piece]) -> None:
 
 
 @contextmanager
-def _open(path: Path) -> Iterator[ParquetFile]:
+def _open(path: Path, choices: ColumnChoices) -> Iterator[TableFile]:
+    form = "Parquet" if path.suffix == ".parquet" else "text"
     try:
         with pa.OSFile(str(path)) as file:
-            yield open_parquet(file)
+            yield ParquetTable(file, choices) if form == "Parquet" else TextTable(path, choices)
     except InvalidInput as error:
         raise InvalidInput(f"{path}: {error}") from None
     except MemoryError as error:
         raise InvalidInput(f"{path}: its rows take too much memory to read: {error}") from error
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
-        raise InvalidInput(f"{path}: not a readable Parquet file: {error}") from error
+        raise InvalidInput(f"{path}: not a readable {form} file: {error}") from error
 
 
-def _split(path: Path, table: str, schema: Schema) -> Iterator[Piece]:
-    with _open(path) as file:
-        metadata, columns = file.metadata, _with_our_names(file.schema_arrow)
-    if metadata.num_rows == 0:
-        return
+def _split(path: Path, table: str, choices: ColumnChoices, schema: Schema) -> Iterator[Piece]:
     number = type_folders(table, schema).index(path.parent.name) if schema.is_typed else 0
-    try:
-        _check_columns(table, _width(table, number, schema), columns, schema)
-        require_conventions(schema.conventions, columns)
-    except InvalidInput as error:
-        raise InvalidInput(f"{path}: {error}") from None
+    with _open(path, choices) as file:
+        if not any(file.group_rows):
+            return
+        _check_columns(table, _width(table, number, schema), file, schema)
+        require_conventions(schema.conventions, file.columns)
     first_group = first_row = rows = 0
-    for end in range(1, metadata.num_row_groups + 1):
-        rows += metadata.row_group(end - 1).num_rows
-        if rows >= _PIECE_ROWS or end == metadata.num_row_groups:
-            groups = range(first_group, end)
-            yield Piece(path, table, number, groups, first_row, rows, is_literal(columns))
+    for end, group_rows in enumerate(file.group_rows, 1):
+        rows += group_rows
+        if rows >= _PIECE_ROWS or end == len(file.group_rows):
+            groups, literal = range(first_group, end), is_literal(file.columns)
+            yield Piece(path, table, number, groups, first_row, rows, literal, choices)
             first_group, first_row, rows = end, first_row + rows, 0
-
-
-def _with_our_names(columns: pa.Schema) -> pa.Schema:
-    return pa.schema(zip(our_names(columns.names), columns.types, strict=True), columns.metadata)
 
 
 def _recorded_in(columns: pa.Schema) -> Conventions:
@@ -281,22 +276,24 @@ def _width(table: str, number: int, schema: Schema) -> int:
     return int((tables.feature_widths if table == "vertices" else tables.attribute_widths)[number])
 
 
-def _columns_to_read(table: str, width: int, found: pa.Schema) -> list[str]:
+def _columns_to_check(table: str, width: int, found: pa.Schema) -> list[str]:
     *columns, numbers = ("id", "features") if table == "vertices" else ("src", "dst", "attributes")
     columns += [name for name in ("op", _NAMING[table]) if name in found.names]
     return [*columns, numbers] if width or numbers in found.names else columns
 
 
-def _check_columns(table: str, width: int, found: pa.Schema, schema: Schema) -> None:
+def _check_columns(table: str, width: int, file: TableFile, schema: Schema) -> None:
+    found = file.columns
     if table == "edges":
         refuse_unused([name for name in found.names if name != "op"], schema)
     naming = _NAMING[table]
     if schema.is_typed and naming in found.names:
         raise InvalidInput(f"its folder names the type, so the column {naming} would not be used")
-    for name in _columns_to_read(table, width, found):
+    for name in _columns_to_check(table, width, found):
         if found.names.count(name) != 1:
             raise InvalidInput(
-                f"there must be one column named {name}, but the columns are {found.names}"
+                f"there must be one column named {name}, but the columns are {file.their_names}. "
+                "If it has another name, give that in columns.toml, in the graph's folder"
             )
         if problem := _column_problem(name, found.field(name).type, width):
             raise InvalidInput(problem)
@@ -306,7 +303,7 @@ def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
     if name in ("op", "type"):  # their rows are judged as those of any table of updates
         return None
     if name not in ("features", "attributes"):
-        return None if pa.types.is_integer(found) else not_integers(name, found)
+        return not_integers(name, found)
     if isinstance(found, pa.FixedSizeListType) and found.list_size != width:
         return f"{name} have width {found.list_size}, but the model takes {width or 'none'}"
     return not_numbers(name, found)

@@ -8,14 +8,20 @@ A folder's name ends in a slash here. So a listing may come from a disk or from 
 """
 
 import re
+import tomllib
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
+import msgspec
+
+from graphtide.protocol import text_tables
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import no_such_folder, type_folders
 
 TABLES = ("vertices", "edges")
+COLUMNS_FILE = "columns.toml"
 
 _EXPORT = "Read the table with its own tool, and write its rows as plain Parquet files"
 _LOGS = {  # that tell a table's live files from its dead ones
@@ -83,6 +89,29 @@ def table_files(graph: str, children: Children, schema: Schema) -> list[str]:
     return files
 
 
+def column_choices(folder: Path, schema: Schema) -> Callable[[str], ColumnChoices]:
+    """For each path of `table_files`. A type's section, such as ["vertices/user"], comes first."""
+    path, found = folder / COLUMNS_FILE, {}
+    typed = (f"{table}/{each}" for table in TABLES for each in type_folders(table, schema))
+    known = [*TABLES, *(typed if schema.is_typed else ())]
+    try:
+        document = tomllib.loads(path.read_text("utf-8-sig")) if path.exists() else {}
+        sections = msgspec.convert(document, dict[str, dict[str, str | list[str]]])
+        for section, fields in sections.items():
+            if section not in known:
+                raise InvalidInput(f"[{section}] is not one of {', '.join(known)}")
+            lists = {key: [each] if isinstance(each, str) else each for key, each in fields.items()}
+            ignored = lists.pop("ignore", [])
+            found[section] = ColumnChoices.of(lists, ignored)
+            if found[section].counts_rows:
+                raise InvalidInput("row numbers begin again in each file: use `graphtide ingest`")
+    except (OSError, ValueError, msgspec.ValidationError, InvalidInput) as error:
+        raise InvalidInput(f"{path}: {error}") from error
+    return lambda name: found.get(
+        name.rpartition("/")[0], found.get(name.partition("/")[0], NO_CHOICES)
+    )
+
+
 def other_data(children: Children) -> list[str]:
     """What lies beside the tables, and looks like data."""
 
@@ -133,11 +162,13 @@ def _folders_of(graph: str, table: str, children: Children, schema: Schema) -> l
 
 def _data_files(folder: str, names: list[str]) -> list[str]:
     files = _with_rows(folder, names)
+    is_text = not any(name.endswith(".parquet") for name in files)  # or they may be its source
     for name in files:
-        if name.startswith((".", "_")) or not name.endswith(".parquet"):
+        is_ours = text_tables.NAME.fullmatch(name) if is_text else name.endswith(".parquet")
+        if name.startswith((".", "_")) or not is_ours:
             raise InvalidInput(
                 f"{folder}{name.rstrip('/')}: only .parquet files directly in {Path(folder).name}/ "
-                "are read, and no hidden ones. Rename it, or move it away"
+                "are read, or else only .csv, .tsv and .txt files. Rename it, or move it away"
             )
     _require_one_commit(folder, names)
     return files

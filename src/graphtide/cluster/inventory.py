@@ -81,11 +81,11 @@ def read_list(folder: Path) -> FileList | None:
 
 
 def take_inventory(folder: Path, paths: Iterable[Path], *, with_digests: bool) -> list[FoundFile]:
-    """Of Parquet files whose footers have been read once."""
+    """Of files that have been read once."""
     return [
         FoundFile(
             path.relative_to(folder).as_posix(),
-            (pq.read_metadata(path).metadata or {}).get(MARK_KEY, b"").decode(errors="replace"),
+            _mark_in(path) if path.suffix == ".parquet" else "",
             _digest_in_table(path) if with_digests else "",
         )
         for path in paths
@@ -125,6 +125,11 @@ def _difference(listed: FileList, found: list[FoundFile]) -> str | None:
     if missing := sorted(files.keys() - seen.keys()):
         return f"the graph lacks {len(missing)} of its files, such as {missing[0]}. {_REMEDY}"
     return None
+
+
+def _mark_in(path: Path) -> str:
+    mark: bytes = (pq.read_metadata(path).metadata or {}).get(MARK_KEY, b"")
+    return mark.decode(errors="replace")
 
 
 def _digest_in_table(path: Path) -> str:

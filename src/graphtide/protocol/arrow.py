@@ -16,8 +16,6 @@ from numpy.typing import NDArray
 
 from graphtide.protocol.arrays import Bools, Float32s
 from graphtide.protocol.casts import LISTS, TEXT, as_integers, as_rows, plain
-from graphtide.protocol.casts import not_integers as not_integers
-from graphtide.protocol.casts import not_numbers as not_numbers
 from graphtide.protocol.column_choices import FIELDS
 from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput

@@ -7,7 +7,7 @@ from pathlib import Path
 from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import WRITERS
 from graphtide.cluster.graph_files import listing_of, share_of
-from graphtide.cluster.graph_folder import TABLES, other_data, table_files
+from graphtide.cluster.graph_folder import COLUMNS_FILE, TABLES, other_data, table_files
 from graphtide.cluster.inventory import SAVED_LIST
 from graphtide.metadata.storage import Bucket
 from graphtide.protocol.errors import InvalidInput
@@ -52,6 +52,8 @@ def download_share(
         wanted = share_of(files, [size for _, size in files], part, parts)
         if part == 0:
             wanted += [(each, sizes[each]) for each in _BESIDE if each in sizes]
+        if COLUMNS_FILE in sizes:
+            wanted.append((COLUMNS_FILE, sizes[COLUMNS_FILE]))
         for path, size in wanted:
             (folder / path).parent.mkdir(exist_ok=True)
             with (folder / path).open("wb") as file:
