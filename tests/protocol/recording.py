@@ -130,7 +130,7 @@ def _walk_fields(path: str, kind: Any) -> Iterator[tuple[str, str, type | None]]
 
 
 # Fields of JSON objects that older formats stored, and that nothing needs now. Decoding skips them.
-UNREAD = {"stored description.founded_s: float"}
+UNREAD = {"stored description.founded_s: float", "stored description.founding.followed[]: str"}
 
 
 def incompatibilities(old: list[str], new: list[str]) -> list[str]:

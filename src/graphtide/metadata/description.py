@@ -53,7 +53,6 @@ class Founding(msgspec.Struct, frozen=True):
     replicas: int
     loaders: int | None = None
     graph: int | None = None  # the fingerprint of a folder's files
-    followed: tuple[str, ...] = ()  # if that was a backup, the sources whose records it holds
     is_restored: bool = False  # whether it was a backup
     used_tokens: tuple[str, ...] = ()  # if so, as `BackupManifest.tokens`
     loaded: Loaded | None = None  # None if it had no graph, or an earlier release loaded it
