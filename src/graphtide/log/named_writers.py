@@ -2,9 +2,6 @@
 
 The sequencer keeps it with the writer's sequences. So it counts against the limit on names, and is
 forgotten with the name. In format 1 bookmarks were registry keys, which a new leader imports.
-
-A connector may read only the bookmarks whose names it knows. So a new leader also lists the streams
-of earlier releases, which took no claims on their edges, under names that any connector can make.
 """
 
 import asyncio
@@ -26,7 +23,7 @@ from graphtide.log.messages import (
 )
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.checkpoints import read_state
-from graphtide.log.sequencer.sources import SOURCE_PREFIX
+from graphtide.log.sequencer.sources import SOURCE_PREFIX, followed_source
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 from graphtide.log.sequencer_client import ask_until_answered
@@ -34,7 +31,6 @@ from graphtide.log.writer import TOO_MANY_NAMES
 from graphtide.protocol.errors import InvalidInput, Overloaded
 
 ALIAS_PREFIX = "ingest-alias."  # of a name that never writes, and whose bookmark is a writer's name
-CLAIM_PREFIX = "claim/"  # the same, of a connector's edges. It outlasts that writer.
 
 _OLD_PREFIX = "ingest."
 _MOVED_AT_ONCE = 2000
@@ -81,40 +77,6 @@ async def import_bookmarks(log: Log) -> None:
     logger.info("moved %d bookmarks out of the registry", len(moves))
 
 
-def receipt_of(source: str) -> str:
-    """The name that a slot, or a group's topic, makes once it has claims on all its edges.
-
-    It has the form of a claim on a partition.
-    """
-    digest = xxhash.xxh3_128_hexdigest(source.encode())
-    return f"{CLAIM_PREFIX}{source.partition('/')[0]}/{digest}/receipt"
-
-
-def earlier_streams_list(writer: str) -> str:
-    """With 0, 1, 2 ... after it, names whose bookmarks name streams that may share its source."""
-    kind, _, rest = writer.partition("/")
-    partition = "/".join(rest.split("/")[-2:]) if kind == "kafka" else ""  # or any slot
-    return f"{CLAIM_PREFIX}earlier-{kind}/{xxhash.xxh3_128_hexdigest(partition.encode())}/"
-
-
-async def list_earlier_streams(log: Log, state: SequencerState) -> None:
-    """Add each that has no receipt to its list. Safe to repeat."""
-    unlisted = defaultdict[str, set[bytes]](set)
-    for name, writer in state.named_writers():
-        source = writer.bookmark and not name.startswith(CLAIM_PREFIX) and followed_source(name)
-        if source and not state.bookmark_of(receipt_of(source)):
-            unlisted[earlier_streams_list(name)].add(name.encode()[:MAX_BOOKMARK_BYTES])
-    moves: list[MoveBookmark] = []
-    for prefix, names in unlisted.items():
-        length = 0
-        while listed := state.bookmark_of(f"{prefix}{length}"):
-            names.discard(listed)
-            length += 1
-        for number, each in enumerate(sorted(names), length):
-            moves.append(MoveBookmark(f"{prefix}{number}", b"", each, is_import=True))
-    await _ask_all(log, moves)
-
-
 async def _ask_all(log: Log, moves: list[MoveBookmark]) -> None:
     for first in range(0, len(moves), _MOVED_AT_ONCE):
         some = moves[first : first + _MOVED_AT_ONCE]
@@ -134,18 +96,7 @@ class NamedWriter(NamedTuple):
     @property
     def is_connector(self) -> bool:
         """A quiet source does not write, however healthy it is, and needs its bookmark."""
-        return (
-            self.name.startswith((CLAIM_PREFIX, SOURCE_PREFIX))
-            or followed_source(self.name) is not None
-        )
-
-
-def followed_source(writer: str) -> str | None:
-    """For a connector's writer, its slot, or its group and topic. Claims count too."""
-    name = writer.removeprefix(CLAIM_PREFIX)
-    if name.startswith("kafka/"):
-        return writer.rpartition("/")[0]
-    return writer if name.startswith("postgres/") else None
+        return self.name.startswith(SOURCE_PREFIX) or followed_source(self.name) is not None
 
 
 async def list_writers(log: Log) -> list[NamedWriter]:

@@ -40,7 +40,7 @@ from graphtide.log.messages import (
     encode_cut,
     nonce_of,
 )
-from graphtide.log.named_writers import import_bookmarks, list_earlier_streams
+from graphtide.log.named_writers import import_bookmarks
 from graphtide.log.record_batches import additions_in, watching_stored
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import ALARM_LIFE_S, RolledBack, hearing_alarms, raise_alarm
@@ -269,7 +269,6 @@ class Sequencer:
 
     async def _import_bookmarks(self, leader: Leader) -> None:
         await import_bookmarks(self._log)
-        await list_earlier_streams(self._log, self._state)
         leader.has_all_bookmarks = True
 
     async def _count_workers(self, admission: Admission) -> None:
