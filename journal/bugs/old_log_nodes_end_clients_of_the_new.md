@@ -11,6 +11,6 @@ That error says to connect again, which leads to the old log while `a` is down. 
 **Fix.** A connection remembers the earlier clusters that it has met beside its own, and a forked child inherits them. It waits for its own, whatever those answer.
 The dates alone do not decide, or a restore by a machine whose clock is behind would go unnoticed.
 
-**Test.** `test_whoever_chose_the_new_log_waits_for_it_while_only_the_old_answers` in `tests/log/nats/test_other_logs.py`, and the one after it.
+**Since then,** [a restore needs new tokens](../copies-and-restores.md), so old nodes cannot end a client of the new cluster. This fix and its two tests are gone: with one token for both, a client uses neither.
 
 **Cost.** If a restore is dated before its original, as one from its own backup never is, a process that has met both must be restarted by hand.

@@ -1,4 +1,4 @@
-# A backup that was only partly copied was restored without a word (partly open)
+# A backup that was only partly copied was restored without a word
 
 **How it showed.** Copies of a backup lacked one file of edges, lacked `vertices/`, or had a file of edges a second time under another name. `up --graph`
 said "Serving" for each, and the embeddings were wrong.
@@ -10,10 +10,11 @@ said "Serving" for each, and the embeddings were wrong.
 **Fix.** `backup.json` lists a digest of each file. Each loader reports those of the files that it has read, and nothing is saved unless together they are the list's.
 So the files may still be divided among loaders, and renamed. The model beside `backup.json` must be the one that it names.
 
-**Still open.** A backup from an earlier release has no list, and nor has a copy that lacks `backup.json` itself. Those are loaded as before, like any folder of Parquet files.
-Without its last file, such a folder is also the whole backup of a smaller graph, so to refuse the one would refuse the other. Its test is expected to fail.
+**What that left open.** A backup from an earlier release had no list, and nor had a copy that lacked `backup.json` itself. Those were loaded like any folder of Parquet files.
 
-**Test.** `test_a_backup_is_restored_only_with_all_its_files_and_no_others`, and the two after it, in `tests/cluster/loading/test_loading.py`.
+**Second fix.** [Each file is marked in its footer](../copies-and-restores.md), and a marked file loads only with its list. A `backup.json` without a list needs `--unchecked`.
+The list covers the model and the writers too, and `save_graph` writes one as well. An earlier release's backup that has also lost `backup.json` is plain Parquet, and nothing can tell.
 
-**Cost.** A backup reads its files once more, and so do loaders, unless they share a folder that has no list. A bulletin has two more fields. Earlier releases ignore the list.
-Whoever changes a backup's files on purpose must take the list out.
+**Test.** `tests/cluster/test_inventory.py`, and `test_a_backup_is_restored_only_with_all_its_files_and_no_others` and the three after it in `tests/cluster/loading/test_loading.py`.
+
+**Cost.** A backup reads its files once more, and so do loaders, unless they share a folder that is no backup. Whoever changes a backup's files on purpose must say `--unchecked`.

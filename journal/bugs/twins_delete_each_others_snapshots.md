@@ -19,5 +19,5 @@ after any deletion, the running worker saves again within seconds.
 **Test.** `tests/snapshots/test_twins.py`, and the recorded cluster in `tests/cluster/test_earlier_releases.py`, which is such a copy, and used to
 be required to delete the original's objects.
 
-**Cost.** The upgrade, and each reboot of all log nodes at once, cost a save and leave one set of snapshots in the bucket. A save takes two more
+**Cost.** The upgrade, and each reboot of all log nodes at once, cost a save and leave [one set of snapshots](../snapshots-left-in-s3.md) in the bucket. A save takes two more
 writes and a few more reads of the registry, and a key for each partition. A worker that dies while uploading for a layout that has just been dropped can leave its parts.

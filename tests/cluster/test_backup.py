@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -15,8 +16,8 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import Outdated
+from graphtide.log.named_writers import current_state
 from graphtide.log.registry import Registry
-from graphtide.log.sequencer_client import newest_position
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.metadata.topology import Design, Layout, change_topology
@@ -151,14 +152,14 @@ def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatc
         topology = await change_topology(registry, lambda old: old.heading_for(design))
         if joining := topology.in_state("joining"):
             await change_topology(registry, lambda old: old.handed_over(joining))
-        return await newest_position(log)
+        return await current_state(log)
 
     async def main():
         async with cluster.connected() as log:
             await found_with_an_empty_snapshot(log, stores, cluster.token)
             return await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
 
-    monkeypatch.setattr(capture, "newest_position", roll_out_first)
+    monkeypatch.setattr(capture, "current_state", roll_out_first)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         assert asyncio.run(main()).model == "next-model"
     assert (tmp_path / "backup" / backup.MODEL).read_bytes() == b"the next model"
@@ -166,9 +167,9 @@ def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatc
 
 def test_a_backup_gives_up_on_a_log_that_dies_after_the_snapshots_are_copied(tmp_path, monkeypatch):
     async def die_before_the_next_position(log):
-        position = await newest_position(log)
+        state = await current_state(log)
         cluster.kill(*NODES)
-        return position + 1000
+        return msgspec.structs.replace(state, position=state.position + 1000)
 
     async def main():
         async with asyncio.timeout(90), cluster.connected() as log:
@@ -176,7 +177,7 @@ def test_a_backup_gives_up_on_a_log_that_dies_after_the_snapshots_are_copied(tmp
             with pytest.raises(ClusterError, match="did not answer for 5 s"):
                 await back_up(log, cluster.token, tmp_path / "backup", 5, lambda _: None)
 
-    monkeypatch.setattr(capture, "newest_position", die_before_the_next_position)
+    monkeypatch.setattr(capture, "current_state", die_before_the_next_position)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         asyncio.run(main())
 

@@ -14,6 +14,7 @@ from graphtide.metadata.topology import Layout
 from graphtide.node import linux
 from graphtide.node.linux import place_of
 from graphtide.protocol.schema import Schema
+from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.saving import Snapshots, open_storage
 from tests.keys import PARTITIONER
@@ -123,6 +124,29 @@ def test_an_image_spares_the_snapshot_that_it_starts_from_and_all_later_ones(tmp
             image.save(5, 6)
             assert original.loaded_position() == 4
             assert count_blobs(bucket) == (2 if is_on_a_counted_disk(tmp_path) else 3)
+
+
+def test_nothing_that_a_rebooted_cluster_keeps_can_read_the_snapshot_that_it_leaves(
+    tmp_path, bucket
+):
+    async def stored_values(_, __, registry):
+        keys, _ = await registry.keys()
+        return b"".join([await registry.constant(key) for key in keys])
+
+    with LogCluster(tmp_path / "before", sequencers=False) as log:
+        (cluster := Cluster(log, bucket)).save(0)
+        left = cluster.run(lambda snapshots, *_: snapshots.newest(0)).blob
+        assert left.key.encode() in cluster.run(stored_values)
+    shutil.copytree(log.folder, tmp_path / "after")  # which is in other places, as after a reboot
+    with LogCluster(tmp_path / "after", sequencers=False) as log:
+        (cluster := Cluster(log, bucket)).save(1)
+        assert left.key.encode() not in cluster.run(stored_values)
+    objects = objects_of(bucket)
+    paths = [each["path"] for each in objects.list(f"0/0/{left.name}").collect()]
+    stored = b"".join(objects.get(path).bytes() for path in paths)
+    plain = b"".join(codec.encode(random_image(0, 9)))
+    assert len(stored) == len(plain)
+    assert not any(plain[start : start + 8] in stored for start in range(len(plain) - 8))
 
 
 @pytest.mark.parametrize("device", ["sdb", "sdb/sdb1"])

@@ -20,8 +20,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from graphtide.protocol.files import ORIGIN_FILE
-
 WATCHDOG = "watchdog"
 PLACER = "placer"  # which is to nodes on Ray what the watchdog is to those on this machine
 MAX_OUTPUT_BYTES = 32 << 20
@@ -130,7 +128,7 @@ class ClusterFolder:
 
     @property
     def origin_file(self) -> Path:
-        return self.path / ORIGIN_FILE
+        return self.path / "origin.json"
 
     @property
     def tokens(self) -> Path:

@@ -14,8 +14,6 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-ORIGIN_FILE = "origin.json"  # in a cluster's folder, where clients read it too
-
 
 def write_private(path: Path, content: bytes) -> None:
     """Replace `path` atomically and durably with a file that only its owner can read.

@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 
 from graphtide.protocol.errors import CopiedFolder
-from graphtide.protocol.files import ORIGIN_FILE
 
+ORIGIN_FILE = "origin.json"
 STAMPED_FILE = "stamp"
 
 _AT_FDCWD, _STATX_BTIME = -100, 0x800

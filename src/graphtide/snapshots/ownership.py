@@ -6,7 +6,8 @@ the first byte is sent, and only recorded names are ever deleted.
 
 An image of the disks has the record too. So that also says where the log was running, and is
 believed only if one of its nodes still runs there. Otherwise its blobs may be all that the original
-has. They are left for good, and do not count as safe, so workers at once save others.
+has. They are left for good, and do not count as safe, so workers at once save others. That
+drops their keys from this cluster's log, so only an original can read them.
 """
 
 import math
@@ -76,7 +77,7 @@ class OwnBlobs:
     async def _sweep_partition(self, is_garbage: Callable[[Blob], bool], *under: int) -> None:
         own = await self._own_blobs(await self._read(*under))
         garbage = set(filter(is_garbage, own))
-        await self._bucket.sweep(garbage.__contains__, *under)
+        await self._delete(garbage, *under)
         if forgotten := garbage.difference(own[-_LATEST_KEPT:]):
             await self._change(
                 lambda old: replace(old, blobs=_without(old.blobs, forgotten)), *under
@@ -86,12 +87,16 @@ class OwnBlobs:
         entries = await self._registry.entries(_PREFIX)
         records = [_as_uploads(entry) for entry in entries.values()]
         garbage = {b for each in records for b in await self._own_blobs(each) if is_garbage(b)}
-        await self._bucket.sweep(garbage.__contains__)
+        await self._delete(garbage)
         blobs = [blob for each in records for blob in each.blobs]
         in_use = {blob.layout for blob in blobs if not is_garbage(blob)}
         if done := {blob.layout for blob in blobs} - in_use:
             revision = max(entry.revision for entry in entries.values())
             await self._registry.delete([f"{_PREFIX}{layout}." for layout in done], revision)
+
+    async def _delete(self, garbage: Collection[Blob], *under: int) -> None:
+        names = {blob.name for blob in garbage}  # the bucket does not know their keys
+        await self._bucket.sweep(lambda blob: blob.name in names, *under)
 
     async def _record(self, blob: Blob) -> None:
         def with_blob(old: Uploads) -> Uploads:

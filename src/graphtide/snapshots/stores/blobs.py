@@ -33,6 +33,7 @@ class Blob(msgspec.Struct, frozen=True):
     checksum: Natural
     cluster: _HexOrEmpty = ""  # its identity
     mark: _HexOrEmpty = ""  # in a bucket: see `graphtide.snapshots.ownership`
+    key: str = ""  # that it is encrypted with in a bucket, in hex. Its name does not have this
 
     @property
     def name(self) -> str:

@@ -5,6 +5,10 @@ multipart upload. The parts of an abandoned multipart upload are billed but not 
 these are swept like any other garbage. They also move in parallel, with little memory.
 
 Other clusters may keep objects under the same prefix, or under one within it. Those are left alone.
+
+Each blob is encrypted with a key of its own, which only the log has. Some blobs can never be
+deleted, as `graphtide.snapshots.ownership` explains, and they hold data that was removed later.
+Once the log has dropped such a blob's key, nobody can read it.
 """
 
 import asyncio
@@ -17,6 +21,7 @@ from pathlib import PurePosixPath
 from typing import Any, TypeVar
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from msgspec.structs import replace
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
@@ -42,7 +47,7 @@ class BucketClient:
         self._cluster = cluster
 
     def marked(self, blob: Blob) -> Blob:
-        return replace(blob, mark=secrets.token_hex(8))
+        return replace(blob, mark=secrets.token_hex(8), key=secrets.token_hex(16))
 
     async def put(
         self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery
@@ -52,7 +57,8 @@ class BucketClient:
 
         async def send(placed: tuple[int, memoryview]) -> None:
             offset, part = placed
-            await self._objects.put_async(f"{_prefix(blob)}/{offset}", part, use_multipart=False)
+            sealed = await asyncio.to_thread(_cipher, blob, offset, part)
+            await self._objects.put_async(f"{_prefix(blob)}/{offset}", sealed, use_multipart=False)
             await asyncio.sleep(_PARTS_IN_FLIGHT * len(part) / delivery.bytes_per_s)
 
         with talking_to_bucket():
@@ -63,7 +69,7 @@ class BucketClient:
         content = np.empty(blob.size_bytes, np.uint8).data
         with talking_to_bucket():
             paths = await self._list(_prefix(blob))
-            await _in_parallel(lambda path: self._get_part(path, content), paths)
+            await _in_parallel(lambda path: self._get_part(blob, path, content), paths)
         if await asyncio.to_thread(checksum, [content]) != blob.checksum:
             raise StorageError(f"the bucket's copy of {blob.name} is incomplete or corrupt")
         return content
@@ -88,10 +94,11 @@ class BucketClient:
     async def _list(self, prefix: str) -> list[str]:
         return [found["path"] for found in await self._objects.list_async(prefix).collect_async()]
 
-    async def _get_part(self, path: str, content: memoryview) -> None:
+    async def _get_part(self, blob: Blob, path: str, content: memoryview) -> None:
         offset = int(path.rpartition("/")[2])
         response = await self._objects.get_async(path)
-        part = np.asarray(await response.bytes_async())
+        sealed = memoryview(await response.bytes_async())
+        part = np.asarray(await asyncio.to_thread(_cipher, blob, offset, sealed))
         if offset + len(part) > len(content):
             raise StorageError(f"{path} is too long")
         await asyncio.to_thread(np.copyto, np.asarray(content[offset : offset + len(part)]), part)
@@ -120,6 +127,19 @@ async def read_sample(bucket: Bucket, layout: int, connect_s: float | None) -> N
         objects = open_objects(bucket, connect_s)
         for part in (await objects.list_async(f"{layout}/0").collect_async())[:1]:
             await objects.get_range_async(part["path"], start=0, length=_SAMPLE_BYTES)
+
+
+def _cipher(blob: Blob, offset: int, part: memoryview) -> memoryview:
+    """Encrypts a part, or decrypts it. Earlier releases' blobs have no key.
+
+    The counter begins at `offset << 64`, so no two parts share any of its values.
+    """
+    if not blob.key:
+        return part
+    counter = modes.CTR((offset << 64).to_bytes(16))
+    return memoryview(
+        Cipher(algorithms.AES(bytes.fromhex(blob.key)), counter).encryptor().update(part)
+    )
 
 
 def _prefix(blob: Blob) -> str:
