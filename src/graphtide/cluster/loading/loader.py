@@ -36,6 +36,7 @@ from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.cluster.inventory import take_inventory
 from graphtide.cluster.loading import mirrors, shuffle
 from graphtide.cluster.loading.assembly import assemble
+from graphtide.cluster.loading.chunks import Chunks
 from graphtide.cluster.loading.download import download_share
 from graphtide.cluster.loading.messages import (
     LOAD_SUBJECT,
@@ -66,7 +67,7 @@ from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Batch
+from graphtide.protocol.updates import Batch, Op, check
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 
@@ -82,7 +83,7 @@ class Part(NamedTuple):
     """What one loader is to do."""
 
     number: int  # from 0. Where a vertex has several rows, that of the highest part wins
-    graph: Path | Bucket  # a bucket is always shared
+    graph: Path | Bucket | Chunks  # all but a folder are always shared
     is_shared: bool  # whether a folder holds the whole graph, or only this loader's files
     host: str  # bound, and advertised to the other loaders
     scratch: Path | None  # where to keep 48 bytes for each edge; by default, the system's choice
@@ -231,6 +232,8 @@ class _Loader:
     def _route(self, orders: Orders, spill: Spill) -> Int64s:
         """Check and spill this part's rows. Returns a sample of the ends of its edges."""
         schema, part = orders.description.schema, self._part
+        if isinstance(part.graph, Chunks):
+            return self._spill_chunks(part.graph, orders, spill)
         if isinstance(part.graph, Bucket):
             scratch = part.scratch or Path(tempfile.gettempdir())
             with draft_folder(scratch / f"download-{socket.gethostname()}") as draft:
@@ -272,26 +275,41 @@ class _Loader:
             require_own_rows(orders.description.schema, pieces, self._bulletin.conventions)
 
     def _spill(self, folder: Path, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
-        rows, sample = sum(piece.rows for piece in pieces), [np.zeros(0, np.int64)]
-        self._bulletin.rows = rows
         self._bulletin.conventions = merged(self._bulletin.conventions, conventions_of(pieces))
-        random = np.random.default_rng(self._part.number)
-        rate = SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
 
         def batches() -> Iterator[Batch]:
             for piece in pieces:
                 for batch in _capped(read_piece(piece, orders.description.schema)):
-                    self._stop_if_over()
                     if piece.table == "edges":
                         self._count_edges(piece, batch, orders.description.schema)
-                        ends = np.concatenate([batch.src, batch.dst])
-                        sample.append(random.choice(ends, random.binomial(len(ends), rate)))
-                    self._bulletin.done += _ROUTING_FRACTION * len(batch.op) / rows
                     yield batch
 
-        spill.write(batches())
+        sample = self._write(batches(), sum(piece.rows for piece in pieces), orders, spill)
         if orders.is_checked:
             self._take_inventory(folder, pieces)
+        return sample
+
+    def _spill_chunks(self, chunks: Chunks, orders: Orders, spill: Spill) -> Int64s:
+        own = range(self._part.number, chunks.count, orders.loaders)
+        schema = orders.description.schema
+        batches = (check(updates, schema) for chunk in own for updates in chunks.read(chunk))
+        return self._write(batches, chunks.rows * len(own) // chunks.count, orders, spill)
+
+    def _write(self, batches: Iterator[Batch], rows: int, orders: Orders, spill: Spill) -> Int64s:
+        self._bulletin.rows, sample = rows, [np.zeros(0, np.int64)]
+        random = np.random.default_rng(self._part.number)
+        rate = SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
+
+        def sampled() -> Iterator[Batch]:
+            for batch in batches:
+                self._stop_if_over()
+                if (is_edge := batch.op == Op.ADD_EDGE).any():
+                    ends = np.concatenate([batch.src[is_edge], batch.dst[is_edge]])
+                    sample.append(random.choice(ends, random.binomial(len(ends), rate)))
+                self._bulletin.done += _ROUTING_FRACTION * len(batch.op) / rows
+                yield batch
+
+        spill.write(sampled())
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
 
