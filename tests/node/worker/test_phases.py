@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from graphtide.dataflow.counters import Counters
 from graphtide.node.exchange.mesh import Traffic
 from graphtide.node.worker import phases
 from graphtide.node.worker.phases import PhaseTimer
@@ -26,7 +27,7 @@ def test_threads_that_share_a_core_are_seen_to_run_and_to_wait_for_it():
     pools = [ThreadPoolExecutor(1, "", os.sched_setaffinity, one_cpu) for _ in range(2)]
     with pools[0], pools[1]:
         native_ids = [pool.submit(threading.get_native_id).result() for pool in pools]
-        timer = PhaseTimer(native_ids, Traffic())
+        timer = PhaseTimer(native_ids, Traffic(), Counters())
         timer.begin("layer 1")
         for work in [pool.submit(compute, 0.1) for pool in pools]:
             work.result()
@@ -57,7 +58,7 @@ def run_windows(timer, clock, *lengths_s):
 
 def test_a_phase_that_comes_twice_is_added_up_and_has_its_own_waits(clock):
     traffic = Traffic()
-    timer = PhaseTimer([], traffic)
+    timer = PhaseTimer([], traffic, Counters())
     for phase, waited_s in ("route", 0.25), ("apply", 0), ("route", 0.5):
         timer.begin(phase)
         clock.now_s += 0.5
@@ -70,7 +71,7 @@ def test_a_phase_that_comes_twice_is_added_up_and_has_its_own_waits(clock):
 
 
 def test_the_longest_window_of_each_recent_second_is_kept(clock):
-    timer = PhaseTimer([], Traffic())
+    timer = PhaseTimer([], Traffic(), Counters())
     run_windows(timer, clock, 0.125, *[0.125, 0.5, 0.125, 0.25] * 20)
     assert [each.wall_s for each in timer.record().recent][:-1] == [0.5] * (
         phases.RECENT_SECONDS - 1
@@ -79,7 +80,7 @@ def test_the_longest_window_of_each_recent_second_is_kept(clock):
 
 
 def test_a_slow_window_is_logged_until_such_windows_are_usual(clock, caplog):
-    timer = PhaseTimer([], Traffic())
+    timer = PhaseTimer([], Traffic(), Counters())
     run_windows(timer, clock, *[0.1] * 100, 0.9, *[0.1] * 100)
     assert not caplog.messages
     run_windows(timer, clock, *[3] * 20)

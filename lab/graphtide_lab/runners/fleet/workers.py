@@ -6,7 +6,6 @@ from statistics import fmean
 
 import msgspec
 import numpy as np
-from msgspec.structs import astuple
 
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
@@ -101,7 +100,7 @@ def worker_figures(workers: list[WorkerRun], began: float) -> Iterator[tuple[str
     yield "  fewest snapshots", str(min(each.snapshots for each in workers))
     yield "  mean window, ms", " |".join(["  took   ran  core  peer"] * 2)
     for phase in slowest.mean_window:
-        rows = [astuple(each.mean_window.get(phase, PhaseTime())) for each in (*workers, slowest)]
+        rows = [each.mean_window.get(phase, PhaseTime()).seconds for each in (*workers, slowest)]
         sides = np.mean(rows[:-1], axis=0), rows[-1]
         yield f"    {phase}", " |".join("".join(f"{1e3 * s:6.1f}" for s in each) for each in sides)
     slow = [(window, each.node) for each in workers for window in each.slow_windows]

@@ -58,7 +58,7 @@ class Driver:
         self.feed = feed
         self.timings = Timings()
         self.traffic = Traffic()
-        self.timer = PhaseTimer(thread.native_ids, self.traffic)
+        self.timer = PhaseTimer(thread.native_ids, self.traffic, worker.counters)
         worker.on_phase = self.timer.begin
         self.largest_hubs: dict[int, int] = {}
         self.edge_ends = 0

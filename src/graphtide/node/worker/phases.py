@@ -12,6 +12,7 @@ from typing import Self
 
 import msgspec
 
+from graphtide.dataflow.counters import Counters
 from graphtide.node.exchange.mesh import Traffic
 from graphtide.node.worker import threads
 
@@ -26,18 +27,24 @@ logger = logging.getLogger(__name__)
 
 
 class PhaseTime(msgspec.Struct, gc=False):
-    """In seconds. Running, and waiting for a core, are summed over the dataflow's threads."""
+    """Running, and waiting for a core, are summed over the dataflow's threads."""
 
     wall_s: float = 0.0
     cpu_s: float = 0.0
     core_wait_s: float = 0.0
     peer_wait_s: float = 0.0
+    gathered_rows: float = 0.0  # neighbours' rows read from memory, which bound a window's speed
+
+    @property
+    def seconds(self) -> tuple[float, float, float, float]:
+        return self.wall_s, self.cpu_s, self.core_wait_s, self.peer_wait_s
 
     def add_between(self, before: Self, after: Self) -> None:
         self.wall_s += after.wall_s - before.wall_s
         self.cpu_s += after.cpu_s - before.cpu_s
         self.core_wait_s += after.core_wait_s - before.core_wait_s
         self.peer_wait_s += after.peer_wait_s - before.peer_wait_s
+        self.gathered_rows += after.gathered_rows - before.gathered_rows
 
 
 class WindowTime(msgspec.Struct):
@@ -77,8 +84,9 @@ class PhaseRecord(msgspec.Struct):
 class PhaseTimer:
     """Times the threads in `native_ids`. That list may grow, but none of them may end."""
 
-    def __init__(self, native_ids: Sequence[int], traffic: Traffic) -> None:
+    def __init__(self, native_ids: Sequence[int], traffic: Traffic, counters: Counters) -> None:
         self._native_ids = native_ids
+        self._counters = counters
         self._traffic = traffic
         self._run_queues = threads.RunQueues()
         self._record = PhaseRecord()
@@ -125,6 +133,7 @@ class PhaseTimer:
             sum(map(threads.cpu_s, self._native_ids)),
             sum(map(self._run_queues.waited_s, self._native_ids)),
             self._traffic.waited_s,
+            float(self._counters.arcs_scanned),
         )
 
     def _newly_stolen_s(self) -> float:
