@@ -25,7 +25,7 @@ from graphtide_lab.workloads.scenario import (
     Scenario,
     Workload,
 )
-from graphtide_lab.workloads.streams import open_stream
+from graphtide_lab.workloads.writers import open_stream
 
 MODEL = stand_in()
 CORES = len(os.sched_getaffinity(0))

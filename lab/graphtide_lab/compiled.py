@@ -31,12 +31,15 @@ def compiled(function: Callable[Parameters, Result]) -> Callable[Parameters, Res
 class Threads:
     """Runs a kernel on a power of two of this process's cores."""
 
-    def __init__(self) -> None:
-        cores = min(_MOST_THREADS, len(os.sched_getaffinity(0)))
+    def __init__(self, most: int = _MOST_THREADS) -> None:
+        cores = min(most, len(os.sched_getaffinity(0)))
         self.count = 1 << (cores.bit_length() - 1)
 
     def run(self, kernel: Callable[..., None], *arguments: object) -> None:
         """Call `kernel(thread, threads, *arguments)` in each thread."""
+        if self.count == 1:
+            kernel(0, 1, *arguments)
+            return
         with ThreadPoolExecutor(self.count) as pool:
             list(pool.map(lambda thread: kernel(thread, self.count, *arguments), range(self.count)))
 

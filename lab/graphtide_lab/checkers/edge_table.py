@@ -3,7 +3,7 @@
 That counts on one thing: few edges leave any one vertex, as they all run from buyers.
 """
 
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from graphtide import Op
 from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 from graphtide_lab.compiled import AHEAD, Threads, compiled, is_turn, will_need
 from graphtide_lab.workloads.changes import Changes
-from graphtide_lab.workloads.marketplace import KINDS
+from graphtide_lab.workloads.numbering import KINDS
 
 KIND_COUNT = len(KINDS)
 
@@ -29,13 +29,9 @@ class Outgoing(NamedTuple):
 class EdgeTable:
     """A multigraph. Its user chooses which row each source has."""
 
-    def __init__(self, outgoing: Outgoing) -> None:
-        self.outgoing = outgoing
-        self._threads = Threads()
-
-    @classmethod
-    def empty(cls, rows: int) -> Self:
-        return cls(Outgoing(np.zeros((rows, _FIRST_COLUMNS), np.int32), np.zeros(rows, np.int32)))
+    def __init__(self, rows: int, threads: Threads) -> None:
+        self.outgoing = Outgoing(np.zeros((rows, _FIRST_COLUMNS), np.int32), np.zeros(rows, "i4"))
+        self._threads = threads
 
     def apply(self, changes: Changes, rows: Int32s) -> None:
         """Apply the updates, in order. `rows` has the row of each one's source."""

@@ -11,14 +11,14 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.protocol.arrays import Int32s
-from graphtide_lab.checkers.fleet_oracle import SlicedOracle
-from graphtide_lab.checkers.replay import Checked, saved_batches
+from graphtide_lab.checkers.replay import Checked, saved_batches, thinned
+from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.bench.records import NOT_SAVED, Recording, Rows, Table, select_rows
 from graphtide_lab.runners.fleet.team import Team
 from graphtide_lab.workloads.changes import concatenate
 from graphtide_lab.workloads.marketplace import Purpose
-from graphtide_lab.workloads.requests import landmarks
-from graphtide_lab.workloads.scenario import SALE_TICKS, Scenario
+from graphtide_lab.workloads.requests import every_landmark, followers_and_others
+from graphtide_lab.workloads.scenario import Scenario
 
 LIVE_POSITIONS = 4
 ROWS_PER_POSITION = 2_000  # besides the landmarks
@@ -99,8 +99,7 @@ class _Sampler:
         self._scenario = scenario
         self._random = scenario.random(Purpose.SAMPLES, team.index)
         self._quota = math.ceil(ROWS_PER_POSITION / team.size)
-        ticks = range(0, scenario.ticks, SALE_TICKS)
-        self._landmarks = np.unique(np.concatenate([landmarks(scenario, tick) for tick in ticks]))
+        self._landmarks = every_landmark(scenario)
         no_embeddings = np.zeros((0, scenario.market.width), np.float32)
         self._no_rows = Rows(np.zeros(0, np.int32), np.zeros(0, np.int64), no_embeddings)
 
@@ -115,30 +114,16 @@ class _Sampler:
             if len(positions):
                 distinct, places = np.unique(positions, return_inverse=True)
                 position = int(distinct[np.bincount(places, counts).argmax()])
-                own = self._thinned(select_rows(sample, sample.positions == position))
+                own = select_rows(sample, sample.positions == position)
+                own = thinned(own, self._landmarks, self._quota, self._random)
                 chosen.append((position, Rows._make(self._team.pool(*own))))
         return sorted(chosen, key=lambda pair: pair[0])
 
     def quiet(self, read: Read, position: int) -> Rows:
         """The landmarks, followers of theirs, and uniformly drawn vertices. All, or none."""
-        population = self._scenario.population(self._scenario.ticks)
-        uniform = self._random.integers(population, size=self._quota // 2, dtype=np.int32)
+        others = followers_and_others(self._scenario, self._random, self._quota)
         own_landmarks = self._landmarks[self._team.index :: self._team.size]
-        rows = read(np.concatenate([own_landmarks, self._followers(), uniform]), position)
+        rows = read(np.append(own_landmarks, others), position)
         if not self._team.pool(np.array([rows is not None]))[0].all() or rows is None:
             return self._no_rows
         return Rows._make(self._team.pool(*rows))
-
-    def _thinned(self, rows: Rows) -> Rows:
-        """An answer for each landmark that has one, and for this member's quota of the others."""
-        distinct = self._random.permutation(np.unique(rows.numbers, return_index=True)[1])
-        is_landmark = np.isin(rows.numbers[distinct], self._landmarks)
-        kept = np.append(distinct[is_landmark], distinct[~is_landmark][: self._quota])
-        return select_rows(rows, kept)
-
-    def _followers(self) -> Int32s:
-        """Some buyers that had an edge to a landmark in one share of the loaded graph."""
-        market = self._scenario.market
-        buyers, listings, _ = market.edges(self._team.part_of(market.shares).start)
-        followers = np.unique(buyers[np.isin(listings, self._landmarks)])
-        return self._random.permutation(followers)[: self._quota // 2]

@@ -1,23 +1,35 @@
-"""One load machine's slice of the graph, as its part of the oracle keeps it.
+"""One machine's slice of the graph, as its part of the oracle keeps it: without the edges.
 
-A slice has all the edges of some buyers, and the features of those buyers and of every listing. It
-counts on every edge running from a buyer to a listing.
+A slice has some of the marketplace's chunks. It keeps every listing's features, and the updates
+that concern its chunks. Whenever a chunk is needed it is made from the seed, and its updates are
+applied in order. This counts on every edge running from a buyer to a listing.
 """
 
-import math
 import os
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from graphtide import Op
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
-from graphtide_lab.checkers.edge_table import EdgeTable, Outgoing
-from graphtide_lab.workloads.changes import Changes, last_features
-from graphtide_lab.workloads.marketplace import LISTING_STRIDE, Marketplace
+from graphtide_lab.checkers.edge_table import EdgeTable
+from graphtide_lab.compiled import Threads
+from graphtide_lab.workloads.changes import (
+    Changes,
+    concatenate,
+    edge_changes,
+    last_features,
+    select,
+)
+from graphtide_lab.workloads.marketplace import Marketplace
+from graphtide_lab.workloads.numbering import LISTING_STRIDE
 
 _SIEVE_CELLS_PER_MEMBER = 16
 _VERTICES_AT_ONCE = 20_000
+_UPDATES_AT_ONCE = 16_000_000  # that are sorted by chunk; with fewer, each chunk has more pieces
 
 
 class VertexSet:
@@ -44,77 +56,76 @@ def is_listing(numbers: Int32s) -> Bools:
     return np.asarray(numbers % LISTING_STRIDE == 0)
 
 
-def slices_of(numbers: Int32s, slices: int) -> Int32s:
-    """Which slice has the edges of each of these buyers."""
-    return numbers // LISTING_STRIDE % slices
-
-
-def concerning(changes: Changes, slices: int) -> list[Int64s]:
-    """For each slice, which of the updates it must apply."""
+def concerning(changes: Changes, market: Marketplace, groups: int) -> list[Int64s]:
+    """For each group of chunks, which are dealt in turn, which of the updates it must apply."""
     is_for_all = (changes.op >= Op.SET_FEATURES) & is_listing(changes.src)
-    slice_of = np.where(is_for_all, slices, slices_of(changes.src, slices)).astype(np.uint16)
-    ends = np.cumsum(np.bincount(slice_of, minlength=slices + 1))
-    *own, common = np.split(np.argsort(slice_of, kind="stable"), ends[:-1])
+    group_of = np.where(is_for_all, groups, market.chunks_of(changes.src)[0] % groups)
+    group_of = group_of.astype(np.min_scalar_type(groups))  # small integers sort in one pass
+    ends = np.cumsum(np.bincount(group_of, minlength=groups + 1))
+    *own, common = np.split(np.argsort(group_of, kind="stable"), ends[:-1])
     return [np.sort(np.append(rows, common), kind="stable") for rows in own]
 
 
-class GraphSlice:
-    """The `index`-th of `slices`, with room for the vertices numbered below `numbers`.
+class Chunk(NamedTuple):
+    """Some buyers as they are now, with a row for each, in the order of their numbers."""
 
-    It has a row for each number of every `slices`-th stride. Listings' rows stay empty.
-    """
+    edges: EdgeTable
+    features: Float32s
+
+
+class GraphSlice:
+    """The `index`-th of `slices`, with room for the vertices numbered below `numbers`."""
 
     def __init__(self, market: Marketplace, index: int, slices: int, numbers: int) -> None:
-        self.row_count = math.ceil(numbers / LISTING_STRIDE / slices) * LISTING_STRIDE
+        self.chunks = range(index, market.chunks, slices)
         self._market = market
-        self._index, self._slices = index, slices
-        self._edges = EdgeTable.empty(self.row_count)
-        listings = np.arange(0, self.row_count * slices, LISTING_STRIDE, dtype=np.int32)
+        self._numbers = numbers
+        listings = np.arange(0, numbers, LISTING_STRIDE, dtype=np.int32)
         self.listing_features = _loaded_features(market, listings)  # in the order of their numbers
-        self._buyer_features = _loaded_features(market, self._numbers_of(range(self.row_count)))
+        self._updates: dict[int, list[Changes]] = {chunk: [] for chunk in self.chunks}
+        self._unsorted: list[Changes] = []
 
     def apply(self, changes: Changes) -> None:
-        """Apply updates that concern this slice, in order."""
-        self._edges.apply(changes, self._rows_of(changes.src))
-        vertices, features = last_features(changes, self._market.width)
-        listed = is_listing(vertices)
-        self.listing_features[vertices[listed] // LISTING_STRIDE] = features[listed]
-        self._buyer_features[self._rows_of(vertices[~listed])] = features[~listed]
+        """Take in updates that concern this slice, in order. Call `settle` after the last."""
+        self._unsorted.append(changes)
+        if sum(len(each.op) for each in self._unsorted) >= _UPDATES_AT_ONCE:
+            self.settle()
 
-    def features(self, numbers: Int32s) -> Float32s:
-        """The features, [n, width], of listings or of this slice's buyers."""
-        features, listed = self._buyer_features[self._rows_of(numbers)], is_listing(numbers)
-        features[listed] = self.listing_features[numbers[listed] // LISTING_STRIDE]
-        return np.asarray(features)
+    def settle(self) -> None:
+        """Give the listings their features, and each chunk its updates."""
+        changes, self._unsorted = concatenate(self._unsorted), []
+        of_listing = (changes.op >= Op.SET_FEATURES) & is_listing(changes.src)
+        last = last_features(select(changes, np.flatnonzero(of_listing)), self._market.width)
+        self.listing_features[last[0] // LISTING_STRIDE] = last[1]
+        changes = select(changes, np.flatnonzero(~of_listing | (changes.op == Op.REMOVE_VERTEX)))
+        by_chunk = concerning(changes, self._market, self._market.chunks)
+        parts = _selections(changes, [by_chunk[chunk] for chunk in self.chunks])
+        for chunk, part in zip(self.chunks, parts, strict=True):
+            self._updates[chunk].append(part)
 
-    def outgoing(self, buyers: Int32s) -> Outgoing:
-        """These buyers' rows of the edge table."""
-        table, counts = self._edges.outgoing
-        rows = self._rows_of(buyers)
-        return Outgoing(table[rows], counts[rows])
+    def make(self, chunk: int) -> Chunk:
+        """Any thread may call it."""
+        market, updates = self._market, concatenate(self._updates[chunk])
+        buyers = market.chunk_buyers(chunk, self._numbers)
+        edges, features = EdgeTable(len(buyers) + 1, Threads(1)), market.features_of(buyers)
+        for changes in edge_changes(Op.ADD_EDGE, market.chunk_edges(chunk)), updates:
+            # A listing's removal takes the spare last row as its own.
+            rows = np.where(is_listing(changes.src), len(buyers), market.chunks_of(changes.src)[1])
+            edges.apply(changes, rows)
+        vertices, last = last_features(updates, market.width)
+        is_buyer = ~is_listing(vertices)
+        features[market.chunks_of(vertices[is_buyer])[1]] = last[is_buyer]
+        return Chunk(edges, features)
 
-    def edges(self, buyers: Int32s) -> tuple[Int64s, Int32s]:
-        """Each edge of these buyers of the slice, as the index of its buyer, and its listing."""
-        return self._edges.edges(self._rows_of(buyers))
 
-    def own(self, numbers: Int32s) -> Int32s:
-        """Those of the vertices that are this slice's buyers."""
-        is_kept = slices_of(numbers, self._slices) == self._index
-        return np.asarray(numbers[is_kept & ~is_listing(numbers)])
-
-    def buyers(self, rows: range) -> Int32s:
-        """The buyers that have these rows."""
-        numbers = self._numbers_of(rows)
-        return np.asarray(numbers[~is_listing(numbers)])
-
-    def _numbers_of(self, rows: range) -> Int32s:
-        strides, offsets = np.divmod(np.arange(rows.start, rows.stop), LISTING_STRIDE)
-        numbers = (strides * self._slices + self._index) * LISTING_STRIDE + offsets
-        return np.asarray(numbers, np.int32)
-
-    def _rows_of(self, numbers: Int32s) -> Int32s:
-        strides, offsets = np.divmod(numbers, LISTING_STRIDE)
-        return np.asarray(strides // self._slices * LISTING_STRIDE + offsets)
+def _selections(changes: Changes, selections: list[Int64s]) -> Iterator[Changes]:
+    """As `select` for each, but in one pass."""
+    op, src, dst, kind, features = select(changes, np.concatenate([np.zeros(0, int), *selections]))
+    bounds = np.cumsum([0, *map(len, selections)])
+    feature_bounds = np.searchsorted(np.flatnonzero(op == Op.SET_FEATURES), bounds)
+    for rows, feature_rows in zip(pairwise(bounds), pairwise(feature_bounds), strict=True):
+        some = slice(*rows)
+        yield Changes(op[some], src[some], dst[some], kind[some], features[slice(*feature_rows)])
 
 
 def _loaded_features(market: Marketplace, numbers: Int32s) -> Float32s:

@@ -32,7 +32,7 @@ class LargeGraph:
     def __init__(self, numbers: int, width: int) -> None:
         self._features = np.zeros((numbers, width), np.float32)
         self._threads = Threads()
-        self._edges = EdgeTable.empty(numbers)
+        self._edges = EdgeTable(numbers, self._threads)
 
     def apply(self, changes: Changes) -> None:
         """Apply the updates, in order."""

@@ -1,9 +1,11 @@
-"""Checks answers against the large oracle, at the positions that they were tagged with.
+"""Checks answers against an oracle, at the positions that they were tagged with.
 
 The batches are made again from the seed, and applied in the order of the positions that their
-writers were told. Under half a minute of them is ever in memory.
+writers were told. Up to 16 shares the oracle holds the graph, and checks every vertex. Above that,
+and on the large rig, it holds the updates instead, and checks a sample.
 """
 
+import os
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -16,21 +18,30 @@ import numpy as np
 
 from graphtide import Op
 from graphtide.model.files import read_program
-from graphtide.protocol.arrays import Float32s, Float64s
+from graphtide.protocol.arrays import Float32s, Float64s, Int32s
 from graphtide_lab.checkers.chain_reference import TOLERANCE
 from graphtide_lab.checkers.freshness import saved
 from graphtide_lab.checkers.large_oracle import LargeOracle
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle
+from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.bench.children import child, receive
 from graphtide_lab.runners.bench.records import Rows, Table, select_rows
+from graphtide_lab.runners.fleet.team import Team
 from graphtide_lab.workloads.changes import Changes, concatenate, edge_changes, vertex_changes
+from graphtide_lab.workloads.marketplace import Purpose
+from graphtide_lab.workloads.requests import every_landmark, followers_and_others
 from graphtide_lab.workloads.scenario import Scenario
-from graphtide_lab.workloads.streams import open_stream
+from graphtide_lab.workloads.writers import open_stream
+
+MOST_SHARES_HELD = 16
+SAMPLED_ROWS = 10_000  # at each position of a larger graph, besides the landmarks
 
 _BATCHES_AT_ONCE = 800
 _BATCHES_PER_MESSAGE = 50
 _MESSAGES_AHEAD = 16  # so that batches go on being made while the oracle works
 _FEWEST_SAMPLED, _ONE_SAMPLED_IN = 100, 500  # rows that are checked, of a model from a file
+
+AnyOracle = LargeOracle | SamplingOracle | SlicedOracle
 
 
 @dataclass
@@ -57,8 +68,9 @@ class Replay:
     """The graph as the acknowledged writes made it. It moves only forwards."""
 
     def __init__(
-        self, oracle: LargeOracle | SamplingOracle, log: Table, batches: Iterator[Changes]
+        self, scenario: Scenario, oracle: AnyOracle, log: Table, batches: Iterator[Changes]
     ) -> None:
+        self._scenario = scenario
         self._oracle = oracle
         self._left = log  # the writes not yet applied, in order of position
         self._batches = batches  # theirs
@@ -69,6 +81,12 @@ class Replay:
         self._advance(position)
         if isinstance(self._oracle, LargeOracle):
             checked.compare(rows.embeddings, self._oracle.embeddings(rows.numbers))
+        elif isinstance(self._oracle, SlicedOracle):
+            random = self._scenario.random(Purpose.SAMPLES, position)
+            rows = thinned(rows, every_landmark(self._scenario), SAMPLED_ROWS, random)
+            expected = self._oracle.embeddings(rows.numbers)
+            assert expected is not None
+            checked.compare(rows.embeddings, expected)
         else:
             rows = _some_of(rows, position)
             checked.compare(rows.embeddings, *self._oracle.reference(rows.numbers))
@@ -88,15 +106,33 @@ class Replay:
 def saved_batches(
     scenario: Scenario, writes: Table, ticks: dict[int, list[int]]
 ) -> Iterator[tuple[Table, Iterator[Changes]]]:
-    """The saved writes in order of position, and their batches, made by a process per writer."""
-    log = np.sort(saved(writes), order="position")
+    """The saved writes in order of position, and their batches, made by a process per core."""
+    log = saved(writes)
+    log = log[np.argsort(log["position"], kind="stable")]
+    makers = min(len(ticks), len(os.sched_getaffinity(0)))
     with ExitStack() as children:
-        batches = {}
-        for writer, own_ticks in ticks.items():
-            order = log["batch"][log["writer"] == writer].tolist()
-            pipe = children.enter_context(child(_send_batches, scenario, writer, own_ticks, order))
-            batches[writer] = _receive_batches(pipe)
-        yield log, (next(batches[writer]) for writer in log["writer"].tolist())
+        batches = []
+        for maker in range(makers):
+            own_ticks = {writer: each for writer, each in ticks.items() if writer % makers == maker}
+            order = log[log["writer"] % makers == maker][["writer", "batch"]].tolist()
+            pipe = children.enter_context(child(_send_batches, scenario, own_ticks, order))
+            batches.append(_receive_batches(pipe))
+        yield log, (next(batches[writer % makers]) for writer in log["writer"].tolist())
+
+
+def is_sampled(scenario: Scenario) -> bool:
+    """Whether the graph is too large for the stand-in's oracle to hold."""
+    is_large = scenario.is_large or scenario.market.shares > MOST_SHARES_HELD
+    return is_large and not scenario.model_file
+
+
+def quiet_vertices(scenario: Scenario) -> Int32s:
+    """What to read and check once the writes have ended. No update has named some of them."""
+    if not is_sampled(scenario):
+        return np.arange(scenario.numbers, dtype=np.int32)
+    others = followers_and_others(scenario, scenario.random(Purpose.SAMPLES), SAMPLED_ROWS - 2)
+    unnamed = np.array([scenario.numbers - 2, scenario.numbers - 1], np.int32)
+    return np.concatenate([every_landmark(scenario), others, unnamed])
 
 
 @contextmanager
@@ -104,15 +140,19 @@ def replaying(
     scenario: Scenario, model_bytes: bytes, writes: Table, ticks: dict[int, list[int]]
 ) -> Iterator[Replay]:
     """A replay at position 0."""
+    market, numbers = scenario.market, scenario.numbers
     with saved_batches(scenario, writes, ticks) as (log, batches):
-        oracle: LargeOracle | SamplingOracle
-        if scenario.model_file:
-            oracle = SamplingOracle(read_program(model_bytes), scenario.market, scenario.numbers)
+        oracle: AnyOracle
+        if is_sampled(scenario):
+            oracle = SlicedOracle(Team(0, {}), model_bytes, market, numbers)
         else:
-            oracle = LargeOracle(model_bytes, scenario.numbers)
-        for changes in _base_graph(scenario):
-            oracle.apply(changes)
-        yield Replay(oracle, log, batches)
+            if scenario.model_file:
+                oracle = SamplingOracle(read_program(model_bytes), market, numbers)
+            else:
+                oracle = LargeOracle(model_bytes, numbers)
+            for changes in _base_graph(scenario):
+                oracle.apply(changes)
+        yield Replay(scenario, oracle, log, batches)
 
 
 def check_samples(replay: Replay, samples: Iterable[Rows]) -> Checked:
@@ -127,6 +167,13 @@ def check_samples(replay: Replay, samples: Iterable[Rows]) -> Checked:
     return checked
 
 
+def thinned(rows: Rows, landmarks: Int32s, others: int, random: np.random.Generator) -> Rows:
+    """An answer for each landmark that has one, and for so many other vertices."""
+    distinct = random.permutation(np.unique(rows.numbers, return_index=True)[1])
+    is_landmark = np.isin(rows.numbers[distinct], landmarks)
+    return select_rows(rows, np.append(distinct[is_landmark], distinct[~is_landmark][:others]))
+
+
 def _some_of(rows: Rows, seed: int) -> Rows:
     """Some at random, and the lowest number, which is a celebrity's if any is among them."""
     count = min(len(rows.numbers), _FEWEST_SAMPLED + len(rows.numbers) // _ONE_SAMPLED_IN)
@@ -135,20 +182,26 @@ def _some_of(rows: Rows, seed: int) -> Rows:
 
 
 def _send_batches(
-    pipe: Connection, scenario: Scenario, writer: int, ticks: list[int], order: list[int]
+    pipe: Connection, scenario: Scenario, ticks: dict[int, list[int]], order: list[tuple[int, int]]
 ) -> None:
-    """Make a writer's batches again, and send those that were saved, in the log's `order`."""
-    made = enumerate(map(open_stream(scenario, writer).batch, ticks))
+    """Make some writers' batches again, and send those that were saved, in the log's `order`."""
+    made = {
+        writer: enumerate(map(open_stream(scenario, writer).batch, own_ticks))
+        for writer, own_ticks in ticks.items()
+    }
     were_saved = set(order)
-    waiting: dict[int, Changes] = {}
+    waiting: dict[tuple[int, int], Changes] = {}
+
+    def take(writer: int, wanted: int) -> Changes:
+        while (writer, wanted) not in waiting:
+            batch, changes = next(made[writer])
+            if (writer, batch) in were_saved:
+                waiting[writer, batch] = changes
+        return waiting.pop((writer, wanted))
+
     sender, sending = ThreadPoolExecutor(1), deque[Future[None]]()
     for start in range(0, len(order), _BATCHES_PER_MESSAGE):
-        wanted = order[start : start + _BATCHES_PER_MESSAGE]
-        while not waiting.keys() >= set(wanted):
-            batch, changes = next(made)
-            if batch in were_saved:
-                waiting[batch] = changes
-        batches = [waiting.pop(batch) for batch in wanted]
+        batches = [take(*each) for each in order[start : start + _BATCHES_PER_MESSAGE]]
         sizes = [(len(each.op), len(each.features)) for each in batches]
         sending.append(sender.submit(pipe.send, (concatenate(batches), sizes)))
         if len(sending) > _MESSAGES_AHEAD:

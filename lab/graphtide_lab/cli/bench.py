@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from graphtide.cli import parsing
-from graphtide_lab.workloads.choices import Blow, Victim, Workload
+from graphtide_lab.workloads.choices import Blow, RigSize, Victim, Workload
 
 if TYPE_CHECKING:
     from graphtide_lab.faults.timed import Fault
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from graphtide_lab.workloads.scenario import Scenario
 
 RATED_LOAD = "200k"  # of the standard rig; what `overload` doubles, unless it is told a rate
-FAULTS = "With a fault"
+FAULTS, LARGE = "With a fault", "On the large rig"
 WRONG, TOO_SLOW = 1, 3  # exit codes
 RATE_HELP = "Per second in all, such as 120k, or times the base rate, such as 10x."
 
@@ -66,12 +66,20 @@ JsonFile = Annotated[Path | None, typer.Option("--json", help="Also write the fi
 
 def bench(
     workload: Annotated[Workload, typer.Argument(help="`overload` sends twice the rate.")],
-    shares: Shares = 8,
+    size: Annotated[
+        RigSize, typer.Option("--rig", help="`large` is one whole copy on all of this machine.")
+    ] = RigSize.STANDARD,
+    shares: Annotated[
+        int | None,
+        typer.Option(min=1, help="Each is 300k vertices and 6M edges (default 8, or 1,000)."),
+    ] = None,
     workers: Workers = 1,
     cores: Cores = None,
     rate: Rate = None,
     read_rate: ReadRate = "1x",
-    seconds: Seconds = 60,
+    seconds: Annotated[
+        int | None, typer.Option(min=3, help="How long to measure for (default 60, or 180).")
+    ] = None,
     seed: Seed = None,
     replicas: Replicas = 1,
     # Measures what encryption costs: read p99 was 9.6 to 11.0 ms, against 8.7 to 11.0. Off as it is
@@ -83,6 +91,33 @@ def bench(
     cpus: Cpus = None,
     json: JsonFile = None,
     keep: Keep = None,
+    celebrities: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            max=5,
+            help="So many get new features at once, halfway through (default 1).",
+            rich_help_panel=LARGE,
+        ),
+    ] = None,
+    slowdown: Annotated[
+        float,
+        typer.Option(
+            min=1, help="Divides both rates, and multiplies giants' lags.", rich_help_panel=LARGE
+        ),
+    ] = 1,
+    load_cores: Annotated[
+        int | None,
+        typer.Option(
+            min=1, help="Instead of 5 in 32, if the load was late.", rich_help_panel=LARGE
+        ),
+    ] = None,
+    real_stores: Annotated[
+        bool,
+        typer.Option(
+            "--real-stores", help="Keep snapshots on disk, as by default.", rich_help_panel=LARGE
+        ),
+    ] = False,
     victim: Annotated[
         Victim | None, typer.Option("--fault", help="Whose node fails.", rich_help_panel=FAULTS)
     ] = None,
@@ -103,16 +138,31 @@ def bench(
 ) -> None:
     """Run a workload on a new cluster, check the answers, and say whether it holds."""
     from graphtide_lab.faults.timed import Fault
-    from graphtide_lab.runners.bench.rig import plan_rig
+    from graphtide_lab.runners.bench.rig import plan_large_rig, plan_rig
 
+    is_large = size is RigSize.LARGE
+    shares, seconds = shares or (1000 if is_large else 8), seconds or (180 if is_large else 60)
+    if is_large and (workers * replicas > 1 or cores or cpus or model or victim):
+        raise typer.BadParameter(
+            "the large rig has one worker, the stand-in and no fault, and divides the cores that "
+            "it may run on: leave out --workers, --replicas, --cores, --cpus, --model and --fault"
+        )
+    if not is_large and (celebrities is not None or slowdown != 1 or load_cores or real_stores):
+        raise typer.BadParameter(
+            "--celebrities, --slowdown, --load-cores and --real-stores need --rig large"
+        )
     if victim and fault_at + fault_for >= seconds:
         raise typer.BadParameter("the fault must be over before the run is")
     rate = rate or (RATED_LOAD if workload is Workload.OVERLOAD else "1x")
     scenario = scenario_of(workload, shares, workers, rate, read_rate, seconds, seed, width, scale)
-    scenario = _serving(scenario, model)
-    rig = replace(plan_rig(scenario, replicas, parsing.cpus(cpus), cores), tls=tls)
+    scenario = serving(scenario, model)
+    if is_large:
+        scenario = _on_the_large_rig(scenario, 1 if celebrities is None else celebrities, slowdown)
+        rig = plan_large_rig(scenario, load_cores, discards_snapshots=not real_stores)
+    else:
+        rig = plan_rig(scenario, replicas, parsing.cpus(cpus), cores)
     fault = Fault(victim, blow, scenario.warm_up_seconds + fault_at, fault_for) if victim else None
-    outcome = _run(scenario, rig, fault, keep)
+    outcome = _run(scenario, replace(rig, tls=tls), fault, keep)
     write_json(json, outcome)
     exit_with(outcome.holds, outcome.is_right)
 
@@ -140,7 +190,7 @@ def rated(
         scenario = scenario_of(
             workload, shares, workers, f"{rate:.0f}", "1x", seconds, None, width, scale
         )
-        scenario = _serving(scenario, model)
+        scenario = serving(scenario, model)
         trials.append(_run(scenario, plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)))
         if not trials[-1].is_right:
             raise typer.Exit(WRONG)
@@ -199,7 +249,26 @@ def scenario_of(
     return plain
 
 
-def _serving(scenario: "Scenario", model: Path | None) -> "Scenario":
+def _on_the_large_rig(scenario: "Scenario", celebrities: int, slowdown: float) -> "Scenario":
+    from graphtide_lab.workloads.purges import sweep_level
+    from graphtide_lab.workloads.requests import COPIES
+
+    if scenario.workload is Workload.OVERLOAD:
+        raise typer.BadParameter("the large rig does not run `overload`")
+    scenario = replace(
+        scenario,
+        updates_per_second=scenario.updates_per_second / slowdown,
+        reads_per_second=scenario.reads_per_second / slowdown / COPIES,
+        celebrity_changes_at=(scenario.warm_up_seconds + scenario.seconds / 2,) * celebrities,
+        is_large=True,
+        slowdown=slowdown,
+    )
+    if scenario.workload is Workload.PURGE:
+        sweep_level(scenario)  # refuses a purge that is too long now, and not after loading
+    return scenario
+
+
+def serving(scenario: "Scenario", model: Path | None) -> "Scenario":
     from graphtide.model.files import load_model
     from graphtide_lab.workloads.marketplace import fitted_to
 

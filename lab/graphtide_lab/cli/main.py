@@ -3,7 +3,7 @@
 import typer
 
 from graphtide.cli.main import run
-from graphtide_lab.cli import bench, bench_fleet, chaos, simulate, soak
+from graphtide_lab.cli import bench, bench_fleet, chaos, simulate, soak, windows
 
 app = typer.Typer(
     help="Try, measure and break Graphtide, on clusters that these commands start themselves.",
@@ -14,6 +14,8 @@ app = typer.Typer(
 app.command()(bench.demo)
 app.command()(bench.bench)
 app.command()(bench.rated)
+app.command()(windows.windows)
+app.command()(windows.yardstick)
 app.add_typer(bench_fleet.app, name="bench-fleet")
 app.command()(soak.soak)
 app.add_typer(chaos.app, name="chaos")

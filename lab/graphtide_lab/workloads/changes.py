@@ -23,8 +23,10 @@ class Changes(NamedTuple):
 
     def as_updates(self, market: Marketplace) -> Updates:
         """The same updates as the client takes them."""
-        features = np.zeros((len(self.op), market.width), np.float32)
-        features[self.op == Op.SET_FEATURES] = self.features.reshape(-1, market.width)
+        features = None
+        if len(self.features):
+            features = np.zeros((len(self.op), market.width), np.float32)
+            features[self.op == Op.SET_FEATURES] = self.features
         edges = Edges(self.src, self.dst, self.kind)
         return Updates(
             *(self.op, market.own_ids(self.src), market.own_ids(self.dst), self.kind, features),
@@ -73,7 +75,7 @@ def select(changes: Changes, rows: Int64s) -> Changes:
     """These of the updates, in this order."""
     op, src, dst, kind, features = changes
     has_features = op == Op.SET_FEATURES
-    feature_rows = np.searchsorted(np.flatnonzero(has_features), rows[has_features[rows]])
+    feature_rows = has_features.cumsum(dtype=np.int32)[rows[has_features[rows]]] - 1
     return Changes(op[rows], src[rows], dst[rows], kind[rows], features[feature_rows])
 
 

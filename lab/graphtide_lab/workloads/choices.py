@@ -11,6 +11,11 @@ class Workload(StrEnum):
     OVERLOAD = "overload"
 
 
+class RigSize(StrEnum):
+    STANDARD = "standard"
+    LARGE = "large"
+
+
 class Victim(StrEnum):
     """Whose node fails."""
 

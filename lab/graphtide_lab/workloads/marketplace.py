@@ -3,8 +3,11 @@
 Inside the benchmark a vertex goes by its *number*, counted from 0, so that plain arrays can be
 indexed by it. The cluster sees only ids, which are scattered over 63 bits. Every sixth number is a
 listing (sellers count as listings here), in order of falling degree after the five celebrities.
-Every edge runs from a buyer to a listing, and belongs to the same share as that listing, unless the
-listing is too large for one share: then its edges are dealt among all of them.
+Every edge runs from a buyer to a listing, and is a function of its own number (see `numbering`).
+
+The graph can be made in two kinds of part. A *chunk* has some buyers with all of their edges, and
+suits loaders and oracles. A *share* has some listings with all of theirs, unless a listing is too
+large for one share: then its edges are dealt among all of them.
 
 For a model with types, buyers and listings are two types of vertex, and each kind a type of edge.
 An edge's attributes follow from its ends and its kind, so a removal finds them again.
@@ -17,7 +20,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from enum import IntEnum
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,33 +29,30 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphtide import InvalidInput
-from graphtide.protocol.arrays import Bytes, Float32s, Float64s, Int32s, Int64s
+from graphtide.protocol.arrays import Bytes, Float32s, Int32s, Int64s
 from graphtide.protocol.arrow import embedding_column as as_lists
 from graphtide.protocol.schema import MAX_TYPED_ID, TYPE_SHIFT, Schema
 from graphtide.protocol.type_names import folder_name
 from graphtide.protocol.updates import MAX_ID
+from graphtide_lab.workloads import numbering
+from graphtide_lab.workloads.numbering import CELEBRITIES, FOLLOW, KINDS, LISTING_STRIDE
 
 SHARE_VERTICES = 300_000
 SHARE_EDGES = 6_000_000
-LISTING_STRIDE = 6
-ZIPF_EXPONENT = 0.77
-CELEBRITIES = 5
 CELEBRITY_REACH = 25 / 300  # the fraction of all vertices that follow each
-FOLLOW, PURCHASE, VIEW = KINDS = range(3)
 VERTEX_TYPES = ("buyer", "listing")
 
 _MOST_IN_ONE_SHARE = 1 / 8  # of a share's edges, the most that may be one listing's
 _MOST_DEALT = 4096  # a bound on the listings that have more; 1,000 shares have 90
-_ZETA = -3.7876  # Riemann's function at ZIPF_EXPONENT
+_LEAST_CHUNKS_PER_SHARE = 8
 _FEATURE_TABLES, TABLE_BITS = 3, 12
-_ID_MULTIPLIERS = (np.uint64(0x9E3779B97F4A7C15), np.uint64(0xD1342543DE82EF95))
 
 
 class Purpose(IntEnum):
     """Keeps the random streams that one seed gives apart."""
 
     FEATURES = 0
-    EDGES = 1
+    GIANTS = 1
     FILE_ORDER = 2
     UPDATES = 3
     FEATURE_CHANGES = 4
@@ -60,6 +60,7 @@ class Purpose(IntEnum):
     READS = 6
     SAMPLES = 7
     ATTRIBUTES = 8
+    TURNS = 9
 
 
 class Edges(NamedTuple):
@@ -104,20 +105,21 @@ class Marketplace:
     def edge_count(self) -> int:
         return self.vertices * SHARE_EDGES // SHARE_VERTICES
 
+    @property
+    def chunks(self) -> int:
+        return 1 << self._shape.chunk_bits
+
     def random(self, purpose: Purpose, *keys: int) -> np.random.Generator:
         """A random stream that every process can make again."""
         return np.random.default_rng([self.seed, purpose, *keys])
 
     def ids(self, numbers: Int32s | Int64s) -> Int64s:
-        """The engine's ids of these vertices. Each step is a permutation, so none collide."""
-        bits = numbers.astype(np.uint64) + np.uint64(self.seed)
-        for multiplier in _ID_MULTIPLIERS:
-            bits *= multiplier
-            bits &= np.uint64(MAX_TYPED_ID if self.edge_types else MAX_ID)
-            bits ^= bits >> np.uint64(29)
+        """The engine's ids of these vertices. None collide."""
+        ids = np.empty(len(numbers), np.int64)
+        numbering.find_ids(self.seed, MAX_TYPED_ID if self.edge_types else MAX_ID, numbers, ids)
         if self.edge_types:
-            bits |= self.types(numbers).astype(np.uint64) << np.uint64(TYPE_SHIFT)
-        return bits.view(np.int64)
+            ids |= self.types(numbers).astype(np.int64) << TYPE_SHIFT
+        return ids
 
     def own_ids(self, numbers: Int32s | Int64s) -> Int64s:
         """The ids as clients name them, which is without their types."""
@@ -133,14 +135,39 @@ class Marketplace:
         mixed = edges.buyers.astype(np.int64) * 40_503 + edges.listings + edges.kinds
         return _attribute_table(self).take(mixed & ((1 << TABLE_BITS) - 1), axis=0)
 
+    def first_edges(self, listings: Int32s) -> Int64s:
+        """The number of the first loaded edge of each of these listings. Its others follow."""
+        indexes = np.ravel(listings).astype(np.int64) // LISTING_STRIDE
+        firsts = np.empty_like(indexes)
+        numbering.find_first_edges(self._shape, indexes, firsts)
+        return firsts.reshape(np.shape(listings))
+
     def degrees(self, listings: Int32s) -> Int64s:
-        """The degree of each of these listings."""
-        followers = round(self.vertices * CELEBRITY_REACH)
-        others = self.edge_count - CELEBRITIES * followers
-        ranks = listings // LISTING_STRIDE - CELEBRITIES + 1
-        unit = others / _zipf_mass(np.array(self.listings - CELEBRITIES))
-        zipf = np.rint(_zipf_mass(ranks) * unit) - np.rint(_zipf_mass(ranks - 1) * unit)
-        return np.where(ranks < 1, followers, zipf.astype(np.int64))
+        """The loaded degree of each of these listings."""
+        return self.first_edges(listings + LISTING_STRIDE) - self.first_edges(listings)
+
+    def numbered_edges(self, numbers: Int64s, salt: int = 0) -> Edges:
+        """The edges with these numbers. Those from `edge_count` on differ for each salt."""
+        count = len(numbers)
+        edges = Edges(np.empty(count, np.int32), np.empty(count, np.int32), np.empty(count, "u1"))
+        numbering.find_edges(self._shape, salt, numbers, *edges)
+        return edges
+
+    def chunk_edges(self, chunk: int) -> Edges:
+        """All loaded edges of the chunk's buyers, in the order of their listings."""
+        numbers = np.empty(-(-self.edge_count // self.chunks), np.int64)
+        numbering.find_chunk_numbers(self._shape, chunk, numbers)
+        return self.numbered_edges(numbers if numbers[-1] < self.edge_count else numbers[:-1])
+
+    def chunk_buyers(self, chunk: int, population: int) -> Int32s:
+        """The chunk's buyers among the first `population` numbers, in rising order."""
+        buyers = population - -(-population // LISTING_STRIDE)
+        return _buyer_numbers(np.arange(chunk, buyers, self.chunks, dtype=np.int32))
+
+    def chunks_of(self, buyers: Int32s) -> tuple[Int32s, Int32s]:
+        """Each buyer's chunk, and its place in `chunk_buyers`."""
+        indexes = buyers - buyers // LISTING_STRIDE - 1
+        return indexes & (self.chunks - 1), indexes >> self._shape.chunk_bits
 
     def features(self, share: int) -> Float32s:
         """The features, [share_vertices, width], of the share's run of consecutive numbers."""
@@ -158,8 +185,7 @@ class Marketplace:
     def features_from(self, codes: Int64s) -> Float32s:
         """The features, [n, width], whose rows of the tables these numbers' low bits pick."""
         rows = np.zeros((len(codes), self.width), np.float32)
-        for index, table in enumerate(feature_tables(self)):
-            rows += table.take((codes >> index * TABLE_BITS) & (len(table) - 1), axis=0)
+        numbering.sum_table_rows(feature_tables(self), TABLE_BITS, codes, rows)
         return rows
 
     def holding(self, share: int) -> Holding:
@@ -174,15 +200,12 @@ class Marketplace:
 
     def edges(self, share: int) -> Edges:
         """The edges of the share's holding, grouped by listing."""
-        random = self.random(Purpose.EDGES, share)
-        own, degrees = self.holding(share)
-        listings = np.repeat(own, degrees)
-        buyers = draw_buyers(random, self.vertices, len(listings))
-        start = 0
-        for followers in degrees[own < CELEBRITIES * LISTING_STRIDE]:
-            buyers[start : start + followers] = self._distinct_buyers(random, share, followers)
-            start += followers
-        return Edges(buyers, listings, draw_kinds(random, listings))
+        own, parts = self.holding(share)
+        whole, rest = np.divmod(degrees := self.degrees(own), self.shares)
+        of_lower_shares = whole * share + np.maximum(0, rest + share - self.shares)
+        firsts = self.first_edges(own) + (degrees > self._most_in_one_share) * of_lower_shares
+        steps = np.arange(parts.sum())
+        return self.numbered_edges(np.repeat(firsts - parts.cumsum() + parts, parts) + steps)
 
     def write_parquet(self, folder: Path, shares: Sequence[int] | None = None) -> None:
         """Write these shares, or all, as `--graph` takes them, with edges in no useful order."""
@@ -196,12 +219,12 @@ class Marketplace:
     def _most_in_one_share(self) -> float:
         return self.edge_count / self.shares * _MOST_IN_ONE_SHARE
 
-    def _distinct_buyers(self, random: np.random.Generator, share: int, count: int) -> Int32s:
-        """Followers of a celebrity. If it is dealt, each share draws from buyers of its own."""
-        is_dealt = self.degrees(celebrities())[0] > self._most_in_one_share
-        first, step = (share, self.shares) if is_dealt else (0, 1)
-        drawn = random.choice((self.vertices - self.listings) // step, count, replace=False)
-        return _buyer_numbers(first + step * drawn.astype(np.int32))
+    @cached_property
+    def _shape(self) -> numbering.Shape:
+        buyers, followers = self.vertices - self.listings, round(self.vertices * CELEBRITY_REACH)
+        chunk_bits = (self.shares * _LEAST_CHUNKS_PER_SHARE - 1).bit_length()
+        sizes = buyers, self.listings, self.edge_count, followers
+        return numbering.Shape(self.seed, *sizes, chunk_bits)
 
     def _write_share(self, folder: Path, share: int) -> None:
         numbers = np.arange(self.share_vertices) + share * self.share_vertices
@@ -256,9 +279,8 @@ def draw_buyers(random: np.random.Generator, population: int, count: int) -> Int
     return _buyer_numbers(random.integers(buyers, size=count, dtype=np.int32))
 
 
-def draw_kinds(random: np.random.Generator, listings: Int32s) -> Bytes:
-    """A kind for an edge to each of the listings. Celebrities are only ever followed."""
-    kinds = random.integers(len(KINDS), size=len(listings), dtype=np.uint8)
+def allowed_kinds(kinds: Bytes, listings: Int32s) -> Bytes:
+    """Changes and returns these kinds of edges to the listings: celebrities are only followed."""
     kinds[listings < CELEBRITIES * LISTING_STRIDE] = FOLLOW
     return kinds
 
@@ -271,13 +293,6 @@ def celebrities() -> Int32s:
 def listing_of_rank(rank: int) -> int:
     """The number of the listing with the `rank`-th highest degree, from 1, celebrities aside."""
     return (CELEBRITIES + rank - 1) * LISTING_STRIDE
-
-
-def _zipf_mass(ranks: Int32s) -> Float64s:
-    """The sum of rank ** -ZIPF_EXPONENT up to each of these, by the Euler-Maclaurin formula."""
-    ends = np.maximum(ranks, 1).astype(np.float64)
-    factors = ends / (1 - ZIPF_EXPONENT) + 1 / 2 - ZIPF_EXPONENT / (12 * ends)
-    return np.where(ranks < 1, 0.0, _ZETA + factors * ends**-ZIPF_EXPONENT)
 
 
 @cache

@@ -1,7 +1,7 @@
 """What is read, and when: the marketplace's requests, and the benchmark's own probes."""
 
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -9,12 +9,17 @@ import numpy as np
 from graphtide.protocol.arrays import Int32s, Int64s
 from graphtide_lab.workloads import marketplace
 from graphtide_lab.workloads.choices import Workload
-from graphtide_lab.workloads.marketplace import LISTING_STRIDE, ZIPF_EXPONENT, Purpose
+from graphtide_lab.workloads.marketplace import Purpose
+from graphtide_lab.workloads.numbering import CELEBRITIES, LISTING_STRIDE, ZIPF_EXPONENT
 from graphtide_lab.workloads.scenario import SALE_TICKS, TICKS_PER_SECOND, Scenario
 
 BLOCK_SECONDS = 0.2
 DRIFT_RANKS_PER_SECOND = 1
 WATCHED_LISTINGS = 10
+COPIES = 8  # the large rig is one of so many whole copies, and gets the reads of its ids
+
+_LISTINGS_AT_ONCE = 1 << 16
+_TOP = np.zeros(1, np.int32)
 
 
 class Kind(NamedTuple):
@@ -36,34 +41,79 @@ class Request(NamedTuple):
     ids: Int64s
 
 
+class _Readable:
+    """The vertices whose reads come here: all, or on the large rig those of one copy."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario = scenario
+        self.copies = COPIES if scenario.is_large else 1
+        self._listings = np.zeros(0, np.int32)
+        if scenario.is_large:
+            end, step = scenario.market.vertices, _LISTINGS_AT_ONCE * LISTING_STRIDE
+            runs = (
+                np.arange(first, min(first + step, end), LISTING_STRIDE, dtype=np.int32)
+                for first in range(0, end, step)
+            )
+            self._listings = np.concatenate([self.among(run) for run in runs])
+
+    def among(self, numbers: Int32s) -> Int32s:
+        if self.copies == 1:
+            return numbers
+        ids = self._scenario.market.ids(numbers)
+        return np.asarray(numbers[self._scenario.partitioner.owners(ids, self.copies) == 0])
+
+    def drawn(self, draw: Callable[[int], Int32s], count: int) -> Int32s:
+        """So many of what `draw(n)` draws n of."""
+        found = np.zeros(0, np.int32)
+        while len(found) < count:
+            found = np.append(found, self.among(draw((count - len(found)) * self.copies)))
+        return found[:count]
+
+    def listings_near(self, ranks: Int32s) -> Int32s:
+        """For each rank by degree, a listing with about that rank."""
+        if self.copies == 1:
+            return ranks * LISTING_STRIDE
+        return self._listings[
+            ranks * np.int64(len(self._listings)) // self._scenario.market.listings
+        ]
+
+
 def shopper_requests(
     scenario: Scenario, reader: int, readers: int, recent_parties: Callable[[], Int32s]
 ) -> Iterator[list[Request]]:
     """One reader's part of the base reads, a block of time at a time. Arrivals are Poisson."""
-    market = scenario.market
+    market, readable = scenario.market, _Readable(scenario)
     random = scenario.random(Purpose.READS, reader)
     ids_per_block = scenario.reads_per_second / readers * BLOCK_SECONDS
 
-    def draw_bounds(kind: Kind) -> Int64s:
+    def draw_sizes(kind: Kind) -> Int64s:
         count = random.poisson(ids_per_block * kind.fraction * 2 / (kind.fewest + kind.most))
-        return np.append(0, np.cumsum(random.integers(kind.fewest, kind.most + 1, count)))
+        return random.integers(kind.fewest, kind.most + 1, count)
 
-    for start in _block_starts(scenario):
+    def draw_parties(count: int) -> Int32s:
+        parties = readable.among(random.choice(recent_parties(), count * readable.copies))
+        top = readable.listings_near(_TOP)  # before the first write, there may be no parties
+        return np.resize(parties if len(parties) else top, count)
+
+    def block(start: float) -> list[Request]:
         population = scenario.population(round(start * TICKS_PER_SECOND))
-        ranking, fraud, uniform = draw_bounds(RANKING), draw_bounds(FRAUD), draw_bounds(UNIFORM)
-        ranked = _popular_listings(random, market.listings, start, ranking[-1])
-        ranked[ranking[:-1]] = marketplace.draw_buyers(random, population, len(ranking) - 1)
-        block = []
-        for bounds, numbers in (
-            (ranking, ranked),
-            (fraud, random.choice(recent_parties(), fraud[-1])),
-            (uniform, random.integers(population, size=uniform[-1], dtype=np.int32)),
-        ):
-            ids = market.ids(numbers)
-            times = start + random.random(len(bounds) - 1) * BLOCK_SECONDS
-            for due, (first, end) in zip(times.tolist(), pairwise(bounds.tolist()), strict=True):
-                block.append(Request(due, numbers[first:end], ids[first:end]))
-        yield sorted(block, key=lambda request: request.due)
+        ranking, fraud, uniform = draw_sizes(RANKING), draw_sizes(FRAUD), draw_sizes(UNIFORM)
+        ranked = readable.listings_near(_popular(random, market.listings, start, ranking.sum()))
+        buyers = partial(marketplace.draw_buyers, random, population)
+        ranked[ranking.cumsum() - ranking] = readable.drawn(buyers, len(ranking))
+        anyone = readable.drawn(lambda n: random.integers(0, population, n, "i4"), uniform.sum())
+        numbers = np.concatenate([ranked, draw_parties(fraud.sum()), anyone])
+        sizes, ids = np.concatenate([ranking, fraud, uniform]), market.ids(numbers)
+        times = start + random.random(len(sizes)) * BLOCK_SECONDS
+        order = np.argsort(times)
+        ends = sizes.cumsum()[order]
+        columns = times[order].tolist(), (ends - sizes[order]).tolist(), ends.tolist()
+        return [
+            Request(due, numbers[first:end], ids[first:end])
+            for due, first, end in zip(*columns, strict=True)
+        ]
+
+    return map(block, _block_starts(scenario))
 
 
 def probe_requests(
@@ -90,21 +140,34 @@ def one_of_each_partition(scenario: Scenario) -> Int32s:
 
 def landmarks(scenario: Scenario, tick: int) -> Int32s:
     """The celebrities, the top listings, and whatever is on sale at this tick."""
-    hubs = np.arange(marketplace.CELEBRITIES + WATCHED_LISTINGS, dtype=np.int32) * LISTING_STRIDE
+    hubs = np.arange(CELEBRITIES + WATCHED_LISTINGS, dtype=np.int32) * LISTING_STRIDE
     if scenario.workload is Workload.FLASH_SALE:
         return np.append(hubs, scenario.sale(tick // SALE_TICKS))
     return hubs
+
+
+def every_landmark(scenario: Scenario) -> Int32s:
+    """Those of any tick, in rising order."""
+    ticks = range(0, scenario.ticks, SALE_TICKS)
+    return np.unique(np.concatenate([landmarks(scenario, tick) for tick in ticks]))
+
+
+def followers_and_others(scenario: Scenario, random: np.random.Generator, count: int) -> Int32s:
+    """Half had an edge to a landmark in the loaded graph, and half are drawn from all vertices."""
+    market, hubs = scenario.market, every_landmark(scenario)
+    hubs = random.choice(hubs[hubs < market.vertices], count // 2)
+    edges = market.first_edges(hubs) + random.integers(market.degrees(hubs))
+    anyone = random.integers(scenario.population(scenario.ticks), size=count // 2, dtype=np.int32)
+    return np.append(market.numbered_edges(edges).buyers, anyone)
 
 
 def _block_starts(scenario: Scenario) -> list[float]:
     return [block * BLOCK_SECONDS for block in range(round(scenario.total_seconds / BLOCK_SECONDS))]
 
 
-def _popular_listings(
-    random: np.random.Generator, listings: int, seconds: float, count: int
-) -> Int32s:
+def _popular(random: np.random.Generator, listings: int, seconds: float, count: int) -> Int32s:
     """Zipf ranks. Cold listings keep coming in at the top, and push all the others down."""
     power = 1 - ZIPF_EXPONENT
     mass = random.uniform(0.5**power, (listings + 0.5) ** power, count)
     ranks = (mass ** (1 / power) - 0.5).astype(np.int32)
-    return (ranks - int(seconds * DRIFT_RANKS_PER_SECOND)) % listings * LISTING_STRIDE
+    return (ranks - int(seconds * DRIFT_RANKS_PER_SECOND)) % listings

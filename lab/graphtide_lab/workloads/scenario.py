@@ -13,7 +13,8 @@ from graphtide.model.files import stand_in
 from graphtide.protocol.arrays import Int32s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide_lab.workloads.choices import Workload
-from graphtide_lab.workloads.marketplace import CELEBRITIES, LISTING_STRIDE, Marketplace, Purpose
+from graphtide_lab.workloads.marketplace import Marketplace, Purpose
+from graphtide_lab.workloads.numbering import CELEBRITIES, LISTING_STRIDE
 
 TICKS_PER_SECOND = 50
 SHARE_UPDATES_PER_SECOND = 1_500
@@ -21,6 +22,9 @@ SHARE_READS_PER_SECOND = 40_000
 SHARE_ARRIVALS_PER_SECOND = 15
 SALE_TICKS = 15 * TICKS_PER_SECOND
 SALE_VERTICES = 3
+SALE_FRACTION = 0.40  # of all updates
+FEATURE_FRACTION = 0.12
+LARGE_SHARES_PER_WRITER = 10
 
 _MOST_SAMPLES = 80  # each costs the oracle a pass over the whole graph
 _CANDIDATES_PER_WORKER = 48  # so many ids all but surely include three of any one partition
@@ -42,6 +46,15 @@ class Scenario:
     celebrity_changes_at: tuple[float, ...] = ()  # seconds at which they get features, by turns
     partitioner: Partitioner = UNKEYED  # the cluster's, by which sales and probes are aimed
     model_file: str | None = None  # to serve in place of the stand-in
+    # The large rig's traffic: fewer writers, reads within an eighth of the ids, a purge that needs
+    # no search, and giants' features from writers of their own.
+    is_large: bool = False
+    slowdown: float = 1.0  # the rates have been divided by it, and giants get so much more time
+
+    @property
+    def writers(self) -> int:
+        """How many send a batch every tick."""
+        return math.ceil(self.market.shares / (LARGE_SHARES_PER_WRITER if self.is_large else 1))
 
     @property
     def measured_until(self) -> float:
@@ -79,10 +92,11 @@ class Scenario:
 
     def batch_size(self, tick: int) -> int:
         """How many updates each writer sends at this tick."""
-        per_second = self.updates_per_second / self.market.shares
+        per_second = self.updates_per_second / self.writers
         is_calm_before = self.workload is Workload.OVERLOAD and tick < self.tick_at(0)
         if is_calm_before or self.is_recovery(tick):
-            per_second = min(per_second, SHARE_UPDATES_PER_SECOND)
+            base = SHARE_UPDATES_PER_SECOND * self.market.shares / self.writers
+            per_second = min(per_second, base)
         return max(1, round(per_second / TICKS_PER_SECOND))
 
     def population(self, tick: int) -> int:

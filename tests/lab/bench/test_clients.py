@@ -1,6 +1,7 @@
 """What the writer and the reader record when the cluster misbehaves."""
 
 import asyncio
+from dataclasses import replace
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace
 from graphtide_lab.workloads.requests import Request
 from graphtide_lab.workloads.scenario import Scenario
-from graphtide_lab.workloads.streams import open_stream
+from graphtide_lab.workloads.writers import open_stream
 
 MARKET = Marketplace(1, 0, scale=0.01)
 SCENARIO = Scenario(Workload.STEADY, MARKET, 1, 1_500, 0, seconds=1, warm_up_seconds=0)
@@ -85,3 +86,13 @@ def test_the_record_of_reads_shows_marks_failures_and_going_backwards():
         (True, 0, 0, NO_ROW, NO_ROW),
         (False, 2, 0, 1, NO_ROW),
     ]
+
+
+def test_on_the_large_rig_no_vertex_may_be_behind_any_other_that_was_seen():
+    workers = ScriptedWorkers(([5, 5], [0, 0]), ([4, 6], [1, 0]), ([6, 6], [0, 0]))
+    vertices = np.array([[1, 2], [3, 4], [1, 2]], np.int32)
+    requests = [Request(0.0, numbers, MARKET.ids(numbers)) for numbers in vertices]
+    reader = Reader(workers, replace(SCENARIO, is_large=True), lambda *_: None)
+    table = asyncio.run(reader.run(iter([requests]), started_board().clock())).table
+    found = table[["marked", "backwards", "lowest", "lowest_unmarked"]].tolist()
+    assert found == [(0, 0, 5, 5), (1, 1, 4, 6), (0, 0, 6, 6)]

@@ -16,7 +16,7 @@ from graphtide_lab.workloads.changes import edge_changes, vertex_changes
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace, fitted_to
 from graphtide_lab.workloads.scenario import Scenario
-from graphtide_lab.workloads.streams import open_stream
+from graphtide_lab.workloads.writers import open_stream
 from tests.programs import FAMILIES, marketplace_sage
 from tests.protocol.schemas import TYPED
 

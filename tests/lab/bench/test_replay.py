@@ -1,4 +1,4 @@
-"""The large oracle, and the replay that drives it, against the plain oracle."""
+"""The large and the sliced oracle, and the replay that drives them, against the plain oracle."""
 
 import numpy as np
 import pytest
@@ -13,7 +13,7 @@ from graphtide_lab.workloads.changes import Changes, edge_changes, vertex_change
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace
 from graphtide_lab.workloads.scenario import Scenario
-from graphtide_lab.workloads.streams import open_stream
+from graphtide_lab.workloads.writers import open_stream
 
 
 @pytest.mark.parametrize(("width", "depth"), [(16, 2), (3, 3)])
@@ -36,9 +36,11 @@ def test_the_large_oracle_agrees_with_the_plain_one(width, depth):
 class History:
     """Batches that were skipped, refused and overtaken, with the plain oracle's answers."""
 
-    def __init__(self, workload):
-        self.market = Marketplace(shares=2, seed=3, scale=0.004)
-        self.scenario = Scenario(workload, self.market, 2, 3_000, 0, 2, warm_up_seconds=0)
+    def __init__(self, workload, is_large):
+        self.market = Marketplace(
+            shares=20 if is_large else 2, seed=3, scale=0.0004 if is_large else 0.004
+        )
+        self.scenario = Scenario(workload, self.market, 2, 3_000, 0, 2, 0, is_large=is_large)
         self.ticks = {0: list(range(100)), 1: list(range(0, 100, 2))}
         random, plain = np.random.default_rng(1), self._loaded_oracle()
         made = []
@@ -71,22 +73,44 @@ class History:
         return plain
 
 
+on_both_rigs = pytest.mark.parametrize("is_large", [False, True], ids=["standard", "large"])
+
+
+@on_both_rigs
 @pytest.mark.parametrize("workload", [Workload.CELEBRITY, Workload.FLASH_SALE, Workload.PURGE])
-def test_right_answers_pass(workload):
-    history = History(workload)
+def test_right_answers_pass(workload, is_large, monkeypatch):
+    monkeypatch.setattr("graphtide_lab.checkers.graph_slice._UPDATES_AT_ONCE", 500)
+    monkeypatch.setattr("graphtide_lab.checkers.replay._BATCHES_AT_ONCE", 7)
+    history = History(workload, is_large)
     checked = history.check()
     assert (checked.positions, checked.wrong) == (2, 0)
     assert checked.rows == 2 * history.scenario.numbers
 
 
-def test_one_wrong_number_in_a_row_is_found():
-    history = History(Workload.STEADY)
+@on_both_rigs
+def test_one_wrong_number_in_a_row_is_found(is_large):
+    history = History(Workload.STEADY, is_large)
     history.samples[0].embeddings[77, 5] += 2e-5
     history.samples[1].embeddings[3, 0] = np.nan
     assert history.check().wrong == 2
 
 
-def test_rows_tagged_one_batch_early_are_found():
-    history = History(Workload.STEADY)
+@on_both_rigs
+def test_rows_tagged_one_batch_early_are_found(is_large):
+    history = History(Workload.STEADY, is_large)
     history.samples[0].positions[:] -= 1
+    assert history.check().wrong > 0
+
+
+def test_a_thinned_sample_keeps_a_wrong_celebrity(monkeypatch):
+    monkeypatch.setattr("graphtide_lab.checkers.replay.SAMPLED_ROWS", 10)
+    history = History(Workload.STEADY, is_large=True)
+    history.samples[1].embeddings[6, 0] += 2e-5
+    checked = history.check()
+    assert (checked.rows, checked.wrong) == (2 * (15 + 10), 1)
+
+
+def test_a_batch_that_was_acknowledged_and_lost_is_found():
+    history = History(Workload.STEADY, is_large=True)
+    history.writes["position"][23] = 2 * 23 + 1  # the answers were given without it
     assert history.check().wrong > 0

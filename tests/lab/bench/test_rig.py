@@ -31,6 +31,22 @@ def test_eight_shares_get_ten_cores_in_any_number_of_workers(
     assert (found.cores, len(found.server_cpus)) == (cores, cpus)
 
 
+@pytest.mark.parametrize(
+    ("machine", "asked", "worker", "log", "load"),
+    [(32, None, 24, 3, 5), (32, 8, 21, 3, 8), (96, None, 72, 9, 15), (5, None, 3, 1, 1)],
+)
+def test_the_large_rig_divides_any_machine_alike(monkeypatch, machine, asked, worker, log, load):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(machine)))
+    monkeypatch.setattr(rig, "allowed_cores", lambda: machine)
+    scenario = Scenario(Workload.STEADY, Marketplace(1000, 0), 1, 1.5e6, 5e6, is_large=True)
+    found = rig.plan_large_rig(scenario, asked, discards_snapshots=True)
+    assert (found.cores, len(found.server_cpus) - worker, len(found.load_cpus)) == (
+        worker,
+        log,
+        load,
+    )
+
+
 def test_the_busiest_thread_is_held_against_the_cores_of_all_workers():
     def status(*seconds):
         return WorkerStatus(node="", pid=1, incarnation="", cores=2, thread_cpu_s=list(seconds))

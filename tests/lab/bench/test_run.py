@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 
@@ -13,6 +14,26 @@ from graphtide.cluster.local.ports import reservations_folder
 TOO_SLOW = 3
 
 
+def lab(tmp_path, arguments):
+    """The exit code and the figures of a command, which must leave no file and no process."""
+    scratch, figures = tmp_path / "scratch", tmp_path / "figures.json"
+    scratch.mkdir()
+    reservations = scratch / reservations_folder().name
+    reservations.symlink_to(reservations_folder())  # or it may take another test's ports
+    command = [sys.executable, "-m", "graphtide_lab", *arguments.split(), "--json", figures]
+    ended = subprocess.run(command, env=os.environ | {"TMPDIR": str(scratch)}, check=False)
+    assert list(scratch.iterdir()) == [reservations]
+    commands = (" ".join(each.info["cmdline"] or []) for each in psutil.process_iter(["cmdline"]))
+    assert not [command for command in commands if str(scratch) in command]
+    return ended.returncode, json.loads(figures.read_text())
+
+
+def bench(tmp_path, arguments):
+    code, outcome = lab(tmp_path, f"bench {arguments}")
+    assert code == (0 if outcome["holds"] else TOO_SLOW)
+    return outcome
+
+
 @pytest.mark.parametrize(
     "arguments",
     [
@@ -21,16 +42,7 @@ TOO_SLOW = 3
     ],
 )
 def test_a_small_run_is_right_and_leaves_nothing_behind(tmp_path, arguments):
-    scratch, figures = tmp_path / "scratch", tmp_path / "figures.json"
-    scratch.mkdir()
-    reservations = scratch / reservations_folder().name
-    reservations.symlink_to(reservations_folder())  # or it may take another test's ports
-    small = f"--shares 2 --cores 2 --scale 0.02 --read-rate 10k --json {figures}"
-    command = [sys.executable, "-m", "graphtide_lab", "bench", *f"{arguments} {small}".split()]
-    ended = subprocess.run(command, env=os.environ | {"TMPDIR": str(scratch)}, check=False)
-
-    outcome = json.loads(figures.read_text())
-    assert ended.returncode == (0 if outcome["holds"] else TOO_SLOW)
+    outcome = bench(tmp_path, f"{arguments} --shares 2 --cores 2 --scale 0.02 --read-rate 10k")
     found = outcome["measurements"]
     assert found["live_check"]["rows"] > 0
     assert found["final_check"]["rows"] > 12_000
@@ -46,6 +58,32 @@ def test_a_small_run_is_right_and_leaves_nothing_behind(tmp_path, arguments):
         assert found["dataflow"]["mean_window"]["layer 2"]["cpu_s"] > 0
     assert (found["outage"] is not None) == ("--fault" in arguments)
     assert sum(second["updates"] for second in outcome["timeline"]) > 0
-    assert list(scratch.iterdir()) == [reservations]
-    commands = (" ".join(each.info["cmdline"] or []) for each in psutil.process_iter(["cmdline"]))
-    assert not [command for command in commands if str(scratch) in command]
+
+
+def test_a_small_large_rig_is_right_and_reports_its_giants_and_snapshots(tmp_path):
+    small = "--shares 11 --scale 0.01 --seconds 4 --slowdown 4"
+    outcome = bench(tmp_path, f"flash-sale --rig large --celebrities 5 --tls {small}")
+    found, large = outcome["measurements"], outcome["measurements"]["large"]
+    assert min(found["live_check"]["rows"], found["final_check"]["rows"]) > 1_000
+    assert 0 < found["final_check"]["largest_error"] < 1e-5
+    at_once = [each for each in large["giant_changes"] if each["due_s"] == 5 and each["is_saved"]]
+    assert {each["vertex"] for each in at_once} >= {0, 6, 12, 18, 24}
+    assert (large["lag_limit_s"], large["discarded"]["corrupt"]) == (10, 0)
+    assert large["discarded"]["sound"] > found["dataflow"]["snapshots_saved"] > 0
+    assert 0 < large["window"]["p50"] <= large["window"]["max"]
+    assert found["dataflow"]["mean_window"]["layer 1"]["gathered_rows"] > 0
+
+
+def test_windows_are_timed_in_one_process_and_their_answers_checked(tmp_path):
+    code, outcome = lab(tmp_path, "windows purge --shares 2 --scale 0.02 --windows 3 --cores 2")
+    assert (code, len(outcome["windows"]), outcome["checked"]["wrong"]) == (0, 3, 0)
+    assert outcome["checked"]["rows"] > 1_000
+    assert outcome["median_ms"] == sorted(each["ms"] for each in outcome["windows"])[1]
+    assert outcome["median_phases"]["layer 1"]["gathered_rows"] > 0
+
+
+@pytest.mark.skipif(not shutil.which("gcc"), reason="the yardstick is in C")
+def test_the_yardstick_is_built_and_run(tmp_path):
+    code, outcome = lab(tmp_path, "yardstick 1 --cores 1")
+    assert (code, len(outcome["windows_ms"])) == (0, 9)
+    assert outcome["output"][-1].startswith("0 of 100,000 sampled vertices differ")

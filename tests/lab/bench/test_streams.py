@@ -5,13 +5,15 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide import Op
-from graphtide_lab.workloads import marketplace, requests
+from graphtide import InvalidInput, Op
+from graphtide_lab.workloads import giants, marketplace, requests
 from graphtide_lab.workloads.changes import concatenate
 from graphtide_lab.workloads.choices import Workload
+from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.marketplace import Marketplace
+from graphtide_lab.workloads.purges import PURGED_CELEBRITY, PURGED_SELLER
 from graphtide_lab.workloads.scenario import SALE_TICKS, Scenario
-from graphtide_lab.workloads.streams import PURGED_CELEBRITY, PURGED_SELLER, open_stream
+from graphtide_lab.workloads.writers import open_stream
 from tests.keys import PARTITIONER
 
 MARKET = Marketplace(shares=2, seed=5, scale=0.02)
@@ -23,9 +25,13 @@ def scenario_of(workload, seconds=6, rate=5_000):
     )
 
 
+def large(scenario):
+    return replace(scenario, is_large=True)
+
+
 def batches(scenario):
     """All writers' batches, tick by tick."""
-    streams = [open_stream(scenario, writer) for writer in range(MARKET.shares)]
+    streams = [open_stream(scenario, writer) for writer in range(scenario.writers)]
     return [stream.batch(tick) for tick in range(scenario.ticks) for stream in streams]
 
 
@@ -70,6 +76,27 @@ def test_giants_are_dealt_among_all_shares():
     assert len(set(buyers[listings == 0].tolist())) == 2_500
 
 
+def test_shares_chunks_and_the_loaders_parts_are_the_same_graph(monkeypatch):
+    monkeypatch.setattr("graphtide_lab.workloads.loading.EDGES_AT_ONCE", 50_000)
+    by_share, by_chunk, loaded, featured = base_edges(), Counter(), Counter(), {}
+    for chunk in range(MARKET.chunks):
+        edges = MARKET.chunk_edges(chunk)
+        assert np.isin(edges.buyers, MARKET.chunk_buyers(chunk, MARKET.vertices)).all()
+        by_chunk.update(zip(*(column.tolist() for column in edges), strict=True))
+    assert by_chunk == by_share
+    numbers = {id: n for n, id in enumerate(MARKET.ids(np.arange(MARKET.vertices)).tolist())}
+    for vertices, edges in map(GeneratedGraph(MARKET).read, range(GeneratedGraph(MARKET).count)):
+        featured.update(
+            zip(map(numbers.get, vertices.src.tolist()), vertices.features, strict=True)
+        )
+        ends = (map(numbers.get, column.tolist()) for column in (edges.src, edges.dst))
+        loaded.update(zip(*ends, edges.kind.tolist(), strict=True))
+    assert loaded == by_share
+    assert (np.stack([featured[n] for n in range(6_000)]) == MARKET.features(0)).all()
+    degrees = np.bincount([buyer for buyer, _, _ in by_share.elements()])
+    assert degrees[degrees > 0].var() == pytest.approx(24, rel=0.1)  # as if drawn one by one
+
+
 def test_features_are_standard_normal_and_differ():
     features = np.vstack([MARKET.features(0), MARKET.features(1)])
     assert np.abs(features.mean(axis=0)).max() < 0.08
@@ -89,10 +116,18 @@ def test_the_base_stream_has_its_mix_and_its_rate():
     assert np.mean(changes.dst[changes.op == Op.ADD_EDGE] == top) == pytest.approx(popularity, 0.2)
 
 
-@pytest.mark.parametrize("workload", Workload)
-def test_every_removal_is_of_an_edge_that_exists(workload):
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        *(scenario_of(workload, seconds=20) for workload in Workload),
+        large(scenario_of(Workload.PURGE, seconds=20)),
+        scenario_of(Workload.STEADY, seconds=2, rate=400_000),  # more than there are edges
+    ],
+    ids=[*Workload, "sweep", "laps"],
+)
+def test_every_removal_is_of_an_edge_that_exists(scenario):
     edges = base_edges()
-    for op, *edge in rows(concatenate(batches(scenario_of(workload, seconds=20)))):
+    for op, *edge in rows(concatenate(batches(scenario))):
         if op == Op.ADD_EDGE:
             edges[tuple(edge)] += 1
         elif op == Op.REMOVE_EDGE:
@@ -101,7 +136,7 @@ def test_every_removal_is_of_an_edge_that_exists(workload):
         elif op == Op.REMOVE_VERTEX:
             edges = Counter({key: count for key, count in edges.items() if edge[0] not in key[:2]})
     assert edges.total() == pytest.approx(240_000, rel=0.02)
-    if workload is Workload.PURGE:
+    if scenario.workload is Workload.PURGE:
         assert not {dst for _, dst, _ in +edges} & {PURGED_SELLER, PURGED_CELEBRITY}
 
 
@@ -138,8 +173,9 @@ def test_a_sale_hits_three_vertices_of_one_partition_and_moves_on():
     assert popular > 4 * cold > brand_new == 0
 
 
-def test_a_purge_removes_the_holders_of_maxima():
-    scenario = scenario_of(Workload.PURGE)
+@pytest.mark.parametrize("is_large", [False, True])
+def test_a_purge_removes_the_holders_of_maxima(is_large):
+    scenario = replace(scenario_of(Workload.PURGE), is_large=is_large)
     features = np.zeros((scenario.numbers, 16), np.float32)
     features[: MARKET.vertices] = np.vstack([MARKET.features(0), MARKET.features(1)])
     neighbours = defaultdict(list)
@@ -172,3 +208,41 @@ def test_reads_have_their_mix_by_ids_and_their_popularity_drifts():
             hottest[request.due > 10].update(numbers.tolist())
     assert ids_by_kind == pytest.approx({"ranking": 0.85, "fraud": 0.05, "uniform": 0.1}, rel=0.06)
     assert hottest[0].most_common(1)[0][0] != hottest[1].most_common(1)[0][0]
+
+
+def test_the_large_rig_reads_alike_but_within_an_eighth_of_the_ids():
+    def read(scenario):
+        blocks = requests.shopper_requests(scenario, 0, 1, lambda: np.arange(5_000, dtype="i4"))
+        return np.concatenate([request.numbers for block in blocks for request in block])
+
+    scenario = scenario_of(Workload.STEADY, 5)
+    everywhere, within = read(scenario), read(large(scenario))
+    assert set(PARTITIONER.owners(MARKET.ids(within), 8).tolist()) == {0}
+    assert len(within) == pytest.approx(5 * 80_000, rel=0.05)
+    by_degree = [np.histogram(each, [0, 1_200, 12_000])[0] for each in (within, everywhere)]
+    assert by_degree[0] == pytest.approx(by_degree[1], rel=0.2)
+
+
+def test_at_full_size_100_writers_send_300_updates_and_giants_have_their_own():
+    market, at_once = Marketplace(1000, 1), (90,) * 5
+    scenario = Scenario(Workload.STEADY, market, 1, 1.5e6, 0, 1000, 0, is_large=True)
+    scenario = replace(scenario, celebrity_changes_at=at_once)
+    assert (scenario.writers, len(open_stream(scenario, 99).batch(0).op)) == (100, 300)
+    apart = giants.writers(scenario)
+    assert [each.vertex for each in apart.values() if 4_500 in each.ticks] == [0, 6, 12, 18, 24]
+    assert len(giants.kept_apart(scenario)) == 64
+    assert 15 < sum(len(each.ticks) for each in apart.values()) - 5 < 70  # 38 are expected
+    changes = open_stream(scenario, 100).batch(4_500)
+    assert (changes.op.tolist(), changes.src.tolist()) == ([Op.SET_FEATURES], [0])
+
+
+def test_no_ordinary_writer_of_the_large_rig_sets_a_celebritys_features():
+    changes = concatenate(batches(large(scenario_of(Workload.CELEBRITY, rate=50_000))))
+    featured = changes.src[changes.op == Op.SET_FEATURES]
+    assert len(featured) > 2 * MARKET.vertices
+    assert not np.isin(featured, marketplace.celebrities()).any()
+
+
+def test_a_sweep_that_would_run_out_of_edges_is_refused():
+    with pytest.raises(InvalidInput, match="edges for a purge of 65 s"):
+        open_stream(large(scenario_of(Workload.PURGE, seconds=100)), 0)

@@ -9,9 +9,9 @@ import pytest
 
 from graphtide import Op
 from graphtide.model.files import stand_in
-from graphtide_lab.checkers.fleet_oracle import SlicedOracle
 from graphtide_lab.checkers.fleet_sample import Evidence, check, gather_evidence
 from graphtide_lab.checkers.large_oracle import LargeOracle
+from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.bench.records import NOT_SAVED, WRITE, Recording, Rows, select_rows
 from graphtide_lab.runners.fleet.checking import check_runs, keep_evidence, unbroken_runs
 from graphtide_lab.runners.fleet.team import TeamBroken, assembled
@@ -19,7 +19,7 @@ from graphtide_lab.workloads.changes import edge_changes, vertex_changes
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace
 from graphtide_lab.workloads.scenario import Scenario
-from graphtide_lab.workloads.streams import open_stream
+from graphtide_lab.workloads.writers import open_stream
 from tests.log.rig import free_ports
 
 MARKET = Marketplace(shares=3, seed=3, scale=0.002)
@@ -90,20 +90,18 @@ class History:
 def checked(size, *runs):
     def work(team):
         oracle = SlicedOracle(team, stand_in(), MARKET, runs[-1].scenario.numbers)
-        oracle.load()
         return [check(team, oracle, evidence) for evidence in runs]
 
     return in_a_team(size, work)
 
 
 @pytest.mark.parametrize("size", [1, 4, 6])
-def test_every_vertex_agrees_with_the_large_oracle_when_giants_are_dealt(size):
+def test_every_vertex_agrees_with_the_large_oracle(size):
     market = Marketplace(shares=50, seed=0, scale=0.0005)
     numbers = np.arange(market.vertices + 10, dtype=np.int32)[::-1]
 
     def work(team):
         oracle = SlicedOracle(team, stand_in(), market, len(numbers))
-        oracle.load()
         return oracle.embeddings(numbers)
 
     expected = loaded_oracle(market, len(numbers)).embeddings(numbers)

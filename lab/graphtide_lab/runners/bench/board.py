@@ -66,11 +66,14 @@ class Board:
 
     def note_parties(self, writer: int, batch: int, src: Int32s, dst: Int32s) -> None:
         """Offer the ends of a few of a batch's updates to the fraud checks."""
-        parties = np.resize(np.append(src[: _PARTIES // 2], dst[: _PARTIES // 2]), _PARTIES)
-        self._field("parties")[self._writers.index(writer), batch % _RECENT_BATCHES] = parties
+        parties = self._field("parties")[self._writers.index(writer), batch % _RECENT_BATCHES]
+        count = min(len(src), _PARTIES // 2)
+        parties[0 : 2 * count : 2], parties[1 : 2 * count : 2] = src[:count], dst[:count]
 
     def recent_parties(self) -> Int32s:
-        return self._field("parties").ravel()
+        """Or number 0, until there are any. Cells that were never written hold 0 too."""
+        parties = self._field("parties").ravel()
+        return np.asarray(parties[parties > 0] if parties.any() else parties[:1])
 
     def note_reads(self, reader: int, ids: int) -> None:
         self._field("ids_read")[self._readers.index(reader)] += ids
@@ -88,9 +91,10 @@ class Board:
         return self._cells[name]
 
     @cached_property
-    def _cells(self) -> NDArray[Any]:
+    def _cells(self) -> dict[str, NDArray[Any]]:
         """Made on first use, which must come after the board has been handed to other processes."""
-        return np.frombuffer(self._memory, self._layout).reshape(())
+        cells = np.frombuffer(self._memory, self._layout).reshape(())
+        return {name: cells[name] for name in self._layout.names or ()}
 
 
 class Clock(NamedTuple):

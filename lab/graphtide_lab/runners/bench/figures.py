@@ -53,6 +53,7 @@ class Cost(msgspec.Struct):
     busiest_worker_over_mean_at_worst: float  # in any three seconds
     peak_worker_mib: float  # of the largest
     peak_all_workers_mib: float  # the sum of their peaks, whenever each came
+    peak_mib_per_share: float  # that sum, for each share of the graph
     memory_growth: float  # all servers' peak in the last third, over their peak until then
 
 
@@ -61,6 +62,8 @@ class Dataflow(msgspec.Struct):
 
     busiest_thread_over_mean: float  # by CPU time; the mean is over cores, so idle ones count
     mean_window: dict[str, PhaseTime]  # of the mean worker, without its rest
+    windows: int  # of all workers
+    snapshots_saved: int
 
 
 class Served(msgspec.Struct):
@@ -136,6 +139,7 @@ def cost(scenario: Scenario, readings: list[Reading], peak_bytes: Mapping[str, i
         busiest_worker_over_mean_at_worst=max(skews),
         peak_worker_mib=round(max(peak_bytes.values(), default=0) / MIB),
         peak_all_workers_mib=round(sum(peak_bytes.values()) / MIB),
+        peak_mib_per_share=round(sum(peak_bytes.values()) / MIB / scenario.market.shares, 1),
         memory_growth=round(max(memory[last_third:]) / max(memory[:last_third]), 3),
     )
 
@@ -158,7 +162,8 @@ def dataflow(workers: list[tuple[WorkerStatus, WorkerStatus]]) -> Dataflow:
         for phase, times in totals.items()
         if times.wall_s and phase != REST
     }
-    return Dataflow(skew, means)
+    saved = sum(new.snapshots_saved - old.snapshots_saved for old, new in workers)
+    return Dataflow(skew, means, windows, saved)
 
 
 def served(second: int, tally: Tally) -> Served:
@@ -198,7 +203,7 @@ def recovery(scenario: Scenario, recording: Recording, outage: Outage | None) ->
     writes = recording.writes
     waits = [
         _longest_without_ack(writes[writes["writer"] == writer], began)
-        for writer in range(scenario.market.shares)
+        for writer in range(scenario.writers)
     ]
     reads = np.concatenate([recording.reads, recording.probes])
     bad_reads = reads[reads["failed"] | freshness.has_stale_row(writes, reads)]

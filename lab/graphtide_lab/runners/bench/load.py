@@ -5,13 +5,14 @@ All connect and prepare first, then start on one clock, and hand their records b
 
 import asyncio
 import gc
+import os
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AsyncExitStack, ExitStack, contextmanager
 from itertools import takewhile
 from multiprocessing.connection import Connection
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import uvloop
@@ -19,11 +20,13 @@ import uvloop
 import graphtide
 from graphtide import AsyncClient
 from graphtide.client.target import Target
+from graphtide.node.tuning import keep_freed_memory
 from graphtide_lab.runners.bench.board import Board
 from graphtide_lab.runners.bench.children import child, receive
+from graphtide_lab.runners.bench.meter import peak_resident_bytes
 from graphtide_lab.runners.bench.reader import Reader, Reads
 from graphtide_lab.runners.bench.records import Recording, Rows, join_rows
-from graphtide_lab.runners.bench.writer import Writer, Writes
+from graphtide_lab.runners.bench.writer import GiantWriter, Writer, Writes
 from graphtide_lab.workloads.requests import Request, probe_requests, shopper_requests
 from graphtide_lab.workloads.scenario import Scenario
 
@@ -43,6 +46,8 @@ class Duty(NamedTuple):
     probed: range  # partitions
     probe_every_s: float
     reader_nap_s: float = 0.0
+    clients_per_process: int = 1  # of writers
+    giant_writers: int = 0  # which follow the last of `writers`, each with a client of its own
 
 
 class _Part(NamedTuple):
@@ -53,18 +58,25 @@ class _Part(NamedTuple):
     board: Board
     duty: Duty
     nth: int  # among those of its role, on all machines; of several writers, the first
+    clients: AsyncExitStack
+    began_cpu_s: list[float]
 
-    def await_start(self) -> None:
+    async def connect(self) -> AsyncClient:
+        connecting = graphtide.connect_async(self.duty.target, token=self.duty.token)
+        return await self.clients.enter_async_context(connecting)
+
+    async def await_start(self) -> None:
         gc.collect()
         gc.freeze()  # so that later collections are short
         self.pipe.send("ready")
-        self.pipe.recv()
+        await asyncio.to_thread(self.pipe.recv)
+        self.began_cpu_s.append(time.process_time())
 
     def until_cut_short(self, blocks: Iterator[list[Request]]) -> Iterator[list[Request]]:
         return takewhile(lambda _: not self.board.is_cut_short(), blocks)
 
 
-_Role = Callable[[AsyncClient, _Part], Awaitable[list[Writes] | Reads]]
+_Role = Callable[[_Part], Awaitable[list[Writes] | Reads]]
 
 
 class Load:
@@ -75,7 +87,7 @@ class Load:
     ) -> None:
         self.board = board
         self._scenario = scenario
-        self._writers = duty.writers
+        self._writers = _every_writer(duty)
         self._pipes = pipes  # writers, readers, and last the prober
 
     def start(self) -> None:
@@ -85,7 +97,7 @@ class Load:
 
     def finish(self) -> Recording:
         """Wait until the last write and read has ended."""
-        outcomes, cpu_seconds = zip(*map(receive, self._pipes), strict=True)
+        outcomes, cpu_seconds, peak_bytes = zip(*map(receive, self._pipes), strict=True)
         writes = [each for outcome in outcomes if isinstance(outcome, list) for each in outcome]
         reads = [outcome for outcome in outcomes if isinstance(outcome, Reads)]
         samples: dict[int, list[Rows]] = {}
@@ -99,18 +111,24 @@ class Load:
             probes=reads[-1].table,
             samples={moment: join_rows(rows) for moment, rows in samples.items()},
             generator_cores=max(cpu_seconds) / self._scenario.total_seconds,
+            load_cores=sum(cpu_seconds) / self._scenario.total_seconds,
+            load_bytes=sum(peak_bytes),
         )
 
 
 @contextmanager
 def prepared_load(scenario: Scenario, duty: Duty) -> Iterator[Load]:
     """Start the processes. None outlives the block."""
-    board = Board(duty.writers, duty.readers)
-    first_writers = duty.writers[:: duty.writers_per_client]
-    roles: dict[_Role, range] = {_write: first_writers, _read: duty.readers, _probe: range(1)}
+    board = Board(_every_writer(duty), duty.readers)
+    roles: dict[_Role, range] = {
+        _write: duty.writers[:: duty.writers_per_client * duty.clients_per_process],
+        _write_for_giants: range(min(1, duty.giant_writers)),
+        _read: duty.readers,
+        _probe: range(1),
+    }
     with ExitStack() as children:
         pipes = [
-            children.enter_context(child(_play, role, scenario, board, duty, nth))
+            children.enter_context(child(_play, role, (scenario, board, duty, nth)))
             for role, players in roles.items()
             for nth in players
         ]
@@ -119,36 +137,57 @@ def prepared_load(scenario: Scenario, duty: Duty) -> Iterator[Load]:
         yield Load(scenario, board, duty, pipes)
 
 
-def _play(pipe: Connection, role: _Role, *particulars: Any) -> None:
-    part = _Part(pipe, *particulars)
+def _every_writer(duty: Duty) -> range:
+    return range(duty.writers.start, duty.writers.stop + duty.giant_writers)
 
-    async def connect_and_play() -> list[Writes] | Reads:
-        async with graphtide.connect_async(part.duty.target, token=part.duty.token) as client:
-            return await role(client, part)
 
+def _play(pipe: Connection, role: _Role, particulars: tuple[Scenario, Board, Duty, int]) -> None:
+    part = _Part(pipe, *particulars, AsyncExitStack(), [])
+
+    async def play() -> list[Writes] | Reads:
+        async with part.clients:
+            return await role(part)
+
+    keep_freed_memory()  # or each block of traffic would fault its pages in again
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
-    cpu_before = time.process_time()
-    outcome = uvloop.run(connect_and_play())
-    pipe.send((outcome, time.process_time() - cpu_before))
+    outcome = uvloop.run(play())
+    peak_bytes = peak_resident_bytes(os.getpid())
+    pipe.send((outcome, time.process_time() - part.began_cpu_s[0], peak_bytes))
 
 
-async def _write(client: AsyncClient, part: _Part) -> list[Writes]:
-    end = min(part.nth + part.duty.writers_per_client, part.duty.writers.stop)
-    writers = [Writer(client, part.scenario, nth, part.board) for nth in range(part.nth, end)]
-    part.await_start()
+async def _write(part: _Part) -> list[Writes]:
+    duty = part.duty
+    own = range(part.nth, duty.writers.stop)[: duty.writers_per_client * duty.clients_per_process]
+    clients = [await part.connect() for _ in own[:: duty.writers_per_client]]
+    writers = [  # in a thread, since a purge takes seconds to prepare
+        await asyncio.to_thread(
+            Writer, clients[place // duty.writers_per_client], part.scenario, nth, part.board
+        )
+        for place, nth in enumerate(own)
+    ]
+    await part.await_start()
     return await asyncio.gather(*(writer.run() for writer in writers))
 
 
-async def _read(client: AsyncClient, part: _Part) -> Reads:
+async def _write_for_giants(part: _Part) -> list[Writes]:
+    own = _every_writer(part.duty)[len(part.duty.writers) :]
+    writers = [GiantWriter(await part.connect(), part.scenario, nth, part.board) for nth in own]
+    await part.await_start()
+    return await asyncio.gather(*(writer.run() for writer in writers))
+
+
+async def _read(part: _Part) -> Reads:
+    client = await part.connect()
     board, readers = part.board, part.duty.readers_in_all
     reader = Reader(client, part.scenario, lambda ids, _: board.note_reads(part.nth, ids))
     requests = shopper_requests(part.scenario, part.nth, readers, board.recent_parties)
-    part.await_start()
+    await part.await_start()
     return await reader.run(part.until_cut_short(requests), board.clock(), part.duty.reader_nap_s)
 
 
-async def _probe(client: AsyncClient, part: _Part) -> Reads:
+async def _probe(part: _Part) -> Reads:
+    client = await part.connect()
     reader = Reader(client, part.scenario, lambda _, position: part.board.note_visible(position))
     requests = probe_requests(part.scenario, part.duty.probed, part.duty.probe_every_s)
-    part.await_start()
+    await part.await_start()
     return await reader.run(part.until_cut_short(requests), part.board.clock())

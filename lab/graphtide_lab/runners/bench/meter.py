@@ -70,7 +70,8 @@ class Meter:
         reading.descriptors[program] += process.num_fds()
         reading.threads[program] += process.num_threads()
         if program.role == WORKER:
-            self.peak_bytes[program.node] = max(self.peak_bytes[program.node], _peak_bytes(process))
+            peak = peak_resident_bytes(process.pid)
+            self.peak_bytes[program.node] = max(self.peak_bytes[program.node], peak)
 
 
 def _bytes_in(folder: Path) -> int:
@@ -82,6 +83,7 @@ def _bytes_in(folder: Path) -> int:
     return total
 
 
-def _peak_bytes(process: psutil.Process) -> int:
-    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+def peak_resident_bytes(pid: int) -> int:
+    """The kernel's high-water mark."""
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
     return next((int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM:")), 0)

@@ -8,7 +8,10 @@ from graphtide.cluster.status import ClusterStatus
 from graphtide_lab.checkers.freshness import LAG_GROWTH_SECONDS
 from graphtide_lab.checkers.replay import Checked
 from graphtide_lab.faults.timed import Outage
+from graphtide_lab.runners.bench import giants
+from graphtide_lab.runners.bench.discarding import Discarded
 from graphtide_lab.runners.bench.figures import Cost, Dataflow, Recovery, Second, Traffic
+from graphtide_lab.runners.bench.histogram import Percentiles
 from graphtide_lab.runners.bench.rig import Rig
 from graphtide_lab.workloads.choices import Blow, Victim
 from graphtide_lab.workloads.scenario import Scenario
@@ -41,8 +44,19 @@ class Exchange(msgspec.Struct):
     bytes: float
 
 
+class Large(msgspec.Struct):
+    """What only the large rig measures."""
+
+    window: Percentiles  # from when its end was agreed until it was published
+    giant_changes: list[giants.GiantChange]
+    lag_limit_s: float
+    discarded: Discarded | None  # unless the snapshots went to real stores
+    load_cores: float
+    load_mib: float
+
+
 class Measurements(msgspec.Struct):
-    load_seconds: float  # from Parquet until every partition is fresh
+    load_seconds: float  # from Parquet, or from the seed, until every partition is fresh
     traffic: Traffic
     cost: Cost
     exchange: Exchange | None  # unknown if a worker was restarted
@@ -53,11 +67,15 @@ class Measurements(msgspec.Struct):
     final_check: Checked
     generator_cores: float
     audit_failures: int
+    check_seconds: float = 0.0
+    large: Large | None = None
 
     @property
     def kept(self) -> list[Condition]:
         """What must be so of the answers, however slowly they came."""
         kept = promises(self.traffic, self.live_check, self.final_check)
+        if self.large and self.large.discarded:
+            kept.append(Condition("corrupt snapshots", self.large.discarded.corrupt, 0))
         return [*kept, audits_passed(self.audit_failures)]
 
 
@@ -86,6 +104,8 @@ def conditions(found: Measurements, replicas: int) -> list[Condition]:
         particular = _overloaded(found.cost, found.recovery)
     else:
         particular = _faulty(found.traffic, found.outage, found.recovery, replicas)
+    if found.large:
+        particular += _large(found.large, found.dataflow)
     return [*particular, *found.kept, checks_made(found.live_check, found.final_check)]
 
 
@@ -117,6 +137,16 @@ def healthy(traffic: Traffic, read_p99_ms: float) -> list[Condition]:
         Condition("growth of the lag, s", traffic.lag_growth_s, LAG_GROWTH_SECONDS),
         Condition("read p99, ms", traffic.read.p99, read_p99_ms),
         *_reads_unharmed(traffic),
+    ]
+
+
+def _large(large: Large, dataflow: Dataflow | None) -> list[Condition]:
+    ack_s = max((each.ack_s for each in large.giant_changes if each.is_giant), default=0)
+    lag_s = max((each.worst_lag_s for each in large.giant_changes if each.may_mark), default=0)
+    return [
+        Condition("a giant's acknowledgement, s", ack_s, giants.SAVED_WITHIN_S),
+        Condition("lag after a giant of over 10M arcs, s", lag_s, large.lag_limit_s),
+        Condition("no snapshot was saved", int(not (dataflow and dataflow.snapshots_saved)), 0),
     ]
 
 

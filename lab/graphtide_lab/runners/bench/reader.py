@@ -2,8 +2,9 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple, cast
 
+import numba
 import numpy as np
 
 from graphtide import AsyncClient, ReadResult, Unavailable
@@ -81,6 +82,43 @@ class _Seen:
         return _judge(self._cells, numbers, min_positions, positions.copy(), stale.copy())
 
 
+class _SeenOfAll:
+    """The highest position seen of any vertex, which is a stricter test and a much cheaper one.
+
+    It suits a lone worker, whose rows all have the one position that it has published.
+    """
+
+    def __init__(self) -> None:
+        self._highest = 0
+        # One version for any layout, compiled now. It keeps the GIL, which takes longer to regain.
+        columns = (numba.types.Array(each, 1, "A", True) for each in (numba.int64, numba.bool_))
+        self._judge = numba.njit([(numba.int64, *columns)], cache=True)(_judge_together)
+
+    def of(self, numbers: Int32s) -> int:
+        return self._highest
+
+    def judge(
+        self, numbers: Int32s, min_position: int, positions: Int64s, stale: Bools
+    ) -> tuple[int, int, int, int]:
+        if not len(numbers) == len(positions) == len(stale):
+            raise ValueError("an answer does not have a row for each id")
+        found, highest = self._judge(min_position, positions, stale)
+        self._highest = max(self._highest, highest)
+        return cast(tuple[int, int, int, int], found)
+
+
+def _judge_together(
+    min_position: int, positions: Int64s, stale: Bools
+) -> tuple[tuple[int, int, int, int], int]:
+    marked, backwards, lowest, lowest_unmarked, highest = 0, 0, NO_ROW, NO_ROW, 0
+    for row, position in enumerate(positions):
+        marked += stale[row]
+        backwards += position < min_position
+        lowest, highest = min(lowest, position), max(highest, position)
+        lowest_unmarked = min(lowest_unmarked, NO_ROW if stale[row] else position)
+    return (marked, backwards, lowest, lowest_unmarked), highest
+
+
 @compiled
 def _recall(cells: Int64s, numbers: Int32s, min_positions: Int64s) -> None:
     for row, number in enumerate(numbers):
@@ -119,7 +157,7 @@ class Reader:
         self._client = client
         self._on_answer = on_answer
         self._sample_period = scenario.total_seconds / scenario.samples
-        self._seen = _Seen(scenario.numbers)
+        self._seen: Any = _SeenOfAll() if scenario.is_large else _Seen(scenario.numbers)
         self._samples: dict[int, list[Rows]] = {}
         self._failures = Reasons()
 
@@ -129,14 +167,14 @@ class Reader:
         Waking costs more than a request does, so it sleeps at least `nap_s` at a time. The delay
         counts in the latencies.
         """
-        tables = []
+        tables, now = [], clock.now()
         async with asyncio.TaskGroup() as tasks:
             block = next(blocks, None)
             while block is not None:
                 coming = tasks.create_task(asyncio.to_thread(next, blocks, None))
                 tables.append(np.zeros(len(block), READ))
                 for row, request in enumerate(block):
-                    if request.due > (now := clock.now()):
+                    if request.due > now and request.due > (now := clock.now()):
                         await clock.reach(max(request.due, now + nap_s))
                     tasks.create_task(self._read(request, clock, tables[-1], row))
                 block = await coming
@@ -158,8 +196,8 @@ class Reader:
             )
             outcome = (False, marked, backwards, lowest, unmarked)
             self._sample(request, result)
-            self._on_answer(len(min_positions), lowest)
-        table[row] = (request.due, began, ended, len(min_positions), *outcome)
+            self._on_answer(len(request.ids), lowest)
+        table[row] = (request.due, began, ended, len(request.ids), *outcome)
 
     def _sample(self, request: Request, result: ReadResult) -> None:
         # The period's middle, so that no sample is of the loaded graph or of a quiet cluster.

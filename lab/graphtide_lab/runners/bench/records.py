@@ -61,6 +61,8 @@ class Recording(NamedTuple):
     probes: Table  # reads too, but of the benchmark's own, each from all partitions watched
     samples: dict[int, Rows]  # the answers given at some moments, by the index of each
     generator_cores: float  # the busiest load process's CPU time over the run's length
+    load_cores: float = 0.0  # that of all of them
+    load_bytes: int = 0  # the sum of their peaks of memory
 
 
 def select_rows(rows: Rows, which: Bools | Int64s) -> Rows:

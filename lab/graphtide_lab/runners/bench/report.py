@@ -2,8 +2,9 @@
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from statistics import median
+from typing import TYPE_CHECKING
 
-import msgspec
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 from rich.progress_bar import ProgressBar
@@ -14,15 +15,19 @@ from graphtide_lab.checkers.replay import Checked
 from graphtide_lab.runners.bench.board import Progress
 from graphtide_lab.runners.bench.figures import Dataflow, Traffic
 from graphtide_lab.runners.bench.histogram import Percentiles
-from graphtide_lab.runners.bench.outcome import Condition, Measurements, Outcome
+from graphtide_lab.runners.bench.outcome import Condition, Large, Measurements, Outcome
 from graphtide_lab.runners.bench.rig import Rig
 from graphtide_lab.workloads.scenario import Scenario
+
+if TYPE_CHECKING:
+    from graphtide_lab.runners.bench.windows import WindowsOutcome
 
 LATE_MS = 5.0  # a load generator later than this, at p99, has spoilt the latencies
 PLAIN_LINE_SECONDS = 5
 
 _BARS = "▁▂▃▄▅▆▇█"
 _HISTORY_SECONDS = 40
+_GIANTS_LISTED = 8
 
 
 class LiveView:
@@ -77,9 +82,24 @@ def live_view(scenario: Scenario) -> Iterator[LiveView]:
 def describe(scenario: Scenario, rig: Rig) -> str:
     """One line that says what is run, and on what."""
     apart = "of their own" if rig.server_cpus != rig.load_cpus else "shared with the load"
+    if rig.server_cpus != rig.load_cpus:
+        apart += f", and the load on {len(rig.load_cpus)}"
+    notes = [f"TLS is {'on' if rig.tls else 'off'}"]
+    if scenario.is_large:
+        notes += [
+            "the graph is made from its seed",
+            "reads are whole requests within an eighth of the ids, where one of eight real copies "
+            "would get five times as many, each smaller",
+        ]
+    if rig.discards_snapshots:
+        notes.append("snapshots are checked and discarded")
+    if scenario.slowdown != 1:
+        notes.append(
+            f"the rates are divided, and giants' lags multiplied, by {scenario.slowdown:g}"
+        )
     return (
         f"{describe_load(scenario)}; {rig.replicas} x {scenario.workers} workers of {rig.cores} "
-        f"cores and the log, on {len(rig.server_cpus)} cores {apart}"
+        f"cores and the log, on {len(rig.server_cpus)} cores {apart}; {'; '.join(notes)}"
     )
 
 
@@ -104,6 +124,28 @@ def print_outcome(outcome: Outcome, console: Console) -> None:
     found = outcome.measurements
     figures = [*_service(found, len(outcome.rig.server_cpus)), *_details(found)]
     print_verdict(figures, outcome.conditions, found.traffic, console)
+
+
+def print_windows(outcome: "WindowsOutcome", console: Console) -> None:
+    """The figures of a worker that ran alone."""
+    windows, counted = outcome.windows, outcome.windows[0].counted
+    figures = [
+        ("windows, ms", " ".join(f"{each.ms:,.1f}" for each in windows)),
+        ("median window", f"{outcome.median_ms:,.1f} ms, on {outcome.cores} cores"),
+        ("  by phase", "     ms  rows gathered"),
+        *(
+            (f"  {name}", f"{each.ms:7.1f} {each.gathered_rows:14,.0f}")
+            for name, each in outcome.median_phases.items()
+        ),
+        ("  CPU", f"{median(each.cpu_ms for each in windows):,.1f} ms"),
+        *((f"  {n}", f"{median(each.counted[n] for each in windows):,.0f}") for n in counted),
+        ("a read, for each id", f"{outcome.read_ns:,.0f} ns"),
+        ("peak memory", f"{outcome.peak_mib_per_share:,.1f} MiB for each share, with loading"),
+        ("loading", f"{outcome.load_seconds} s"),
+    ]
+    if checked := outcome.checked:
+        figures.append(("checked", f"{_checked(checked)}; {checked.wrong:,} are wrong"))
+    console.print("", _figure_table(figures), "")
 
 
 def print_verdict(
@@ -173,7 +215,11 @@ def _details(found: Measurements) -> Iterator[tuple[str, str]]:
         yield from _dataflow(found.dataflow)
     together, largest = cost.peak_all_workers_mib, cost.peak_worker_mib
     yield "workers' peak memory", f"{together:,.0f} MiB together, {largest:,.0f} the largest"
+    yield "  for each share", f"{cost.peak_mib_per_share:,.1f} MiB"
     yield "loading until fresh", f"{found.load_seconds} s"
+    yield "checking", f"{found.check_seconds} s"
+    if found.large:
+        yield from _large(found.large)
     yield from lateness_figures(found.traffic)
     if outage := found.outage:
         led = f", which led {', '.join(outage.led)}" if outage.led else ""
@@ -186,10 +232,29 @@ def _details(found: Measurements) -> Iterator[tuple[str, str]]:
 
 def _dataflow(dataflow: Dataflow) -> Iterator[tuple[str, str]]:
     yield "busiest thread over mean", f"{dataflow.busiest_thread_over_mean:.2f}"
-    yield "mean window, ms", "   took     ran  core wait  peer wait"
+    yield "windows and snapshots", f"{dataflow.windows:,} and {dataflow.snapshots_saved:,}"
+    yield "mean window, ms", "   took     ran  core wait  peer wait  rows gathered"
     for phase, each in dataflow.mean_window.items():
-        took, ran, core, peers = (1000 * time_s for time_s in msgspec.structs.astuple(each))
-        yield f"  {phase}", f"{took:7.1f} {ran:7.1f} {core:10.1f} {peers:10.1f}"
+        took, ran, core, peers = (1000 * time_s for time_s in each.seconds)
+        times = f"{took:7.1f} {ran:7.1f} {core:10.1f} {peers:10.1f}"
+        yield f"  {phase}", f"{times} {each.gathered_rows:14,.0f}"
+
+
+def _large(large: Large) -> Iterator[tuple[str, str]]:
+    yield "window", _percentiles(large.window)
+    if found := large.discarded:
+        largest = f"the largest {found.largest_bytes / 1e6:,.0f} MB"
+        yield "snapshots discarded", f"{found.sound} sound, with the loaded graph; {largest}"
+    yield "the load used", f"{large.load_cores:.2f} cores and {large.load_mib:,.0f} MiB"
+    changes = large.giant_changes
+    yield "features sent apart", f"{len(changes)} batches; those with the worst lags:"
+    for each in sorted(changes, key=lambda each: -each.worst_lag_s)[:_GIANTS_LISTED]:
+        fate = "saved" if each.is_saved else "refused"
+        yield (
+            f"  {each.arcs:,} arcs, at {each.due_s:.0f} s",
+            f"{fate} in {each.ack_s:.2f} s, lag {each.worst_lag_s:.2f} s, "
+            f"{each.marked_rows:,} rows marked",
+        )
 
 
 def _percentiles(percentiles: Percentiles) -> str:

@@ -12,6 +12,10 @@ from graphtide_lab.workloads.scenario import Scenario
 
 FEWEST_LOAD_CORES = 2
 IDS_PER_READER_SECOND = 100_000  # keeps a reader's process well under half busy
+LARGE_CORES, LARGE_LOG_CORES, LARGE_LOAD_CORES = 32, 3, 5  # the worker has the rest
+LARGE_IDS_PER_READER_SECOND = 850_000
+LARGE_WRITERS_PER_PROCESS = 25
+LARGE_READER_NAP_S = 0.002  # the client then takes a third less CPU
 
 
 @dataclass(frozen=True)
@@ -22,6 +26,9 @@ class Rig:
     server_cpus: tuple[int, ...]
     load_cpus: tuple[int, ...]  # the same, on a machine too small to keep them apart
     tls: bool = False
+    writers_per_process: int = 1  # each has a client of its own
+    reader_nap_s: float = 0.0  # the least that a reader sleeps, which counts in its latencies
+    discards_snapshots: bool = False
 
 
 def plan_rig(
@@ -46,6 +53,30 @@ def plan_rig(
     readers = min(readers, len(others or cpus))  # more would only wait for each other
     cores = cores or divide_cores(allowed_cores(len(cpus)), workers, has_log=True)
     return Rig(replicas, cores, max(scenario.market.shares, readers), cpus, others or cpus)
+
+
+def plan_large_rig(scenario: Scenario, load_cores: int | None, discards_snapshots: bool) -> Rig:
+    """Divide this process's cores as the large rig divides 32. Each part gets at least one.
+
+    If the load is given more `load_cores`, the worker has so many fewer.
+    """
+    available = tuple(sorted(os.sched_getaffinity(0)))[: allowed_cores()]
+    log, load = (
+        max(1, round(len(available) * each / LARGE_CORES))
+        for each in (LARGE_LOG_CORES, LARGE_LOAD_CORES)
+    )
+    cores = max(1, len(available) - log - (load_cores or load))
+    servers = available[: cores + log]
+    return Rig(
+        replicas=1,
+        cores=cores,
+        readers=max(1, math.ceil(scenario.reads_per_second / LARGE_IDS_PER_READER_SECOND)),
+        server_cpus=servers,
+        load_cpus=available[len(servers) :] or servers,
+        writers_per_process=LARGE_WRITERS_PER_PROCESS,
+        reader_nap_s=LARGE_READER_NAP_S,
+        discards_snapshots=discards_snapshots,
+    )
 
 
 @contextmanager

@@ -1,11 +1,10 @@
 """One run from start to finish: make the graph, start a cluster, load it, then check and judge."""
 
 import asyncio
-import shutil
 import tempfile
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -16,18 +15,23 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.status import ClusterStatus
 from graphtide.node.worker.status import WorkerStatus
 from graphtide_lab.checkers.freshness import saved
-from graphtide_lab.checkers.replay import Checked, check_samples, replaying
+from graphtide_lab.checkers.replay import Checked, check_samples, quiet_vertices, replaying
 from graphtide_lab.faults.timed import Fault, Outage, sabotage
-from graphtide_lab.runners.bench import figures
+from graphtide_lab.runners.bench import figures, giants
 from graphtide_lab.runners.bench.board import Progress
+from graphtide_lab.runners.bench.discarding import Discarded
+from graphtide_lab.runners.bench.histogram import Histogram
 from graphtide_lab.runners.bench.load import Duty, prepared_load
 from graphtide_lab.runners.bench.meter import Meter
-from graphtide_lab.runners.bench.outcome import Exchange, Measurements, Outcome, conditions
+from graphtide_lab.runners.bench.outcome import Exchange, Large, Measurements, Outcome, conditions
 from graphtide_lab.runners.bench.reader import read_vertices
 from graphtide_lab.runners.bench.records import Recording, Rows, join_rows
 from graphtide_lab.runners.bench.rig import Rig, pinned
+from graphtide_lab.runners.bench.starting import Started, started
 from graphtide_lab.runners.bench.tally import tally
+from graphtide_lab.runners.bench.window_times import collecting_windows
 from graphtide_lab.workloads.choices import Blow, Workload
+from graphtide_lab.workloads.giants import writers as giant_writers
 from graphtide_lab.workloads.scenario import Scenario
 
 CATCH_UP_TIMEOUT_S = 120.0
@@ -53,8 +57,10 @@ class Evidence(NamedTuple):
     outages: list[Outage]
     exchange: Exchange | None
     dataflow: figures.Dataflow | None
-    every_vertex: Rows
+    quiet: Rows  # read after the last write
     status: ClusterStatus
+    windows_s: Sequence[float] = ()  # on the large rig
+    discarded: Discarded | None = None
 
     @property
     def audit_failures(self) -> int:
@@ -70,7 +76,9 @@ def run(
     keep_in: Path | None = None,
 ) -> Outcome:
     evidence = gather_evidence(scenario, rig, watcher, [fault] if fault else [], keep_in)
-    return _conclude(scenario, rig, evidence, check_answers(scenario, evidence, watcher))
+    began = time.monotonic()
+    checks = check_answers(scenario, evidence, watcher)
+    return _conclude(scenario, rig, evidence, checks, round(time.monotonic() - began, 1))
 
 
 def gather_evidence(
@@ -81,56 +89,41 @@ def gather_evidence(
         root = keep_in or Path(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="graphtide-"))
         )
-        folder, graph, model = root / "cluster", root / "graph", root / "model.safetensors"
-        watcher.doing("making the graph")
-        scenario.market.write_parquet(graph)
-        model.write_bytes(scenario.model())
-        options = local.Options(
-            workers=scenario.workers,
-            cores=rig.cores,
-            replicas=rig.replicas,
-            tls=rig.tls,
-            model=model,
-            graph=graph,
-            cpus=rig.server_cpus,
-            partitioner=scenario.partitioner,
-            watchdog=False,  # a fault ends when the benchmark says so
-        )
-        began = time.monotonic()
-        with pinned(rig.server_cpus):
-            stack.enter_context(local.running(folder, options, watcher.doing))
-        load_seconds = round(time.monotonic() - began, 1)
-        shutil.rmtree(graph)
+        cluster = stack.enter_context(started(root, scenario, rig, watcher.doing))
         with pinned(rig.load_cpus):
-            return _exercise(folder, scenario, rig, faults, watcher, load_seconds)
+            return _exercise(cluster, scenario, rig, faults, watcher)
 
 
 def _exercise(
-    folder: Path,
-    scenario: Scenario,
-    rig: Rig,
-    faults: Sequence[Fault],
-    watcher: Watcher,
-    load_seconds: float,
+    cluster: Started, scenario: Scenario, rig: Rig, faults: Sequence[Fault], watcher: Watcher
 ) -> Evidence:
+    folder, load_seconds, store = cluster
+    if store:
+        store.discard()
     watcher.doing("starting the clients")
-    before = local.status(folder)
-    meter = Meter(folder, [node.name for node in before.nodes], rig.server_cpus)
+    meter = Meter(folder, [node.name for node in local.status(folder).nodes], rig.server_cpus)
     duty = Duty(
         target=folder,
         token=None,
-        writers=range(scenario.market.shares),
+        writers=range(scenario.writers),
         writers_per_client=1,
         readers=range(rig.readers),
         readers_in_all=rig.readers,
         probed=range(scenario.workers),
         probe_every_s=PROBE_EVERY_S,
+        reader_nap_s=rig.reader_nap_s,
+        clients_per_process=rig.writers_per_process,
+        giant_writers=len(giant_writers(scenario)),
     )
     with prepared_load(scenario, duty) as load:
         meter.find_processes()
+        before = local.status(folder)
         load.start()
         clock = load.board.clock()
-        with sabotage(faults, folder, clock, watcher.doing) as inflicting:
+        with (
+            sabotage(faults, folder, clock, watcher.doing) as inflicting,
+            collecting_windows(folder) if scenario.is_large else nullcontext(()) as windows_s,
+        ):
             for second in range(int(scenario.total_seconds) + 1):
                 time.sleep(max(0.0, second - clock.now()))
                 meter.read(clock.now())
@@ -140,25 +133,33 @@ def _exercise(
                 meter.find_processes()
             watcher.doing("waiting for the last writes")
             recording, outages = load.finish(), inflicting.result()
-    watcher.doing("reading every vertex")
-    every_vertex = asyncio.run(_read_every_vertex(folder, scenario, recording))
+    watcher.doing("reading, once quiet")
+    quiet = asyncio.run(_read_once_quiet(folder, scenario, recording))
     after = local.status(folder)
     workers = _same_workers(before, after)
     exchange = _exchange(workers, recording) if workers else None
     dataflow = figures.dataflow(workers) if workers else None
+    discarded = store.discard() if store else None
     return Evidence(
-        load_seconds, recording, meter, outages, exchange, dataflow, every_vertex, after
+        load_seconds,
+        recording,
+        meter,
+        outages,
+        exchange,
+        dataflow,
+        quiet,
+        after,
+        windows_s,
+        discarded,
     )
 
 
-async def _read_every_vertex(folder: Path, scenario: Scenario, recording: Recording) -> Rows:
-    """Among them are some numbers that no update has named."""
+async def _read_once_quiet(folder: Path, scenario: Scenario, recording: Recording) -> Rows:
     newest = int(recording.writes["position"].max(initial=0))
-    parts = []
+    vertices, parts = quiet_vertices(scenario), []
     async with graphtide.connect_async(folder) as client:
-        for start in range(0, scenario.numbers, IDS_PER_FINAL_READ):
-            end = min(start + IDS_PER_FINAL_READ, scenario.numbers)
-            numbers = np.arange(start, end, dtype=np.int32)
+        for start in range(0, len(vertices), IDS_PER_FINAL_READ):
+            numbers = vertices[start : start + IDS_PER_FINAL_READ]
             ids = scenario.market.ids(numbers)
             result = await read_vertices(client, ids, CATCH_UP_TIMEOUT_S, newest)
             parts.append(Rows(numbers, result.positions, result.embeddings))
@@ -188,18 +189,33 @@ def _exchange(workers: list[tuple[WorkerStatus, WorkerStatus]], recording: Recor
 def check_answers(
     scenario: Scenario, evidence: Evidence, watcher: Watcher
 ) -> tuple[Checked, Checked]:
-    """The live samples, and then every vertex."""
+    """The live samples, and then what was read once quiet."""
     watcher.doing("checking live answers against the oracle")
     recording, model_bytes = evidence.recording, scenario.model()
     with replaying(scenario, model_bytes, recording.writes, recording.ticks) as replay:
         live, final = check_samples(replay, recording.samples.values()), Checked()
-        watcher.doing("checking every vertex against the oracle")
-        replay.check(evidence.every_vertex, int(recording.writes["position"].max(initial=0)), final)
+        watcher.doing("checking the last answers against the oracle")
+        replay.check(evidence.quiet, int(recording.writes["position"].max(initial=0)), final)
     return live, final
 
 
+def _large(scenario: Scenario, evidence: Evidence) -> Large:
+    return Large(
+        window=Histogram.of(np.array(evidence.windows_s)).percentiles(),
+        giant_changes=giants.giant_changes(scenario, evidence.recording),
+        lag_limit_s=giants.WORST_LAG_S * scenario.slowdown,
+        discarded=evidence.discarded,
+        load_cores=round(evidence.recording.load_cores, 2),
+        load_mib=round(evidence.recording.load_bytes / figures.MIB),
+    )
+
+
 def _conclude(
-    scenario: Scenario, rig: Rig, evidence: Evidence, checks: tuple[Checked, Checked]
+    scenario: Scenario,
+    rig: Rig,
+    evidence: Evidence,
+    checks: tuple[Checked, Checked],
+    check_seconds: float,
 ) -> Outcome:
     recording, meter = evidence.recording, evidence.meter
     outage = evidence.outages[0] if evidence.outages else None
@@ -217,6 +233,8 @@ def _conclude(
         final_check=checks[1],
         generator_cores=round(recording.generator_cores, 2),
         audit_failures=evidence.audit_failures,
+        check_seconds=check_seconds,
+        large=_large(scenario, evidence) if scenario.is_large else None,
     )
     judged = conditions(found, rig.replicas)
     holds = all(condition.is_met for condition in judged)

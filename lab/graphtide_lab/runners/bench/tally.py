@@ -12,6 +12,7 @@ import numpy as np
 
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide_lab.checkers import freshness
+from graphtide_lab.runners.bench import giants
 from graphtide_lab.runners.bench.histogram import Histogram
 from graphtide_lab.runners.bench.records import Recording, Table
 from graphtide_lab.workloads.scenario import Scenario
@@ -26,7 +27,7 @@ class Tally(msgspec.Struct):
     fresh_reads: int  # of those, answered with no stale row
     refused_writes: int
     failed_reads: int
-    stale_reads: int  # that had a stale row, marked or not
+    stale_reads: int  # that had a stale row, marked or not, unless a giant excuses the mark
     silently_stale_reads: int
     marked_rows: int
     backward_rows: int
@@ -45,11 +46,12 @@ def tally(scenario: Scenario, recording: Recording) -> list[Tally]:
     is_stale = freshness.has_stale_row(writes, every_read)
     is_fresh = ~(is_probe | is_stale | every_read["failed"])
     is_silently_stale = freshness.has_silently_stale_row(writes, every_read)
-    lags = _lags(acks, recording.probes)
+    is_stale &= is_silently_stale | ~giants.may_be_marked(scenario, writes, every_read)
+    lags, is_ordinary = _lags(acks, recording.probes), ~giants.is_giants(scenario, acks)
 
     def of_second(write_rows: Int64s, ack_rows: Int64s, read_rows: Int64s) -> Tally:
         sent, saved, judged = writes[write_rows], acks[ack_rows], every_read[read_rows]
-        reads = judged[~is_probe[read_rows]]
+        reads, timed = judged[~is_probe[read_rows]], ack_rows[is_ordinary[ack_rows]]
         return Tally(
             updates=int(saved["updates"].sum()),
             ids_read=int(reads["ids"][~reads["failed"]].sum()),
@@ -61,9 +63,9 @@ def tally(scenario: Scenario, recording: Recording) -> list[Tally]:
             silently_stale_reads=int(is_silently_stale[read_rows].sum()),
             marked_rows=int(judged["marked"].sum()),
             backward_rows=int(judged["backwards"].sum()),
-            ack=Histogram.of(saved["ended"] - saved["due"]),
+            ack=Histogram.of(acks["ended"][timed] - acks["due"][timed]),
             read=Histogram.of(reads["ended"] - reads["due"]),
-            send_to_visible=Histogram.of(lags[ack_rows]),
+            send_to_visible=Histogram.of(lags[timed]),
             writes_sent_late=Histogram.of(sent["began"] - sent["due"]),
             reads_sent_late=Histogram.of(reads["began"] - reads["due"]),
         )

@@ -15,8 +15,8 @@ import msgspec
 from graphtide import InvalidInput
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Address
-from graphtide_lab.checkers.fleet_oracle import SlicedOracle
 from graphtide_lab.checkers.fleet_sample import Evidence, check
+from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.fleet.summary import CHECKS_SUFFIX, Checks
 from graphtide_lab.runners.fleet.team import assembled
 
@@ -56,8 +56,6 @@ def check_runs(
     market = scenarios[0].market
     with assembled(machines, index, msgspec.json.encode(scenarios)) as team:
         oracle = SlicedOracle(team, stand_in(market.width), market, scenarios[-1].numbers)
-        oracle.load()
-        say(f"{time.monotonic() - began_s:4.0f} s  dealt the graph, for {len(runs)} runs")
         for evidence, out in runs:
             live, quiet = check(team, oracle, evidence)
             if index == 0:

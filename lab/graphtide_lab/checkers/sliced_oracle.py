@@ -1,8 +1,8 @@
-"""The oracle for a graph that no one machine holds: a map-reduce over the load machines' slices.
+"""The oracle for a graph too large to hold: a map-reduce over its chunks, on one machine or many.
 
 A hub's embedding needs the first layer of all its followers, and between them a few hubs have
 nearly every buyer. But a buyer's first layer needs only its own edges and listings' features, which
-its slice knows. So one pass over each slice gives, from scratch and in float64,
+its chunk knows. So one pass over the chunks gives, from scratch and in float64,
 
 - for each listing that is asked for or next to a buyer that is: its buyers' features, aggregated;
 - for each listing that is asked for: its buyers' first layers, aggregated.
@@ -12,23 +12,21 @@ Only those aggregates travel, to the first machine, which does the rest. No code
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide import Op
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s, Int64s
 from graphtide_lab.checkers.edge_table import KIND_COUNT
 from graphtide_lab.checkers.graph_slice import GraphSlice, VertexSet, concerning, is_listing
 from graphtide_lab.checkers.oracle import SageLayer, read_model
 from graphtide_lab.compiled import compiled, will_need
 from graphtide_lab.runners.fleet.team import Arrays, Team, join
-from graphtide_lab.workloads.changes import Changes, concatenate, edge_changes, select
-from graphtide_lab.workloads.marketplace import LISTING_STRIDE, Marketplace
+from graphtide_lab.workloads.changes import Changes, concatenate, select
+from graphtide_lab.workloads.marketplace import Marketplace
+from graphtide_lab.workloads.numbering import LISTING_STRIDE
 
-_ROWS_AT_ONCE = 12_000  # of a slice; with fewer, the threads queue for the GIL
 _EDGES_PER_LISTING = KIND_COUNT * LISTING_STRIDE  # divides an entry of the edge table
 
 _TotalsArrays = tuple[Int64s, Float64s, Float64s]
@@ -72,34 +70,22 @@ class SlicedOracle:
         model = read_model(model_bytes)
         if model.aggregators != ["mean", "max"] or len(model.layers) != 2:
             raise ValueError("the sliced oracle knows only two layers of mean and max")
-        self.slice = GraphSlice(market, team.index, team.size, numbers)
+        self._slice = GraphSlice(market, team.index, team.size, numbers)
         self._team = team
         self._market = market
         self._first, self._second = model.layers
         self._hidden_width = len(self._first.bias)
         self._pending, self._positions = concatenate([]), np.zeros(0, np.int64)
 
-    def load(self) -> None:
-        """Make the loaded graph's edges, a share per member at a time, and deal them to slices."""
-        team, shares = self._team, self._market.shares
-
-        def deal(share: int) -> list[Changes]:
-            edges = concatenate([])
-            if share < shares:
-                edges = edge_changes(Op.ADD_EDGE, self._market.edges(share))
-            return [select(edges, rows) for rows in concerning(edges, team.size)]
-
-        # The threads may get far ahead, but a share takes less than it adds to the slice.
-        own = range(team.index, team.index + shares, team.size)
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            for dealt in pool.map(deal, own):
-                self.slice.apply(concatenate([*map(Changes._make, team.exchange(dealt))]))
+    def apply(self, changes: Changes) -> None:
+        """Apply updates that concern this member, in order. All of them concern a lone one."""
+        self._slice.apply(changes)
 
     def learn(self, changes: Changes, positions: Int64s) -> None:
         """Deal out this member's saved updates, each with its batch's position, for `advance`."""
         dealt = [
             (positions[rows], *select(changes, rows))
-            for rows in concerning(changes, self._team.size)
+            for rows in concerning(changes, self._market, self._team.size)
         ]
         parts = self._team.exchange(dealt)
         positions = np.concatenate([part[0] for part in parts])
@@ -111,7 +97,7 @@ class SlicedOracle:
         """Apply what has been learned, up to `position`."""
         count = int(np.searchsorted(self._positions, position, side="right"))
         rows = np.arange(len(self._positions))
-        self.slice.apply(select(self._pending, rows[:count]))
+        self._slice.apply(select(self._pending, rows[:count]))
         self._pending, self._positions = (
             select(self._pending, rows[count:]),
             self._positions[count:],
@@ -120,11 +106,8 @@ class SlicedOracle:
     def embeddings(self, numbers: Int32s) -> Float64s | None:
         """For the first member, the embeddings of the vertices that all members have passed."""
         asked = VertexSet(numbers)
-        own = self.slice.own(asked.numbers)
-        senders, listings = self.slice.edges(own)
-        buyers, hidden, edge_buyers, edge_listings = self._team.pool(
-            own, self._hidden_rows(own, senders, listings), own[senders], listings
-        )
+        self._slice.settle()
+        buyers, hidden, edge_buyers, edge_listings = self._team.pool(*self._own_buyers(asked))
         near = VertexSet(np.append(edge_listings, numbers[is_listing(numbers)]))
         of_features, of_hidden = self._pass_over_slice(near, asked)
         features_parts = self._team.gather(*of_features.packed())
@@ -135,24 +118,36 @@ class SlicedOracle:
             of_features.merge(features_part)
             of_hidden.merge(hidden_part)
 
-        near_hidden = of_features.convolve(self._first, self.slice.features(near.numbers)).clip(0)
+        features = self._slice.listing_features[near.numbers // LISTING_STRIDE]
+        near_hidden = of_features.convolve(self._first, features).clip(0)
         of_hidden.include(asked.find(edge_buyers)[1], near_hidden[near.find(edge_listings)[1]])
         known, known_hidden = join([(buyers, hidden), (near.numbers, near_hidden)])
         found, places = asked.find(known)
         own_hidden = known_hidden[found][np.argsort(places)]
         return of_hidden.convolve(self._second, own_hidden)[asked.find(numbers)[1]]
 
-    def _hidden_rows(self, buyers: Int32s, senders: Int64s, listings: Int32s) -> Float64s:
-        """The first layer of some of the slice's buyers, given their edges."""
-        totals = _Totals(len(buyers), self._market.width)
-        totals.include(senders, self.slice.features(listings))
-        return totals.convolve(self._first, self.slice.features(buyers)).clip(0)
+    def _own_buyers(self, asked: VertexSet) -> Arrays:
+        """The slice's buyers among them, their first layers, and the ends of their edges."""
+        buyers = asked.numbers[~is_listing(asked.numbers)]
+        chunks, rows = self._market.chunks_of(buyers)
+
+        def of_chunk(number: int) -> Arrays:
+            chunk, is_own = self._slice.make(number), chunks == number
+            own, own_rows = buyers[is_own], rows[is_own]
+            senders, listings = chunk.edges.edges(own_rows)
+            totals = _Totals(len(own), self._market.width)
+            totals.include(senders, self._slice.listing_features[listings // LISTING_STRIDE])
+            hidden = totals.convolve(self._first, chunk.features[own_rows]).clip(0)
+            return own, hidden, own[senders], listings
+
+        nobody = buyers[:0], np.zeros((0, self._hidden_width)), buyers[:0], buyers[:0]
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            needed = np.intersect1d(chunks, self._slice.chunks).tolist()
+            return join([nobody, *pool.map(of_chunk, needed)])
 
     def _pass_over_slice(self, near: VertexSet, asked: VertexSet) -> tuple[_Totals, _Totals]:
         """What the slice's buyers send: features to the `near`, first layers to the `asked`."""
-        bounds = [*range(0, self.slice.row_count, _ROWS_AT_ONCE), self.slice.row_count]
-        blocks = [range(start, end) for start, end in pairwise(bounds)]
-        threads, features = len(os.sched_getaffinity(0)), self.slice.listing_features
+        threads, features = len(os.sched_getaffinity(0)), self._slice.listing_features
         places = np.full((len(features), 2), -1, np.int32)
         for column, vertices in enumerate((near, asked)):
             listed = np.flatnonzero(is_listing(vertices.numbers))
@@ -160,19 +155,19 @@ class SlicedOracle:
         weights = np.hstack([self._first.neighbours, self._first.own]).T.astype(np.float64, "C")
         bias = self._first.bias.astype(np.float64)
 
-        def pass_over(own_blocks: list[range]) -> tuple[_Totals, _Totals]:
+        def pass_over(chunks: range) -> tuple[_Totals, _Totals]:
             of_features = _Totals(len(near), self._market.width)
             of_hidden = _Totals(len(asked), self._hidden_width)
             scratch = np.empty((3, self._market.width)), np.empty(self._hidden_width)
-            for buyers in map(self.slice.buyers, own_blocks):
-                table, counts = self.slice.outgoing(buyers)
-                own = self.slice.features(buyers)
+            for edges, own in map(self._slice.make, chunks):
+                table, counts = edges.outgoing
                 totals = of_features.arrays, of_hidden.arrays
                 _send_rows(table, counts, own, features, places, weights, bias, *totals, *scratch)
             return of_features, of_hidden
 
+        chunks = self._slice.chunks
         with ThreadPoolExecutor(threads) as pool:
-            first, *others = pool.map(pass_over, (blocks[each::threads] for each in range(threads)))
+            first, *others = pool.map(pass_over, (chunks[each::threads] for each in range(threads)))
         for other in others:
             for totals, part in zip(first, other, strict=True):
                 totals.merge(part.packed())

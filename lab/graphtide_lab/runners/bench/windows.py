@@ -1,0 +1,249 @@
+"""A worker's windows alone: one process, with no log, no sockets and no clients.
+
+Every window holds the same span of the large rig's stream, so runs can be compared with each other
+and with the yardstick. The batches are made between windows, and that is not timed.
+"""
+
+import cProfile
+import resource
+import statistics
+import time
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from dataclasses import asdict
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from graphtide import Updates
+from graphtide.dataflow.exchange.routing import Routed, route
+from graphtide.dataflow.in_process import run_together
+from graphtide.dataflow.ports import EmptyFeed, Offer
+from graphtide.dataflow.warmup import compile_for, compile_kernels
+from graphtide.dataflow.worker import Worker
+from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import take_image
+from graphtide.kernels.threads import Pool
+from graphtide.model.files import load_model
+from graphtide.model.weights import Model
+from graphtide.node.tuning import keep_freed_memory, share_interpreter_promptly
+from graphtide.protocol.updates import Batch, check
+from graphtide_lab.checkers.replay import Checked, quiet_vertices, replaying
+from graphtide_lab.runners.bench.figures import MIB
+from graphtide_lab.runners.bench.records import WRITE, Rows, Table
+from graphtide_lab.runners.bench.run import Watcher
+from graphtide_lab.workloads import giants
+from graphtide_lab.workloads.changes import Changes
+from graphtide_lab.workloads.loading import GeneratedGraph
+from graphtide_lab.workloads.requests import shopper_requests
+from graphtide_lab.workloads.scenario import TICKS_PER_SECOND, Scenario
+from graphtide_lab.workloads.writers import open_stream
+
+WARM_UP_WINDOWS = 2
+COUNTED = ("records", "deltas", "arcs_scanned", "segments_repaired", "outputs")
+
+_CHUNKS_AHEAD = 4
+_IDS_READ = 400_000
+
+
+class Phase(msgspec.Struct):
+    ms: float = 0.0
+    gathered_rows: float = 0
+
+
+class Window(msgspec.Struct):
+    ms: float
+    cpu_ms: float
+    phases: dict[str, Phase]
+    counted: dict[str, int]
+
+
+class WindowsOutcome(msgspec.Struct):
+    """What `--json` writes."""
+
+    scenario: Scenario
+    cores: int
+    median_ms: float
+    median_phases: dict[str, Phase]
+    windows: list[Window]
+    load_seconds: float
+    read_ns: float  # for each id of the base reads, on one thread
+    peak_mib_per_share: float  # of the whole process, loading included
+    checked: Checked | None
+
+
+class _Timed(NamedTuple):
+    load_seconds: float
+    windows: list[Window]
+    read_ns: float
+    peak_bytes: int
+    answers: Rows
+
+
+class _Log(EmptyFeed):
+    """Every writer's batches, tick by tick. It keeps the record that the oracle needs."""
+
+    def __init__(self, scenario: Scenario, model: Model) -> None:
+        self._scenario, self._schema = scenario, model.schema
+        self._giants = giants.writers(scenario)
+        writers = [*range(scenario.writers), *self._giants]
+        self._streams = {writer: open_stream(scenario, writer) for writer in writers}
+        self._batches: list[tuple[int, Batch]] = []
+        self._writes: list[tuple[int, ...]] = []
+        self.ticks: dict[int, list[int]] = {writer: [] for writer in writers}
+
+    @property
+    def writes(self) -> Table:
+        return np.array(self._writes, WRITE)
+
+    def fill(self, ticks: range) -> None:
+        for tick in ticks:
+            apart = [w for w, each in self._giants.items() for at in each.ticks if at == tick]
+            for writer in [*range(self._scenario.writers), *apart]:
+                self._append(writer, self._streams[writer].batch(tick))
+                self.ticks[writer].append(tick)
+
+    def _append(self, writer: int, changes: Changes) -> None:
+        position, updates = len(self._writes) + 1, changes.as_updates(self._scenario.market)
+        self._batches.append((position, check(updates, self._schema)))
+        self._writes.append((writer, len(self.ticks[writer]), len(changes.op), 0, 0, 0, position))
+
+    def offer(self) -> Offer:
+        return Offer(len(self._writes), behind=False)
+
+    def peek(self, position: int) -> list[tuple[int, Batch]]:
+        return [each for each in self._batches if each[0] <= position]
+
+    def take(self, position: int) -> list[tuple[int, Batch]]:
+        taken = self.peek(position)
+        del self._batches[: len(taken)]
+        return taken
+
+
+def run_windows(
+    scenario: Scenario,
+    window_s: float,
+    cores: int,
+    watcher: Watcher,
+    profile: cProfile.Profile | None = None,
+    is_checked: bool = True,
+) -> WindowsOutcome:
+    """The scenario's warm-up is applied first, in windows of the same length."""
+    model = load_model(scenario.model())
+    log = _Log(scenario, model)
+    timed = _time_worker(scenario, model, log, window_s, cores, watcher, profile)
+    checked = Checked() if is_checked else None
+    if checked:
+        watcher.doing("checking answers against the oracle")
+        with replaying(scenario, scenario.model(), log.writes, log.ticks) as replay:
+            replay.check(timed.answers, len(log.writes), checked)
+    phases = {
+        name: [window.phases.get(name, Phase()) for window in timed.windows]
+        for name in timed.windows[-1].phases
+    }
+    return WindowsOutcome(
+        scenario=scenario,
+        cores=cores,
+        median_ms=statistics.median(window.ms for window in timed.windows),
+        median_phases={
+            name: Phase(*np.median(list(map(msgspec.structs.astuple, each)), axis=0).tolist())
+            for name, each in phases.items()
+        },
+        windows=timed.windows,
+        load_seconds=timed.load_seconds,
+        read_ns=timed.read_ns,
+        peak_mib_per_share=round(timed.peak_bytes / MIB / scenario.market.shares, 1),
+        checked=checked,
+    )
+
+
+def _time_worker(
+    scenario: Scenario,
+    model: Model,
+    log: _Log,
+    window_s: float,
+    cores: int,
+    watcher: Watcher,
+    profile: cProfile.Profile | None,
+) -> _Timed:
+    watcher.doing("compiling kernels")
+    keep_freed_memory()
+    share_interpreter_promptly()
+    compile_kernels()
+    compile_for(model)
+    began = time.monotonic()
+    worker = _loaded_worker(scenario, model, Pool(cores), watcher)
+    run_together([worker.join(log)])
+    worker.claim_memory()
+    run_together([worker.window(log)])  # which computes everything
+    load_seconds, windows = round(time.monotonic() - began, 1), []
+    step = round(window_s * TICKS_PER_SECOND)
+    for first in range(0, scenario.ticks, step):
+        watcher.doing("running windows", first / scenario.ticks)
+        log.fill(range(first, min(first + step, scenario.ticks)))
+        if first < scenario.tick_at(0):
+            _timed_window(worker, log)
+        else:
+            with profile or nullcontext():
+                windows.append(_timed_window(worker, log))
+    peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+    numbers = quiet_vertices(scenario)
+    position, embeddings = worker.read(scenario.market.ids(numbers))
+    answers = Rows(numbers, np.full(len(numbers), position), embeddings)
+    return _Timed(load_seconds, windows, _read_ns(scenario, worker), peak_bytes, answers)
+
+
+def _loaded_worker(scenario: Scenario, model: Model, pool: Pool, watcher: Watcher) -> Worker:
+    """From an image, as a cluster's worker starts, so that its lists are laid out alike."""
+    chunks, graph = GeneratedGraph(scenario.market), Partition(model.schema, 1, 0, pool=pool)
+
+    def routed(updates: Updates) -> Routed:
+        return route(check(updates, model.schema), 1, widths=graph.widths)[0]
+
+    def make(chunk: int) -> list[Routed]:
+        return list(map(routed, chunks.read(chunk))) if chunk < chunks.count else []
+
+    with ThreadPoolExecutor(_CHUNKS_AHEAD) as makers:
+        coming = deque(makers.submit(make, chunk) for chunk in range(_CHUNKS_AHEAD))
+        for chunk in range(chunks.count):
+            watcher.doing("loading the graph", chunk / chunks.count)
+            coming.append(makers.submit(make, chunk + _CHUNKS_AHEAD))
+            for records in coming.popleft().result():
+                graph.apply(*records)
+    return Worker(model, 0, 1, take_image(graph, 0), pool=pool)
+
+
+def _timed_window(worker: Worker, log: _Log) -> Window:
+    marks: list[tuple[str, float, int]] = []
+
+    def mark(phase: str) -> None:
+        marks.append((phase, 1e3 * time.perf_counter(), worker.counters.arcs_scanned))
+
+    before, cpu_s, worker.on_phase = asdict(worker.counters), time.process_time(), mark
+    while worker.published != log.offer().position:
+        run_together([worker.window(log)])
+    mark("")
+    cpu_ms, after = 1e3 * (time.process_time() - cpu_s), asdict(worker.counters)
+    phases: dict[str, Phase] = {}
+    for (name, began, gathered), (_, ended, gathered_after) in pairwise(marks):
+        phase = phases.setdefault(name, Phase())
+        phase.ms += ended - began
+        phase.gathered_rows += gathered_after - gathered
+    counted = {name: int(after[name] - before[name]) for name in COUNTED}
+    return Window(round(marks[-1][1] - marks[0][1], 2), round(cpu_ms, 2), phases, counted)
+
+
+def _read_ns(scenario: Scenario, worker: Worker) -> float:
+    """The requests are whole, so this includes a call from Python for each."""
+    parties, requests, ids = quiet_vertices(scenario), [], 0
+    for block in shopper_requests(scenario, 0, 1, lambda: parties):
+        requests += block
+        if (ids := ids + sum(len(each.ids) for each in block)) >= _IDS_READ:
+            break
+    began = time.thread_time()
+    for request in requests:
+        worker.read(request.ids)
+    return round(1e9 * (time.thread_time() - began) / max(1, ids))
