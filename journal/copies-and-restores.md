@@ -27,7 +27,8 @@ An image of the disk keeps all of these. So `--copy` separates a folder even if 
 - `7adf3aaf` recorded the inode, which is believed until the first `up`. `4293658` recorded none. We could have asked every owner of such a folder, but
   a plain `up` is their documented upgrade. So such a folder is its own at the path where it last ran, and is refused anywhere else.
 - A copy used to be refused while the original ran, in case it was torn. Now that is so only if it lacks the mark that `down` leaves.
-- A copy gets a new identity without S3 too, so that the original's `seen` tokens are refused. Sending every snapshot again under the new name would need all stores running.
+- A copy gets a new identity without S3 too, since a connector keeps its state under that. We expected it to refuse the original's `seen` tokens too, but those name the
+  partitioning key, which a copy shares. Such a token only makes a read wait for a position. Sending every snapshot again under the new name would need all stores running.
   Instead the description lists its former identities, and stores count those blobs as their own.
   A lagging log node could still name the old identity, and be taken for another cluster, so `--copy` waits until all three have the new one.
 

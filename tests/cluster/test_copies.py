@@ -25,15 +25,18 @@ from graphtide.cluster.programs import supervised
 from graphtide.protocol import stamp
 from graphtide.protocol.errors import ClusterError, CopiedFolder
 from tests.cluster.test_commands import Expected, refusal, write_graph
+from tests.cluster.waiting import eventually
 
 
 def test_a_copy_takes_no_write_that_is_meant_for_the_original(tmp_path):
     original, copy = tmp_path / "original", tmp_path / "copy"
     in_original, in_copy = Expected(), Expected()
-    with local.running(original, Options(graph=write_graph(tmp_path / "graph"), workers=1)):
+    options = Options(graph=write_graph(tmp_path / "graph"), workers=1, snapshot_interval_s=1)
+    with local.running(original, options):
         stayed = graphtide.connect(original)
     with stayed:
         shutil.copytree(original, copy)
+        inherited = list(copy.glob("nodes/*/snapshots/p*"))
         with local.running(original):
             with pytest.raises(CopiedFolder):
                 graphtide.connect(copy)
@@ -43,6 +46,9 @@ def test_a_copy_takes_no_write_that_is_meant_for_the_original(tmp_path):
                 in_original.write(stayed)
                 in_copy.check_and_write(copy)
                 in_original.check(stayed)
+                with graphtide.connect(copy) as client:
+                    assert client.cluster_identity != stayed.cluster_identity
+                eventually(lambda: inherited and not any(map(Path.exists, inherited)))
 
 
 @pytest.fixture

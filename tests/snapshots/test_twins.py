@@ -131,7 +131,8 @@ def test_nothing_that_a_rebooted_cluster_keeps_can_read_the_snapshot_that_it_lea
 ):
     async def stored_values(_, __, registry):
         keys, _ = await registry.keys()
-        return b"".join([await registry.constant(key) for key in keys])
+        entries = [await registry.get(key) for key in keys]
+        return b"".join(entry.value for entry in entries if entry)
 
     with LogCluster(tmp_path / "before", sequencers=False) as log:
         (cluster := Cluster(log, bucket)).save(0)
