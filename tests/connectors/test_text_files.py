@@ -59,6 +59,7 @@ def test_the_same_edges_however_they_were_saved(tmp_path: Path, content: bytes) 
         (LINES.decode().encode("utf-16"), "UTF-16"),
         (b"source,target\n1,2\n", r"among \['source', 'target'\]. .*--column src=NAME"),
         (b"id,source,dst\n7,1,2\n", "id is not taken for it"),
+        (b"1 2\n#DIV/0! 4\n", "row 1: src must hold integers from 0, not '#DIV/0!'"),
         (b"1 2 0.5\n", "3 columns and no header"),
         (b"1 2\n3 4 5\n", "'3 4 5' does not have 2 cells"),
         (b"src,dst\n1,2\n3\n", "Expected 2 columns, got 1"),

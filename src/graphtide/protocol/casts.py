@@ -17,7 +17,8 @@ LISTS = pa.ListType | pa.LargeListType | pa.FixedSizeListType
 _LIST_VIEWS = pa.ListViewType | pa.LargeListViewType
 _SPARK_VECTOR = ["type", "size", "indices", "values"]
 # pandas writes the integers of a column with gaps as 7.0. Up to 15 digits, those are exact.
-_INTEGER = r"^(\d{1,19}|\d{1,15}\.0+)$"
+# But 7.000 is seven thousand in much of Europe.
+_INTEGER = r"^(\d{1,19}|\d{1,15}\.00?)$"
 _NUMBER = r"(?i)^[-+]?((\d+\.?\d*|\.\d+)(e[-+]?\d+)?|nan|inf(inity)?)$"
 
 

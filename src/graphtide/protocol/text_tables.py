@@ -30,7 +30,8 @@ _BLOCK_BYTES = 4 << 20  # which is also the longest row
 _MOST_TITLES = 20
 _SEPARATORS = "\t,;|"
 _SPACES = " "  # as a separator, any run of spaces and tabs
-_COMMENTS = ("#", "%")
+_COMMENT = r"^\s*[#%]"
+_FAILED_FORMULA = r"^\s*#(N/A|[A-Z/0]+[!?])"  # a spreadsheet's cell, which is no comment
 _NULLS = ["", "NULL", "null", "\\N"]
 _NUMBER = re.compile(r"\s*[-+]?\.?\d[\d.]*(e[-+]?\d+)?\s*", re.I)
 
@@ -68,8 +69,7 @@ def layout_of(path: Path, expected: Collection[str]) -> Layout:
     lines = [
         each.decode(errors="replace") for each in head.removeprefix(codecs.BOM_UTF8).splitlines()
     ]
-    filled = [number for number, line in enumerate(lines) if line.strip(_SEPARATORS + _SPACES)]
-    plain = [number for number in filled if not lines[number].lstrip().startswith(_COMMENTS)]
+    plain = [number for number in range(len(lines)) if not _is_blank(lines[number])]
     if not plain:
         raise InvalidInput("it has neither a header nor a row: export it again")
     for number in plain[:_MOST_TITLES]:
@@ -149,11 +149,12 @@ def _fits(cells: list[str], lines: list[str], number: int) -> bool:
 
 
 def _is_blank(line: str) -> bool:
-    return not line.strip(_SEPARATORS + _SPACES + "\x1a") or line.lstrip().startswith(_COMMENTS)
+    is_comment = re.match(_COMMENT, line) and not re.match(_FAILED_FORMULA, line)
+    return bool(is_comment) or not line.strip(_SEPARATORS + _SPACES + "\x1a")
 
 
 def _spaced_cells(lines: pa.Array, count: int, wanted: list[int]) -> list[pa.Array]:
-    lines = lines.filter(pc.match_substring_regex(lines, r"^\s*[^\s#%\x1a]"))
+    lines = lines.filter(pc.match_substring_regex(lines, rf"^\s*[^\s#%\x1a]|{_FAILED_FORMULA}"))
     cells = pc.ascii_split_whitespace(pc.ascii_trim_whitespace(lines.view(pa.string())))
     if (row := pc.index(pc.not_equal(pc.list_value_length(cells), count), True).as_py()) >= 0:
         line = lines[row].as_py().decode(errors="replace")

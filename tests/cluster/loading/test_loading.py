@@ -20,9 +20,9 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.cluster import backup
-from graphtide.cluster.graph_files import write_batch
+from graphtide.cluster.graph_files import find_pieces, fingerprint, write_batch
 from graphtide.cluster.inventory import list_files
-from graphtide.cluster.loading import coordinator, loader, shuffle
+from graphtide.cluster.loading import coordinator, loader, report, shuffle
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.load import Load
 from graphtide.cluster.loading.messages import Failure
@@ -36,12 +36,12 @@ from graphtide.graph.records import TAG_MASK
 from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.widths import Widths
 from graphtide.log.registry import Registry
-from graphtide.metadata.description import Description, Founding, read_description
+from graphtide.metadata.description import Description, Founding, Loaded, read_description
 from graphtide.metadata.split_list import extend_split_list, read_split_list
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access
-from graphtide.protocol.conventions import DIRECTED, EDGES
+from graphtide.protocol.conventions import DIRECTED, EDGES, UNDIRECTED
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow, token_fingerprint
@@ -265,6 +265,26 @@ def test_loaders_may_have_a_file_of_vertices_in_common_but_none_of_edges(cluster
     with loaders(load, folders):
         load.from_loaders(2, timeout_s=300)
     assert contents(snapshots(log, load)) == expected
+
+
+def test_a_list_with_every_edge_both_ways_is_loaded_once_and_reported(cluster, tmp_path):
+    log, _, load = cluster
+    folder, schema = tmp_path / "graph", SCHEMA._replace(conventions=((EDGES, UNDIRECTED),))
+    (folder / "edges").mkdir(parents=True)
+    (folder / "edges/forth.txt").write_text("1 2\n1 2\n5 3\n")
+    (folder / "edges/back.txt").write_text("2 1\n2 1\n3 5\n")
+    (folder / "labels.csv").touch()
+    founding = Founding(WORKERS, 1, graph=fingerprint(find_pieces(folder, schema)))
+    wanted = msgspec.structs.replace(load.description, schema=schema, founding=founding)
+    load._replace(description=wanted).from_folder(folder, tmp_path)
+
+    arcs = {(1, 2, 1): 2, (2, 1, 0): 2, (3, 5, 1): 1, (5, 3, 0): 1}
+    assert contents(snapshots(log, load)) == ({}, arcs)
+    assert asyncio.run(report.loaded_by(load.access)) == Loaded(0, 6, ("edges",), ("labels.csv",))
+    asyncio.run(report.require_graph(load.access, folder))
+    (folder / "edges/more.txt").write_text("7 8\n")
+    with pytest.raises(ClusterError, match="has changed since this cluster loaded it"):
+        asyncio.run(report.require_graph(load.access, folder))
 
 
 def test_loaders_share_a_graph_in_s3(cluster, tmp_path, monkeypatch):

@@ -281,7 +281,7 @@ class _Loader:
             for piece in pieces:
                 for batch in _capped(read_piece(piece, orders.description.schema)):
                     if piece.table == "edges":
-                        self._count_edges(piece, batch, orders.description.schema)
+                        self._weigh_edges(piece, batch, orders.description.schema)
                     yield batch
 
         sample = self._write(batches(), sum(piece.rows for piece in pieces), orders, spill)
@@ -296,7 +296,8 @@ class _Loader:
         return self._write(batches, chunks.rows * len(own) // chunks.count, orders, spill)
 
     def _write(self, batches: Iterator[Batch], rows: int, orders: Orders, spill: Spill) -> Int64s:
-        self._bulletin.rows, sample = rows, [np.zeros(0, np.int64)]
+        """`rows` may be a guess, as it is for text files."""
+        sample = [np.zeros(0, np.int64)]
         random = np.random.default_rng(self._part.number)
         rate = SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
 
@@ -306,6 +307,8 @@ class _Loader:
                 if (is_edge := batch.op == Op.ADD_EDGE).any():
                     ends = np.concatenate([batch.src[is_edge], batch.dst[is_edge]])
                     sample.append(random.choice(ends, random.binomial(len(ends), rate)))
+                self._bulletin.rows += len(batch.op)
+                self._bulletin.edge_rows += int(np.count_nonzero(is_edge))
                 self._bulletin.done += _ROUTING_FRACTION * len(batch.op) / rows
                 yield batch
 
@@ -313,10 +316,9 @@ class _Loader:
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
 
-    def _count_edges(self, piece: Piece, batch: Batch, schema: Schema) -> None:
+    def _weigh_edges(self, piece: Piece, batch: Batch, schema: Schema) -> None:
         """Fields are replaced and not changed, since another thread may be sending them."""
         bulletin = self._bulletin
-        bulletin.edge_rows += len(batch.op)
         if piece.is_literal:
             bulletin.literal_relations = bulletin.literal_relations | {piece.type}
         else:
