@@ -32,8 +32,3 @@ def served(model, data, **options):
 
 def in_float64(model, x, edge_index, *more):
     return copy.deepcopy(model).double().eval()(x.double(), edge_index, *more).detach().numpy()
-
-
-def column_of_ones(x):
-    """A helper in another module than the model's."""
-    return torch.from_numpy(np.ones((int(x.size(0)), 1)))

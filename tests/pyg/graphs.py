@@ -55,6 +55,8 @@ class Form:
         """Make a few writes of every op, to the client and to this graph."""
         for name, edges in self.edges.items():
             removed = [edges.pop(self.random.integers(len(edges))) for _ in range(8)]
+            if name in (None, FOLLOWS) and not self.directed:  # so either order names an edge
+                removed[::2] = [(dst, src, *rest) for src, dst, *rest in removed[::2]]
             self._write(client.remove_edges, name, removed)
             added = self._new_edges(name, 10)
             self._write(client.add_edges, name, added)

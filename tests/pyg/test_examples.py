@@ -99,6 +99,13 @@ def test_a_direction_that_is_chosen_holds_for_the_saved_graph_too():
     assert saved_edges() == [(0, 1), (1, 0), (2, 1)]
 
 
+def test_only_an_example_lets_a_removal_find_an_edge_in_either_order(tmp_path):
+    for example, is_found in ((Form().data(), True), (None, False)):
+        graphtide.export(nn.SAGEConv(WIDTH, 2), "model", example)
+        schema = load_model((tmp_path / "model").read_bytes()).schema
+        assert bool(schema.undirected_kinds) == is_found
+
+
 def edge_types(data, **options):
     model = nn.to_hetero(Lazy(sage), data.metadata())
     return {each.name: each for each in translate(model, data, **options).program.edge_types}
@@ -263,6 +270,7 @@ WRONG = [
     ((torch.zeros(3, WIDTH),), {}, "has no edges"),
     (changed(x=torch.zeros(3, WIDTH)), {}, "3 vertices, but edges of vertex"),
     (changed(x=torch.full((VERTICES, WIDTH), torch.nan)), {}, "x must be finite"),
+    (changed(x=np.zeros((VERTICES, WIDTH))), {}, "x is a NumPy array"),
     (changed(x=torch.zeros(VERTICES, 2)), {}, r"lin \(Linear\): it raised"),
     (changed(edge_index=torch.zeros(3, 3)), {}, r"must be \[2, n\]"),
     (changed(edge_weight=torch.ones(2)), {}, "a row for each edge"),

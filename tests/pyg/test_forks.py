@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -10,7 +10,7 @@ import graphtide
 from tests.pyg.custom import graph, model_with
 
 FORKS = """
-import os, signal, sys, threading
+import logging, os, signal, sys, threading
 import graphtide, torch
 from torch_geometric import nn
 from torch_geometric.data import Data
@@ -18,10 +18,16 @@ from torch_geometric.data import Data
 torch.set_num_threads(1)  # since OpenMP's threads do not survive a fork
 is_traced, may_go_on = threading.Event(), threading.Event()
 
-class Waits(nn.SAGEConv):
-    def forward(self, x, edge_index):
+class Waiting(logging.Handler):
+    def emit(self, record):
         is_traced.set()
         may_go_on.wait()
+
+(logger := logging.getLogger("model")).addHandler(Waiting())
+
+class Waits(nn.SAGEConv):
+    def forward(self, x, edge_index):
+        logger.error("traced")
         return super().forward(x, edge_index)
 
 def export(kind):
@@ -63,21 +69,19 @@ def test_a_model_that_exports_another_is_refused_and_others_still_have_their_tur
         graphtide.export(inner, tmp_path / "inner", data)
         return m.conv(x, e)
 
-    with pytest.raises(graphtide.InvalidInput, match="itself exports"):
+    with pytest.raises(graphtide.InvalidInput, match="it uses graphtide"):
         graphtide.export(model_with(forward), tmp_path / "outer", data)
     graphtide.export(inner, tmp_path / "inner", data)
 
 
-@pytest.mark.xfail(reason="journal/bugs/export_hangs_in_a_fork.md", raises=AssertionError)
-def test_a_model_may_wait_for_an_export_in_another_thread(tmp_path):
-    inner, data, has_ended = model_with(lambda m, x, e: m.conv(x, e)), graph(), []
+def test_a_model_that_would_wait_for_an_export_in_another_thread_is_refused(tmp_path):
+    inner, data = model_with(lambda m, x, e: m.conv(x, e)), graph()
 
     def forward(m, x, e):
-        if not has_ended:
-            other = pool.submit(graphtide.export, inner, tmp_path / "inner", data)
-            has_ended.append(bool(wait([other], timeout=5).done))
+        pool.submit(graphtide.export, inner, tmp_path / "inner", data).result(timeout=5)
         return m.conv(x, e)
 
-    with ThreadPoolExecutor(1) as pool:
+    refused = pytest.raises(graphtide.InvalidInput, match="ThreadPoolExecutor")
+    with ThreadPoolExecutor(1) as pool, refused:
         graphtide.export(model_with(forward), tmp_path / "outer", graph())
-    assert has_ended == [True]
+    assert not [*tmp_path.iterdir()]

@@ -148,8 +148,8 @@ NOT_THE_SAME = [
     (by_hand, {}, "from parts"),
     (masked, {"edge_mask": torch.arange(6 * COUNT) % 2 == 0}, "the example's edge_mask"),
     (lambda m, x, e: m.conv((x + 1).float(), e), {"x": torch.ones(COUNT, 4).long()}, "Cast it"),
-    (by_dtype, {}, "from its own output"),
-    (by_dtype_then_scores, {}, "from its own output"),
+    (by_dtype, {}, "asks for its dtype"),
+    (by_dtype_then_scores, {}, "asks for its dtype"),
 ]
 
 

@@ -17,7 +17,6 @@ from torch.nn.parameter import is_lazy
 from torch_geometric import nn
 
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg.tracing.interception import is_heard
 from graphtide.pyg.tracing.symbols import leaves
 
 # Tracing replaces functions for the whole process, and so does turning torch.compile off.
@@ -37,8 +36,6 @@ def exporting() -> Iterator[None]:
             "cannot export in a process that was forked during another export. Fork it between "
             'exports, or start it with multiprocessing.get_context("spawn")'
         )
-    if is_heard():
-        raise InvalidInput("cannot export a model that itself exports one; do that outside it")
     _exporting.append(pid := os.getpid())
     try:
         yield

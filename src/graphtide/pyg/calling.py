@@ -2,6 +2,7 @@
 
 import copy
 import inspect
+import re
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
@@ -18,6 +19,7 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS
 from graphtide.pyg.borrowing import tensors_of
 from graphtide.pyg.example import ATTRIBUTES, Example, Slot
+from graphtide.pyg.tracing.authors import is_librarys
 from graphtide.pyg.tracing.symbols import leaves
 
 _ALIASES = {
@@ -152,19 +154,14 @@ class Method:
 
     def __init__(self, model: torch.nn.Module, name: str | None) -> None:
         called, model = model, without_compiler(model)
-        if name is None:
-            has_forward = type(model).forward is not torch.nn.Module.forward
-            others = [
-                each for each in ("encode", "get_embedding", "encoder") if hasattr(model, each)
-            ]
-            is_other = others and (not has_forward or isinstance(model, nn.GAE))
-            name = others[0] if is_other else "__call__"
-        self.name, self._model = name, model
+        self.name, self._model = (name := name or _usual_method(model)), model
         try:
             self._function = called if name in ("__call__", "forward") else attrgetter(name)(model)
         except (AttributeError, TypeError) as error:
             raise InvalidInput(f"the model has no method {name!r}") from error
-        is_encoder = isinstance(model, nn.GAE) and name == "encode"
+        is_encoder = (name == "encode" and isinstance(model, nn.GAE)) or (
+            self._function is called and _forward_of(model) is nn.GAE.forward
+        )
         self._signed = _wrapped_by(model.encoder if is_encoder else self._function)
         self.parameters = _parameters(self._signed)
 
@@ -175,7 +172,7 @@ class Method:
     def optional_names(self) -> list[str]:
         """Those of the author's own parameters that might be edge weights by another name."""
         function = getattr(self._signed, "forward", self._signed)
-        if str(function.__module__).startswith("torch_geometric."):  # its others are for sampling
+        if is_librarys(function):  # its others are for sampling
             return []
         return [each.name for each in self.parameters[2:] if each.default is None]
 
@@ -201,11 +198,15 @@ class Method:
         return call
 
     def with_data(
-        self, data: Data | HeteroData, omit: Collection[str], is_invented: bool
+        self,
+        data: Data | HeteroData,
+        omit: Collection[str],
+        rejected: Collection[str],
+        is_invented: bool,
     ) -> Callable[[], object]:
         """Raises `InvalidInput` if it needs an argument that the data lacks."""
         fixed = [each for each in self.parameters if not _is_variadic(each)]
-        if self._takes_data(fixed):
+        if takes_data := self._takes_data(fixed):
             fixed, arguments = fixed[1:], [data]
         else:
             arguments = [] if fixed else [self._fetch(data, name) for name in ("x", "edge_index")]
@@ -223,12 +224,39 @@ class Method:
         for parameter in filter(_is_variadic, self.parameters):
             if is_invented and parameter.name not in omit and self._can_use_weights():
                 raise InvalidInput(f"cannot export the model: {not_served(parameter.name)}")
+        if self._takes_keywords() and not (is_invented or takes_data):
+            keywords = self._keywords(data, omit, [arguments, given])
+            given |= {name: each for name, each in keywords.items() if name not in rejected}
         # Hooks and wrappers see only what is passed by position.
         positional = [each for each in fixed if each.kind != each.KEYWORD_ONLY]
         while positional and positional[-1].name not in given:
             positional.pop()
         arguments += [given.pop(each.name, each.default) for each in positional]
         return partial(self._function, *arguments, **given)
+
+    def _takes_keywords(self) -> bool:
+        """Whether its author's own code has a **kwargs, with which it may ask for anything."""
+        functions = (without_compiler(self._function), self._signed)
+        return any(
+            each.kind == each.VAR_KEYWORD
+            for function in functions
+            if not is_librarys(getattr(function, "forward", function))
+            for each in _parameters(function)
+        )
+
+    def _keywords(
+        self, data: Data | HeteroData, omit: Collection[str], given: object
+    ) -> dict[str, Any]:
+        """Whatever else the data has. What it has by type is also offered as `name_dict`."""
+        taken = {id(each) for each in leaves(given) if isinstance(each, Tensor)}
+        keywords: dict[str, Any] = {}
+        for name in sorted({*data.keys()} - {*omit, *self.names}):
+            value = self._fetch(data, name)
+            if _may_matter(name, value) and taken.isdisjoint(map(id, leaves(value))):
+                keywords[name] = value
+                if type(value) is dict:
+                    keywords[f"{name}_dict"] = value
+        return keywords
 
     def _takes_data(self, fixed: list[inspect.Parameter]) -> bool:
         required = [each for each in fixed if each.default is each.empty]
@@ -257,7 +285,7 @@ class Method:
         if name == "batch_size":
             return None
         if "label_index" in name:  # which only a decoder takes
-            return torch.zeros((2, 2), dtype=torch.int64)
+            return torch.tensor([[0, 0], [1, 1]])
         if is_invented and place == 2 and "edge_type" in data:
             return data.edge_type
         reason = (
@@ -284,6 +312,17 @@ class Invocation(NamedTuple):
     output: int | str | None
     omit: Collection[str]
     is_invented: bool  # the example
+    rejected: frozenset[str] = frozenset()  # keywords with which the model cannot be called
+
+    @property
+    def advice(self) -> str:
+        """For a model that raises an error when it is called so."""
+        if self.is_invented:
+            return "Give export an example= with which the model can be called"
+        return (
+            "It was called in eval mode, with a trial graph of the example's form. Mend that line, "
+            "or name another method to call with method="
+        )
 
     def of(
         self, model: torch.nn.Module, tensors: Any, counts: Any, offered: Mapping[str, Tensor] = {}
@@ -299,13 +338,49 @@ class Invocation(NamedTuple):
             return method.with_global(self.example.data, arguments[0])
         for name, tensor in offered.items():
             arguments[0][name] = tensor
-        return method.with_data(arguments[0], self.omit, self.is_invented)
+        return method.with_data(arguments[0], self.omit, self.rejected, self.is_invented)
+
+    def without_what_it_rejects(self, error: BaseException | None) -> "Invocation | None":
+        """The next to try, if the model hands its **kwargs to what does not take one of them.
+
+        The error does not tell `name` from `name_dict`, so each is left out before both are.
+        """
+        if not (found := re.search(r"(?:unexpected keyword argument|\(got) '(\w+)'", str(error))):
+            return None
+        name = found[1].removesuffix("_dict")
+        steps = [set(), {f"{name}_dict"}, {name}, both := {name, f"{name}_dict"}]
+        later = steps[steps.index(both & self.rejected) + 1 :]
+        return self._replace(rejected=self.rejected - both | later[0]) if later else None
 
     def chosen(self, result: Any) -> object:
         try:
             return result if self.output is None else result[self.output]
         except (LookupError, TypeError) as error:
             raise InvalidInput(f"the model's result has no output={self.output!r}") from error
+
+
+def _usual_method(model: torch.nn.Module) -> str:
+    """The model is called, unless it cannot be."""
+    others = [each for each in ("encode", "get_embedding", "encoder") if hasattr(model, each)]
+    if others and _forward_of(model) is torch.nn.Module.forward:
+        return others[0]
+    if _forward_of(model) is nn.GAE.forward and not is_librarys(model.encode):
+        raise InvalidInput(
+            f"cannot export the model ({type(model).__name__}): it has an encode of its own, which "
+            'calling it does not run. Choose with method="encode" or method="forward"'
+        )
+    return "__call__"
+
+
+def usual_output(model: torch.nn.Module, method: str | None) -> int | None:
+    """PyG's VGAE returns means and spreads, and in eval mode its embeddings are the means."""
+    model = without_compiler(model)
+    is_pygs = method is None and _forward_of(model) is nn.GAE.forward
+    return 0 if is_pygs and isinstance(model, nn.VGAE | nn.ARGVA) else None
+
+
+def _forward_of(model: torch.nn.Module) -> object:
+    return getattr(model.forward, "__func__", model.forward)
 
 
 def _collected(data: HeteroData, name: str) -> dict[Any, Any]:

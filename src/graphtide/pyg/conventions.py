@@ -12,9 +12,13 @@ from graphtide.pyg.example import Owner, Slot
 from graphtide.pyg.layout import Layout
 
 
-def of_model(layout: Layout) -> Conventions:
-    """Its operations tell the rest: how it counts self loops, and whether it needs kinds."""
-    return (*_features(layout), *(_direction(layout, each) for each in layout.example.edge_types))
+def of_model(layout: Layout, has_example: bool) -> Conventions:
+    """Its operations tell the rest: how it counts self loops, and whether it needs kinds.
+
+    Without an example nothing says that (a, b) is (b, a), so a removal must find its own order.
+    """
+    edge_types = layout.example.edge_types if has_example else []
+    return (*_features(layout), *(_direction(layout, each) for each in edge_types))
 
 
 def of_graph(layout: Layout) -> Conventions:

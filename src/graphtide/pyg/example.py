@@ -244,6 +244,10 @@ def _tensors_of(argument: object) -> Iterator[tuple[Owner, str, Tensor]]:
             raise InvalidInput(
                 "torch_sparse's matrices are not read: give the example an edge_index"
             )
+        if isinstance(each, np.ndarray) and name in ("x", "edge_index", "edge_type", *ATTRIBUTES):
+            raise InvalidInput(
+                f"the example's {name} is a NumPy array; make it a tensor, with torch.as_tensor"
+            )
         if isinstance(each, Tensor):
             yield owner, name, each
 

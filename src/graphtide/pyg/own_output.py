@@ -20,7 +20,7 @@ from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import calling, trials
 from graphtide.pyg.borrowing import borrowed
 from graphtide.pyg.reference import PLAIN_MAGNITUDE, TOLERANCE
-from graphtide.pyg.tracing.pairings import PICKING
+from graphtide.pyg.tracing.picks import PICKING
 from graphtide.pyg.tracing.symbols import leaves
 from graphtide.pyg.trials import Trial
 

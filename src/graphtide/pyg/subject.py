@@ -1,7 +1,7 @@
 """The copy of a model that is exported: tracing it on a trial, and comparing a program with it."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import islice, permutations
 from typing import Any, NamedTuple, cast
 
@@ -22,14 +22,18 @@ from graphtide.pyg.layout import Layout, digest_of
 from graphtide.pyg.own_output import Place
 from graphtide.pyg.tracing.builder import Arcs, Attributes, Input
 from graphtide.pyg.tracing.counts import Count
+from graphtide.pyg.tracing.graph_functions import OTHER_TYPE
 from graphtide.pyg.tracing.narrowing import narrowed
+from graphtide.pyg.tracing.picks import Pick
 from graphtide.pyg.tracing.results import embeddings
+from graphtide.pyg.tracing.state import State
 from graphtide.pyg.tracing.symbols import Ids, Index, Kinds, Refused, Rows, Symbol, Table, leaves
-from graphtide.pyg.tracing.tracer import Pick, Tracer
+from graphtide.pyg.tracing.tracer import Setting, Tracer
 from graphtide.pyg.trials import Trial
 
 SIZES = (101, 59)  # of the random trials, in vertices of each type
 _MOST_ORDERS = 24
+_AS_IT_IS = Setting()
 _MOST_OWN_NUMBERS = 1 << 25  # in the messages of what the model itself is run on
 
 
@@ -54,8 +58,6 @@ class Expectation(NamedTuple):
 class Subject:
     """A copy of a model, and how it is called."""
 
-    last_tracer: Tracer  # of the last call, even if that raised
-
     def __init__(
         self, model: torch.nn.Module, layout: Layout, invocation: calling.Invocation
     ) -> None:
@@ -65,6 +67,7 @@ class Subject:
         self._tables = [] if invocation.is_invented else list(calling.tables_of(self._model))
         self._plain_tables: set[str] = set()  # that have proved to be of no vertices
         self._order: Sequence[int] = ()  # in which types of equal size are offered a table
+        self._state = State()
         self._size_by_tables()
         # Whether the model, as it is, may fit only as many vertices as the example has.
         lacks_features = any(self.example.features(type) is None for type in self.example.counts)
@@ -74,7 +77,7 @@ class Subject:
         """A trained model may still have some, in parts that are never called."""
         before = calling.lazy_weights(self._model)
         if before:
-            self.run_plainly(self.random_trial(SIZES[-1], DEFAULT_FEATURE_LIMIT))
+            self.run_plainly(self.random_trial(SIZES[-1], DEFAULT_FEATURE_LIMIT), may_draw=True)
         return calling.lazy_weights(self._model) < before
 
     def initialise(self) -> None:
@@ -152,11 +155,6 @@ class Subject:
         is_small = rows * self._widest(run) <= numbers
         return self._has_a_graph() and is_small and self.directions.are_as_listed()
 
-    def can_afford(self, run: Run, size: int) -> bool:
-        """Whether a random trial can have so many vertices of each type."""
-        rows = size * (len(self.example.counts) + trials.EDGES_A_VERTEX * len(self.directions.of))
-        return not self.keeps_counts and rows * self._widest(run) <= _MOST_OWN_NUMBERS
-
     def _has_a_graph(self) -> bool:
         return not self.invocation.is_invented and all(self.example.counts.values())
 
@@ -174,20 +172,21 @@ class Subject:
         rows = _MOST_OWN_NUMBERS // self._widest(run) // 2
         return trials.part_of_the_example(self.layout, rows, self.keeps_counts)
 
-    def _tracer(self, trial: Trial, **pretences: Any) -> Tracer:
+    def _tracer(self, trial: Trial, setting: Setting) -> Tracer:
         counts = {type or "": count for type, count in trial.counts.items()}
-        return Tracer(
-            self._model,
-            counts,
-            self._order,
-            calling.dtype_of(self.original, self.example),
-            **pretences,
-        )
+        dtype = calling.dtype_of(self.original, self.example)
+        return Tracer(self._model, counts, self._order, dtype, self._state, setting)
 
-    def run_plainly(self, trial: Trial) -> object:
+    def _run(self, tracer: Tracer, call: Callable[[], object], may_draw: bool = False) -> object:
+        with calling.uncompiled():
+            return tracer.run(call, self.invocation.advice, may_draw)
+
+    def run_plainly(self, trial: Trial, may_draw: bool = False) -> object:
         """In float64, and with an adj_t where the example has one."""
-        tensors = trials.as_matrices(self.example, trial)
-        return self._tracer(trial).run(self.invocation.of(self._model, tensors, trial.counts))
+        call = self.invocation.of(
+            self._model, trials.as_matrices(self.example, trial), trial.counts
+        )
+        return self._run(self._tracer(trial, _AS_IT_IS), call, may_draw)
 
     def trace_in_any_order(self, trial: Trial) -> Run:
         """Where types are equally large, only the edges tell which of them a table is for."""
@@ -199,12 +198,11 @@ class Subject:
                 return self.trace(trial)
             except InvalidInput as failure:
                 failures.append(failure)
-        raise failures[0]
+        raise min(failures, key=lambda each: OTHER_TYPE in str(each))  # which blames the order
 
-    def call(self, trial: Trial, **pretences: Any) -> tuple[Tracer, object]:
+    def _call(self, trial: Trial, setting: Setting) -> tuple[Tracer, object]:
         """The tracer that has watched the model, and the result that is to be served."""
-        tracer, offered = self._tracer(trial, **pretences), {}
-        self.last_tracer = tracer
+        tracer, offered = self._tracer(trial, setting), {}
         tensors = {slot: tensor.clone() for slot, tensor in trial.tensors.items()}
         for slot, tensor in tensors.items():
             tracer.mark(tensor, self._symbol(tracer, trial, slot, tensor))
@@ -221,14 +219,14 @@ class Subject:
                 offered[name] = torch.ones_like(tensors[Slot(None, "edge_index")][0]).double()
                 tracer.mark(offered[name], Refused(calling.not_served(name)))
         counts = {
-            type: Count(count, tracer.sizes.uses, True, owner=number)
+            type: Count(count, tracer.sizes.counts, True, owner=number)
             for number, (type, count) in enumerate(trial.counts.items())
         }
         call = invocation.of(self._model, tensors, counts, offered)
-        return tracer, invocation.chosen(tracer.run(call))
+        return tracer, invocation.chosen(self._run(tracer, call))
 
-    def trace(self, trial: Trial, is_random: bool = True, **pretences: Any) -> Run:
-        tracer, result = self.call(trial, **pretences)
+    def trace(self, trial: Trial, is_random: bool = True, setting: Setting = _AS_IT_IS) -> Run:
+        tracer, result = self._call(trial, setting)
         picks = embeddings(tracer, result, list(trial.counts.items()), is_random)
         outputs: Any = {tracer.builder.domains[pick.rows.value]: pick for pick in picks}
         numbers = {id(leaf): number for number, leaf in enumerate(leaves(result))}
@@ -344,7 +342,7 @@ class Subject:
             vertex_types if example.is_typed else (),
             self.directions.edge_types(),
             self._model.__class__.__name__,
-            conventions.of_model(self.layout),
+            conventions.of_model(self.layout, not self.invocation.is_invented),
         )
         shapes_of(program)
         return program

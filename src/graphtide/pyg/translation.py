@@ -78,15 +78,28 @@ def translate(
     called = calling.Method(model, method)
     choices = Choices(direction, called.names, omit, kinds or 0)
     layout = Layout(_invented(width or 0, bool(kinds)) if example is None else example, choices)
+    output = calling.usual_output(model, method) if output is None else output
     invocation = calling.Invocation(layout.example, called.name, output, omit, example is None)
+    while True:
+        try:
+            _size_lazy_modules(model, layout, invocation)
+            with borrowed(model):
+                return _translation(Subject(model, layout, invocation), feature_limit)
+        except InvalidInput as failure:
+            if not (fewer := invocation.without_what_it_rejects(failure.__cause__)):
+                raise
+            invocation = fewer
+
+
+def _size_lazy_modules(
+    model: torch.nn.Module, layout: Layout, invocation: calling.Invocation
+) -> None:
     if calling.lazy_weights(model):
         with borrowed(model):
             subject = Subject(model, layout, invocation)
             needs_sizes = subject.uses_lazy_weights()
         if needs_sizes:
             subject.initialise()
-    with borrowed(model):
-        return _translation(Subject(model, layout, invocation), feature_limit)
 
 
 def _translation(subject: Subject, limit: float) -> Translation:

@@ -107,12 +107,10 @@ def random_trial(
     return Trial(counts, tensors | _listed(example, directions, written), used, written)
 
 
-def without_edges(
-    trial: Trial, layout: Layout, edge_types: Collection[Owner], kept: int = 0
-) -> Trial:
-    """The same, but with none of these types that are written, or only a few that are `kept`."""
+def with_one_edge(trial: Trial, layout: Layout, edge_types: Collection[Owner]) -> Trial:
+    """The same, but with only the first edge of each of these types that are written."""
     written = trial.written | {
-        each: (trial.written[each][0][:kept], trial.written[each][1][:kept]) for each in edge_types
+        each: (trial.written[each][0][:1], trial.written[each][1][:1]) for each in edge_types
     }
     tensors = trial.tensors | _listed(layout.example, layout.directions, written)
     return trial._replace(tensors=tensors, written=written)

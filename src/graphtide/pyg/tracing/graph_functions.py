@@ -19,6 +19,7 @@ from torch_geometric.nn.aggr.fused import FusedAggregation
 
 from graphtide.model.program import Attend, Source, Value
 from graphtide.pyg.tracing import messages, row_functions
+from graphtide.pyg.tracing.authors import is_librarys
 from graphtide.pyg.tracing.builder import (
     DST,
     SRC,
@@ -39,13 +40,16 @@ from graphtide.pyg.tracing.symbols import (
     Rows,
     Symbol,
     array,
-    is_library,
 )
 
 _AGGREGATORS = {"add": "sum", "amax": "max", "amin": "min"}
 _AGGREGATORS |= {name: name for name in ("sum", "mean", "max", "min", "var", "std")}
 _STEPS = ("propagate", "message", "aggregate", "message_and_aggregate", "update", "reduce")
 _EVERYTHING = slice(None)
+OTHER_TYPE = (
+    "it is given rows of another type of vertex than its edges have. Give a convolution between "
+    "two types the pair (x_src, x_dst), and add_self_loops=False"
+)
 OTHER_EDGES = (
     "it passes messages along edges that are not simply the example's. Give it edge_index as an "
     "argument, leave that as it is but for self loops, and change the graph by writes"
@@ -67,10 +71,7 @@ def _end_of(index: object) -> tuple[Arcs, int]:
 
 def _gather(builder: Builder, value: Value, arcs: Arcs, end: int) -> Value:
     if builder.domains[value] != arcs.types[end]:
-        raise Unsupported(
-            "it is given rows of another type of vertex than its edges have. Give a convolution "
-            "between two types the pair (x_src, x_dst), and add_self_loops=False"
-        )
+        raise Unsupported(OTHER_TYPE)
     return builder.add(Gather(value, end), arcs, builder.widths[value])
 
 
@@ -299,7 +300,7 @@ def _require_unchanged(conv: nn.MessagePassing) -> None:
             is_around = module is conv and name.startswith("_forward")  # so it is traced
             if name.endswith(("forward_hooks", "forward_pre_hooks")) and not is_around:
                 parts += hooks.values()
-    if not all(is_library(str(getattr(part, "__module__", ""))) for part in parts):
+    if not all(map(is_librarys, parts)):
         raise Unsupported(
             "it overrides or hooks a step of a convolution that is served only as PyG has it. "
             "Remove that, or write the convolution as a MessagePassing of your own"

@@ -1,12 +1,14 @@
 """Which of the things that a model returns are its embeddings."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 from torch import Tensor
 
 from graphtide.protocol.errors import InvalidInput
+from graphtide.pyg.tracing.picks import Pick
 from graphtide.pyg.tracing.symbols import Refused, Rows, Symbol, Table, leaves
-from graphtide.pyg.tracing.tracer import Note, Pick, Tracer
+from graphtide.pyg.tracing.tracer import Note, Tracer
 
 _NONE = (
     "its result is not a row for each vertex that is computed from the example. Name what gives "
@@ -32,26 +34,37 @@ def embeddings(
 ) -> list[Pick]:
     """What to serve for each type: one of the results, or what a decoder picks its rows from.
 
-    `counts` has each type's name and size, which only in a random trial no other length equals by
-    chance. Raises `InvalidInput` unless the choice is clear.
+    The second holds only if the results are scores of pairs, or those rows as they are. `counts`
+    has each type's name and size, which only in a random trial no other length equals by chance.
+    Raises `InvalidInput` unless the choice is clear.
     """
     found, picked, refused, scores = list[Pick](), list[Pick](), list[Refused](), list[int]()
-    sizes = {(count,) for _, count in counts}
+    sizes, others, has_scores = {(count,) for _, count in counts}, list[Refused](), False
     for tensor in (each for each in leaves(result) if isinstance(each, Tensor)):
-        symbol, picks, is_pick, *_ = note = tracer.note_of(tensor) or Note(Symbol())
+        symbol, (picks, are_unchanged, are_paired), _ = tracer.note_of(tensor) or Note(Symbol())
         rows = tracer.as_rows(tensor, symbol) if isinstance(symbol, Table) else symbol
         if isinstance(rows, Rows) and tracer.is_of_vertices(rows):
             found.append(Pick(rows, tensor))
-        elif _is_decoded(note):
+        elif are_unchanged or are_paired:
             picked += picks
-            if is_pick and is_random and tensor.shape[:1] in sizes:  # it passes for embeddings
+            has_scores |= are_paired
+            passes_for_embeddings = are_unchanged and is_random and tensor.shape[:1] in sizes
+            if passes_for_embeddings:
                 refused += [Refused(_REORDERED) for pick in picks if pick.is_by_graph]
-            if not (is_pick or any(pick.is_by_argument for pick in picks)):
+            if not (are_unchanged or any(pick.is_by_argument for pick in picks)):
                 scores += tensor.shape[:1]
-        elif isinstance(symbol, Refused) and (tensor is result or tensor.shape[:1] in sizes):
-            refused.append(Refused(_IN_PARTS) if len(picks) > 1 else symbol)
+        elif not isinstance(symbol, Refused):
+            continue
+        elif tensor is result or tensor.shape[:1] in sizes:
+            refused.append(replace(symbol, reason=_IN_PARTS) if len(picks) > 1 else symbol)
+        elif picks and tensor.dim():  # a head on some vertices, which must not be left out
+            refused.append(replace(symbol, reason=_IN_PARTS))
+        elif symbol.is_of_rows and tensor.dim():  # and not a loss
+            others.append(symbol)
     if is_random and not found and sizes & {(length,) for length in (*scores, sum(scores))}:
         refused.append(Refused(_IN_PARTS))
+    if not (found or has_scores):
+        refused += others
     if refused:
         is_one_of_several = found and isinstance(result, tuple | list)
         raise tracer.refusal(Refused(_SEVERAL) if is_one_of_several else refused[0])
@@ -61,16 +74,6 @@ def embeddings(
     if isinstance(result, dict):
         _check_keys(tracer, result, found, [name for name, _ in counts])
     return chosen
-
-
-def picked_from(tracer: Tracer, result: object) -> list[Pick]:
-    """What a decoder has picked rows from, for these results."""
-    notes = filter(None, map(tracer.note_of, leaves(result)))
-    return [pick for note in notes if _is_decoded(note) for pick in note.picks]
-
-
-def _is_decoded(note: Note) -> bool:
-    return note.is_pick or (note.is_paired and len(note.picks) > 1)
 
 
 def _check_keys(

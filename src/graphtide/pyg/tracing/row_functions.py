@@ -32,7 +32,6 @@ from graphtide.pyg.tracing.symbols import (
 )
 
 CASTS = ("float", "double", "half", "bfloat16", "to", "type", "type_as", "long")
-RANDOM = "dropout is random even in eval mode; pass it training=self.training"
 _BASIS_SCALE = 2.0**40  # so that subtracting the bias from a linear function's result loses nothing
 _SMALLEST_LOGARITHM = 1e-3  # log(x) is served as log1p(x - 1), which would lose smaller numbers
 _TINY = 1e-300  # in place of an epsilon of 0
@@ -68,7 +67,7 @@ def _same(call: Call, input: Symbol, *args: object, **kwargs: object) -> Symbol:
 
 def _dropout(call: Call, input: Symbol, p: float = 0.5, training: bool = True, **_: Any) -> Symbol:
     if training and p > 0:
-        raise Unsupported(RANDOM)
+        raise Unsupported("dropout is on even in eval mode; pass it training=self.training")
     return input
 
 

@@ -14,36 +14,23 @@ from torch import Tensor
 from graphtide.pyg.tracing.counts import Count, Shape
 from graphtide.pyg.tracing.symbols import mapped
 
-FAR_LARGER = 2**26  # times, so that a trial stands for billions of vertices
+_FAR_LARGER = 2**26  # times, so that a trial stands for billions of vertices
 _SHAPES_ONLY, _DEVICES = torch.device("meta"), ("cpu", "cuda")
 
 
-def scaled(function: Callable[..., Any], given: Any, shapes: Sequence[Shape], times: int) -> Any:
+def scaled(function: Callable[..., Any], given: Any, shapes: Sequence[Shape]) -> Any:
     """Its result, or None if it fails. The `shapes` are those of the tensors that are given."""
     with suppress(Exception):  # whichever it raises when it needs the numbers
-        return _call(function, given, shapes, lambda length: length * times or times - 1)
+        return _call(function, given, shapes)
     return None
 
 
-def error_at(
-    function: Callable[..., Any], given: Any, shapes: Sequence[Shape], resized: Callable[[int], int]
-) -> Exception | None:
-    """What it raises if each length that grows is `resized`."""
-    try:
-        _call(function, given, shapes, resized)
-    except Exception as error:  # noqa: BLE001 (the caller judges it)
-        return error
-    return None
-
-
-def _call(
-    function: Callable[..., Any], given: Any, shapes: Sequence[Shape], resized: Callable[[int], int]
-) -> Any:
+def _call(function: Callable[..., Any], given: Any, shapes: Sequence[Shape]) -> Any:
     remaining = iter(shapes)
 
     def larger(argument: Any) -> Any:
         if type(argument) is Count:
-            return resized(argument.value)
+            return argument.value * _FAR_LARGER or _FAR_LARGER - 1
         if type(argument) is Shape:
             return tuple(map(larger, argument))
         if type(argument) is slice:

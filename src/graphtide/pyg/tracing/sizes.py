@@ -4,9 +4,7 @@ A symbol says where its vertices or arcs lie. The lengths of constants, such as 
 and of what is refused, are followed from function to function.
 """
 
-import math
 from collections.abc import Callable, Container, Iterator
-from itertools import islice
 from typing import Any, NamedTuple
 
 import torch
@@ -14,21 +12,11 @@ from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch.utils.weak import WeakIdKeyDictionary
 
-from graphtide.pyg.tracing.counts import (
-    MANY_PIECES,
-    SEVERAL_PIECES,
-    Count,
-    Pieces,
-    Shape,
-    Uses,
-    asking_site,
-    counts_in,
-    plain,
-    shared_branch,
-)
+from graphtide.pyg.tracing.counts import Count, Counts, Shape, counts_in, plain
+from graphtide.pyg.tracing.gate import is_asked_by_the_model
 from graphtide.pyg.tracing.graph_functions import HANDLERS, OTHER_EDGES
 from graphtide.pyg.tracing.row_functions import CASTS
-from graphtide.pyg.tracing.scaling import FAR_LARGER, scaled
+from graphtide.pyg.tracing.scaling import scaled
 from graphtide.pyg.tracing.symbols import (
     KEPT_INSIDE,
     Index,
@@ -51,19 +39,24 @@ _SHAPING = {*FACTORIES, *METHODS, "full", "new_full", "unflatten", "broadcast_to
 _REPEATING = {"repeat", "tile", "repeat_interleave"}
 _SHAPING |= _REPEATING
 _LOOKING_UP = {"embedding", "getitem", "index_select"}
-MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach", "view", "reshape", "flatten"}
-_PLACE_OF_AXIS = dict.fromkeys(("softmax", "log_softmax", "unbind"), 1)  # among the arguments
-_PLACE_OF_AXIS |= dict.fromkeys(("normalize", "split", "chunk", "tensor_split"), 2)
-ON_EACH_ROW = {*HANDLERS, *_SHAPING, *MOVING, "fill", "zero", "embedding", "one_hot"}
-ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
-ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
+_MOVING = {*CASTS, "cpu", "cuda", "contiguous", "clone", "detach", "view", "reshape", "flatten"}
+_UNBINDING = ("unbind", "unbind_copy")
+_SPLITTING = ("split", "chunk", "unsafe_split", "unsafe_chunk", "split_copy")
+_PLACE_OF_AXIS = dict.fromkeys(("softmax", "log_softmax", *_UNBINDING), 1)  # among the arguments
+_PLACE_OF_AXIS |= dict.fromkeys(("normalize", "tensor_split", *_SPLITTING), 2)
+_ON_EACH_ROW = {*HANDLERS, *_SHAPING, *_MOVING, "fill", "zero", "embedding", "one_hot"}
+_ON_EACH_ROW |= {"gru_cell", "lstm_cell"}
+_ON_EACH_ROW -= {"index_add", "scatter_add", "narrow"}
 _EXTREMES = {"max", "min", "amax", "amin", "mean"}  # of a constant, whose rows are all alike
-_OTHER_SPLITS = ("unsafe_split", "unsafe_chunk", "split_copy", "unbind_copy")
 _SELECTING = ("nonzero", "argwhere", "where", "unique", "bincount", "masked_select")
 _ADDING_LOOPS = ("add_self_loops", "add_remaining_self_loops")
 OF_SIZE = (
     "it computes with the size of the graph. Use a constant or the degree, and leave edge_index "
     "as it is"
+)
+_SPLITS = (
+    "it splits or loops over the vertices or edges, so a larger graph would have more pieces than "
+    "export has seen"
 )
 _UP_TO_AN_EDGE = (
     "it adds self loops only up to the last vertex that has an edge; pass num_nodes=x.size(0)"
@@ -85,29 +78,25 @@ class Step(NamedTuple):
     shapes: list[Shape]
     is_of_constants: bool  # of which one is as long as the graph
 
-    def scaled(self, times: int) -> Any:
-        return scaled(self.function, (self.args, self.kwargs), self.shapes, times)
-
 
 class Sizes:
     """Those of one traced call."""
 
     def __init__(
         self,
-        uses: Uses,
+        counts: Counts,
         symbol_of: Callable[[Tensor], Symbol | None],
         type_of: Callable[[Symbol | None], int | None],
     ) -> None:
-        self.uses, self._symbol_of, self._type_of = uses, symbol_of, type_of
+        self.counts, self._symbol_of, self._type_of = counts, symbol_of, type_of
         self.has_counted_by_edges = False  # the highest id may have been taken for the last one
-        self.has_made_pieces = False
         self.has_squeezed = False  # what is as long as the edges
         self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
         self._vague: Any = WeakIdKeyDictionary()  # of which any length may grow
         self.cut: Any = WeakIdKeyDictionary()  # that come from a slice such as x[:1000]
-        self._whole = set(uses.vertices)  # and the numbers of arcs that have been seen
-        self._given = set(uses.vertices)  # and the numbers of arcs that the model is given
+        self._whole = set(counts.vertices)  # and the numbers of arcs that have been seen
+        self._given = set(counts.vertices)  # and the numbers of arcs that the model is given
 
     def note_edges(self, edge_index: Tensor) -> None:
         """Whatever else the example has for each of them grows with them."""
@@ -120,7 +109,7 @@ class Sizes:
         axis, growing = self._axis_of(tensor), self._lengths.get(tensor, ())
         is_cut = bool(self.cut) and tensor in self.cut
         return Shape(
-            Count(length, self.uses, n == axis, owner=self._owner(tensor, length), is_cut=is_cut)
+            Count(length, self.counts, n == axis, owner=self._owner(tensor, length), is_cut=is_cut)
             if n == axis or (axis is None and length in growing)
             else length
             for n, length in enumerate(tensor.shape)
@@ -141,23 +130,15 @@ class Sizes:
         self, name: str, function: Callable[..., Any], args: Any, kwargs: dict[str, Any]
     ) -> Step:
         counts = counts_in([args, kwargs])
-        if counts and (site := asking_site()):
-            self.uses.reads.discard(site)  # it was torch's parser that read them
+        if counts:
+            self.counts.gate.suspicion = None  # it was torch's parser that read them
         tensors = [each for each in leaves([args, kwargs]) if isinstance(each, Tensor)]
         shapes = [self.shape_of(each) for each in tensors]
         self._whole.update(each.value for each in (*counts, *counts_in(shapes)) if each.is_whole)
         is_of_constants = bool(counts_in(shapes)) and not any(map(self._symbol_of, tensors))
-        if name in ("view", "reshape") and not args[0].numel() and _is_ambiguous(args[1:]):
-            args = _with_the_rest(args, shapes[0])
         step = Step(name, function, args, kwargs, counts, shapes, is_of_constants)
-        if (
-            name == "split"
-            and self._is_fixed(args[1])
-            and asking_site()
-            and not _is_within_rows(step)
-        ):
-            rows = rows_of_a_piece(shapes[0][_axis_in(step)], int(args[1]))
-            return step._replace(args=(args[0], rows, *args[2:]))
+        if _makes_pieces(step):
+            self.counts.forbid(_SPLITS)
         return step
 
     def after(
@@ -168,9 +149,9 @@ class Sizes:
         A convolution that `has_cut_receivers` gives no rows for the vertices beyond the cut.
         """
         changed = step.args[0] if step.name == "setitem" else result
-        self.uses.has_cut_rows |= _cuts_rows(step)
+        self.counts.has_cut_rows |= _cuts_rows(step)
         is_cut = _is_capped(step) or any(x.is_cut for x in counts_in([step.counts, step.shapes]))
-        if step.name == "squeeze" and asking_site():
+        if step.name == "squeeze" and is_asked_by_the_model():
             self.has_squeezed |= any(each.owner is None for each in counts_in(step.shapes))
         is_vague = self._is_vague(step)
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
@@ -194,37 +175,6 @@ class Sizes:
             elif tensor is result and self._is_of_graph(tensor):  # as `arange(edge_index.max())` is
                 self._lengths[tensor] = _hidden_lengths(step, tensor, is_pygs)
 
-    def split(self, step: Step, result: Any) -> Any:
-        """Its result. Where a larger graph has more pieces, empty ones must change nothing."""
-        if step.name in _OTHER_SPLITS and counts_in(step.shapes):
-            self.uses.note_a_read()
-        if (
-            step.name not in ("split", "chunk", "unbind")
-            or _is_within_rows(step)
-            or not asking_site()
-        ):
-            return result
-        if step.name == "unbind":
-            self.uses.note_a_read()
-        if step.name == "unbind" or any(isinstance(x, list | tuple) for x in step.args[1:]):
-            return result
-        self.has_made_pieces = True
-        if step.name == "split" and self.uses.small_pieces and self._is_fixed(step.args[1]):
-            first = self.uses.small_pieces.before_the_last(step.args[0], _axis_in(step))
-            return Pieces([*first, result[-1]])
-        if step.name == "split" and empty_pieces(self.uses):
-            shape, like = list(plain(step.shapes[0])), step.args[0]
-            shape[_axis_in(step)] = 0
-            empty = (torch.zeros(shape, dtype=like.dtype) for _ in range(MANY_PIECES))
-            return Pieces([*islice(empty, MANY_PIECES - 1), *result, *empty])
-        return Pieces(result)
-
-    def _is_fixed(self, length: object) -> bool:
-        """Whether it is one number, and the same for every graph."""
-        if isinstance(length, Tensor):
-            return not length.dim() and not self._symbol_of(length)
-        return type(length) is int
-
     def _is_of_graph(self, tensor: Tensor) -> bool:
         symbol = self._symbol_of(tensor)
         return isinstance(symbol, Refused) and symbol.is_of_graph
@@ -237,12 +187,12 @@ class Sizes:
         if step.name.startswith("new_"):
             return False
         lengths = {each.value for each in counts_in(step.shapes)} - self._whole
-        small = min(self.uses.vertices) if step.is_of_constants else 2 * self.uses.has_cut_rows
+        small = min(self.counts.vertices) if step.is_of_constants else 2 * self.counts.has_cut_rows
         return any(each < small for each in lengths) or _is_given(step, self._vague)
 
     def _axis_of(self, tensor: Tensor) -> int | None:
         """That of its vertices or arcs, if it has a symbol that says."""
-        is_of_vertices = bool(tensor.dim()) and len(tensor) in self.uses.vertices
+        is_of_vertices = bool(tensor.dim()) and len(tensor) in self.counts.vertices
         match self._symbol_of(tensor):
             case Rows(axis=axis):
                 return axis
@@ -252,15 +202,13 @@ class Sizes:
                 return 0 if is_of_vertices else None
             case Refused(place=""):  # the example's
                 return 0 if tensor.dim() and len(tensor) in self._given else None
-            case Refused(is_of_rows=True) if self.uses.splits_finely and is_of_vertices:
-                return 0  # pieces have been joined, and may be split again
             case None | Refused():
                 return None
         return 0
 
     def _owner(self, tensor: Tensor, length: int) -> object:
         """The type of its vertices. A table that may yet be that of several stands for itself."""
-        types = [type for type, count in enumerate(self.uses.vertices) if count == length]
+        types = [type for type, count in enumerate(self.counts.vertices) if count == length]
         symbol = self._symbol_of(tensor)
         type = self._type_of(symbol)
         if isinstance(symbol, OfArcs) or (isinstance(symbol, Rows) and type is None):
@@ -274,11 +222,11 @@ class Sizes:
         if is_pygs or not isinstance(self._symbol_of(result), Rows):
             return False
         lengths = counts_in([step.shapes, self.shape_of(result)])
-        whole = {*self.uses.vertices, *(each.value for each in lengths if each.is_whole)}
+        whole = {*self.counts.vertices, *(each.value for each in lengths if each.is_whole)}
         return any(each.value not in whole for each in (*step.counts, *lengths))
 
     def _is_same_at_any_size(self, step: Step, result: Tensor, is_pygs: bool) -> bool:
-        if step.counts and not only_shapes(step, is_pygs):
+        if step.counts and not _only_shapes(step, is_pygs):
             return False
         if step.name == "arange" or self._is_numbered(step):
             return self._may_number(step, result)
@@ -295,7 +243,7 @@ class Sizes:
         if step.name in _PLACE_OF_AXIS:
             return _is_within_rows(step)
         return _keeps_what_grows(step, result) and (
-            step.name in ON_EACH_ROW or is_pointwise(step.name)
+            step.name in _ON_EACH_ROW or _is_pointwise(step.name)
         )
 
     def _is_numbered(self, step: Step) -> bool:
@@ -311,7 +259,7 @@ class Sizes:
     def _may_number(self, step: Step, result: Tensor) -> bool:
         """A numbering may be made, and used only to look up each vertex's row."""
         name, args = step.name, step.args
-        if name == "arange" or name in MOVING:
+        if name == "arange" or name in _MOVING:
             self._numberings[result] = True
             named = (step.kwargs[each] for each in ("start", "end", "step") if each in step.kwargs)
             bounds, end = plain((*args, *named)), result.numel()
@@ -334,25 +282,6 @@ class Sizes:
         return _UP_TO_AN_EDGE if is_guessed and not edges.arcs.is_matrix else ""
 
 
-SPLITTING = shared_branch(Sizes.split)
-
-
-def empty_pieces(uses: Uses) -> int:
-    """How many more pieces a `split` of vertices or arcs is given in this call."""
-    return MANY_PIECES if uses.decide(SPLITTING, False) else 0
-
-
-def rows_of_a_piece(count: Count, asked: int) -> int:
-    """How many a `split` of so many vertices or arcs puts in each, in this call."""
-    count.uses.longest_piece = max(count.uses.longest_piece, asked)
-    if count.uses.small_pieces:  # all but the last of which are then made of the first
-        return count.uses.small_pieces.starts(count.value)[-1] or max(1, int(count.value))
-    if count.uses.leaves_a_lone_row:
-        return int(max(1, count.value - 1))
-    few = max(1, math.ceil(count.value / SEVERAL_PIECES))
-    return min(asked, few) if count.uses.splits_finely else asked
-
-
 def takes_every_row(key: object) -> bool:
     """Whether an index takes only some columns, or adds axes."""
     first, *rest = key if isinstance(key, tuple) and key else (key,)
@@ -366,15 +295,12 @@ def _is_given(step: Step, tensors: Container[Tensor]) -> bool:
     return any(isinstance(x, Tensor) and x in tensors for x in leaves([step.args, step.kwargs]))
 
 
-def _is_ambiguous(lengths: Any) -> bool:
-    return all(each in leaves(plain(lengths)) for each in (0, -1))
-
-
-def _with_the_rest(args: Any, shape: Shape) -> Any:
-    """The arguments of a `view` of no rows, as an empty piece has. Torch cannot tell what -1 is."""
-    lengths = leaves(args[1:])
-    given, row = (math.prod(each for each in plain(x) if each > 0) for x in (lengths, shape))
-    return args[0], [row // given if plain(each) == -1 else each for each in lengths]
+def _makes_pieces(step: Step) -> bool:
+    """Whether their number depends on the graph. That of `split([users, items])` does not."""
+    if step.name not in (*_SPLITTING, *_UNBINDING) or _is_within_rows(step):
+        return False
+    given = (*step.args[1:], *step.kwargs.values())
+    return not any(isinstance(each, list | tuple) for each in given)
 
 
 def _takes_all_that_grows(key: object, shape: Shape) -> bool:
@@ -445,13 +371,13 @@ def _is_within_rows(step: Step) -> bool:
     return type(step.shapes[0][_axis_in(step)]) is not Count
 
 
-def is_pointwise(name: str) -> bool:
+def _is_pointwise(name: str) -> bool:
     operator: Any = getattr(torch.ops.aten, name, None)
     forms = operator.overloads() if hasattr(operator, "overloads") else ()
     return any(torch.Tag.pointwise in getattr(operator, form).tags for form in forms)
 
 
-def only_shapes(step: Step, is_pygs: bool) -> bool:
+def _only_shapes(step: Step, is_pygs: bool) -> bool:
     """Whether the counts that a function is given say no more than how long its result is."""
     place = 1 if step.name == "full" else 2
     fill = step.args[place : place + 1], step.kwargs.get("fill_value")
@@ -488,7 +414,8 @@ def _hidden_lengths(step: Step, result: Tensor, is_pygs: bool) -> set[int]:
         return set()
     # The bounds of such a slice would be made larger just as the rows are.
     is_by_size = step.name == "getitem" and not all(each.is_whole for each in step.counts)
-    larger = None if is_pygs or is_by_size else step.scaled(FAR_LARGER)
+    given = step.args, step.kwargs
+    larger = None if is_pygs or is_by_size else scaled(step.function, given, step.shapes)
     if isinstance(larger, Tensor) and larger.dim() == result.dim():
         return {now for now, then in zip(result.shape, larger.shape, strict=True) if now != then}
     fixed = {each for each in leaves(step.shapes) if type(each) is int}

@@ -102,6 +102,7 @@ class Refused(Symbol):
     place: str = ""  # where it was computed; an argument gets the place where it is first used
     is_of_rows: bool = False  # it is computed from rows, and not only from ids and edges
     is_of_graph: bool = False  # it is computed from anything that a write can change
+    line: object = None  # of the model's own code, where it was computed
 
 
 @dataclass(frozen=True)
@@ -128,12 +129,6 @@ class Call:
         if rows.strides[axis] and not np.array_equal(rows, np.broadcast_to(first, shape), True):
             raise Unsupported(KEPT_INSIDE)
         return self.builder.constant(domain, first)
-
-
-def is_library(module: str) -> bool:
-    """Whether the module of this name is ours, torch's or PyG's, and not the model's author's."""
-    is_generated = module.endswith(("_propagate", "_edge_updater"))  # by PyG, for each subclass
-    return is_generated or module.partition(".")[0] in ("graphtide", "torch", "torch_geometric")
 
 
 def one_row(shape: tuple[int, ...], axis: int) -> tuple[int, ...]:

@@ -2,13 +2,14 @@
 
 Nothing is refused until it matters. A function that cannot be served gives a tensor that is marked
 as refused, with the place and the reason, and so is whatever is computed from that. So a model may
-do as it likes on the side, and after its embeddings are ready.
+compute what it likes on the side, and after its embeddings are ready, as long as the `gate` sees
+that it has one path.
 """
 
 import inspect
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -19,33 +20,29 @@ from torch.nn.parameter import is_lazy
 from torch.overrides import TorchFunctionMode
 from torch.utils.weak import WeakIdKeyDictionary
 from torch_geometric import nn
-from torch_geometric.data.storage import EdgeStorage
 from torch_geometric.utils.num_nodes import maybe_num_nodes
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg.tracing import chance, devices, failures, loaders, sizes, slices, threads
+from graphtide.pyg.tracing import devices, sizes
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
-from graphtide.pyg.tracing.counts import (
-    MANY_PIECES,
-    Branch,
-    Count,
-    Failure,
-    Pieces,
-    Uses,
-    asking_site,
-    catching_sites,
-    counts_in,
-    plain,
+from graphtide.pyg.tracing.counts import READS, Count, Counts, as_int, counts_in, plain
+from graphtide.pyg.tracing.gate import (
+    DRAWS,
+    REMEDY,
+    Gate,
+    Offence,
+    is_asked_by_the_model,
+    line_of,
+    own_line,
+    stand_ins,
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
-from graphtide.pyg.tracing.interception import Function, converted, intercepted
-from graphtide.pyg.tracing.lookups import Lookups
-from graphtide.pyg.tracing.pairings import PICKING, Pairings
-from graphtide.pyg.tracing.row_functions import CASTS, RANDOM
-from graphtide.pyg.tracing.shadows import LISTENERS, SHADOWS, with_listeners
+from graphtide.pyg.tracing.interception import Function, intercepted
+from graphtide.pyg.tracing.picks import PICKING, Picks, picks_after, picks_of
+from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.sizes import Sizes
-from graphtide.pyg.tracing.small_pieces import SmallPieces, is_unfollowed
+from graphtide.pyg.tracing.state import State
 from graphtide.pyg.tracing.symbols import (
     Call,
     Ids,
@@ -64,27 +61,22 @@ _HARMLESS |= {"register_hook", "retain_grad", "result_type", "names", "version",
 _REVEALING = {"item", "tolist", "numpy", "array", "bool", "float", "int", "equal", "allclose"}
 _REVEALING |= {"is_nonzero", "contains", "index", "dlpack"}
 _IN_PLACE = {"__iadd__", "__isub__", "__imul__", "__idiv__", "__itruediv__", "__setitem__"}
-_JOINING = {"cat", "concat", "concatenate", "vstack"}
 _SAME_NUMBERS = {*CASTS, "int", "clone", "contiguous", "detach", "cpu", "data", "view", "reshape"}
 _SAME_NUMBERS |= {"flatten", "squeeze", "unsqueeze"}
-_AGGREGATING = ("scatter", "segment", "sparse", "setitem", "index_add", "index_put", "index_reduce")
 _PRODUCTS = {"linear", "matmul", "mm", "addmm", "t", "T"}
 _AUTOCAST = {"linear", "matmul", "rmatmul", "mm", "mv", "addmm", "einsum", "tensordot", "prelu"}
 _SHARED = "it changes a tensor in place that another shares; do that out of place"
-ROUNDED = (
+_ROUNDED = (
     "it rounds to fewer bits than float32 has, by a cast or by autocast, and rounding is not "
     "served. Do that only if self.training, or outside the model"
 )
-_READ = (
-    "its Python code takes the size of the graph as a number, as range, math and NumPy do, or "
-    "catches an error that not every graph raises, in {}. Use a size only to shape tensors, or "
-    "only if self.training"
-)
-ELSEWHERE = "it computes in another thread, which cannot be followed; keep to the caller's"
+_PRINTS = "it prints numbers of the graph, or puts them in text that it could read back"
+_SCRIPTED = "it is TorchScript. Give export the model as it was before torch.jit"
 _NARROW = "it counts in integers that a vertex with many edges would overflow; count in floats"
-_FROZEN = (
-    "dropout is random even in eval mode, since to_hetero fixed its flag when it traced the model. "
-    "Use a torch.nn.Dropout module in its place: the trained state_dict still loads"
+_OF_DROPOUT = "For dropout, pass training=self.training"
+_OF_FROZEN_DROPOUT = (
+    "to_hetero fixed the flag of F.dropout when it traced the model. Use a torch.nn.Dropout module "
+    "in its place: the trained state_dict still loads"
 )
 _CHANGED = (
     "it changes an integer x before casting it, so the x that you write would not be changed. "
@@ -92,41 +84,26 @@ _CHANGED = (
 )
 
 
-@dataclass(frozen=True, eq=False)
-class Pick:
-    """Some vertices' rows were picked out of `tensor`, as a link predictor's decoder does."""
-
-    rows: Rows
-    tensor: Tensor
-    is_by_argument: bool = False  # the example says which, as with an edge_label_index
-    is_by_graph: bool = False  # they are chosen by its size or its rows
-
-
 class Note(NamedTuple):
     """What is known of a tensor."""
 
     symbol: Symbol
-    picks: frozenset[Pick] = frozenset()  # from which it is computed, with no other rows
-    is_pick: bool = False  # it is just those rows
-    is_paired: bool = False  # picked rows have been combined, and not only put one after another
+    picks: Picks = Picks()
     version: int = 0  # torch's count of changes in place
+
+
+class Setting(NamedTuple):
+    """What the model is told, if it asks. Each question has two answers, and both are traced."""
+
+    is_on_a_gpu: bool = False
+    has_own_dtype: bool = False  # that of its weights as they were trained, and not the copy's
 
 
 class Tracer(TorchFunctionMode):
     """Watches one call. `counts` has the number of vertices of each type, by the type's name.
 
     Among types that are equally large, tables go to those in `order` in turn, if it is given.
-    `dtype` is that of the weights as they were trained. The model is made to take the other side of
-    the `flipped` branches, and may be told that it `is_on_a_gpu`. To see other threads, it
-    `watches_threads` by giving tensors another class, which a model could notice.
-    If it `splits_finely`, the model's results are right, but are not rows that can be served.
-    It then makes several pieces, unless it `leaves_a_lone_row`, as some sizes of graph do, or has
-    `small_pieces`.
-    If it `is_lenient`, a decoder's picks are followed even from such rows, to compare them.
-    A `failure` is raised by a call that has worked, as it might be for another graph.
-    Its `luck` changes what it draws at random.
-    If it `only_compares`, the results will not be served, so Python may read any number.
-    Its `pairings` and `lookups` are told of the calls that the model makes outside convolutions.
+    `dtype` is that of the weights as they were trained. `state` is shared with earlier calls.
     """
 
     def __init__(
@@ -135,57 +112,38 @@ class Tracer(TorchFunctionMode):
         counts: Mapping[str, int],
         order: Sequence[int],
         dtype: torch.dtype,
-        flipped: Collection[Branch] = (),
-        is_on_a_gpu: bool = False,
-        watches_threads: bool = False,
-        splits_finely: bool = False,
-        leaves_a_lone_row: bool = False,
-        is_lenient: bool = False,
-        failure: Failure | None = None,
-        only_compares: bool = False,
-        small_pieces: SmallPieces | None = None,
-        luck: chance.Luck | None = None,
-        pairings: Pairings | None = None,
-        lookups: Lookups | None = None,
+        state: State,
+        setting: Setting,
     ) -> None:
         super().__init__()
-        uses = Uses(
-            counts.values(), flipped, splits_finely, leaves_a_lone_row, failure, small_pieces
-        )
-        self.sizes = Sizes(uses, self._symbol_of, self._type_of)
-        self.has_asked_for_device, self.is_on_a_gpu = False, is_on_a_gpu
-        self._is_lenient, self._only_compares, self._luck = is_lenient, only_compares, luck
-        self._watched = watches_threads and threads.watched_class(self._refuse_another_thread)
-        self._in_view: list[Tensor] = []  # which have that class
+        self._gate = Gate(model, state)
+        self.sizes = Sizes(Counts(counts.values(), self._gate), self._symbol_of, self._type_of)
+        self._setting, self.asked = setting, Setting()  # which questions the model has asked
         self._dtype = torch.promote_types(dtype, torch.float32)
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
         self.used_ids: set[tuple[int, str]] = set()  # likewise. Tables may be made of these.
         self.weights_of_matrices: dict[int, Tensor] = {}  # by the id of an adj_t's edge_index
-        self._model, self._counts, self._order = model, counts, order
+        self._counts, self._order = counts, order
         self._notes: Any = WeakIdKeyDictionary()
         self._storages: Any = WeakIdKeyDictionary()  # that hold rows, or what is computed from them
-        self._revealed: InvalidInput | None = None  # which the model may have caught
         self._names = {
             module: f"{name or 'the model'} ({type(module).__name__})"
             for name, module in model.named_modules()
         }
         self._modules = [model]  # that have been called and have not returned
-        self._running = [model]  # nor raised
         self._given_cut_rows: dict[torch.nn.Module, bool] = {}  # by convolution, in its last call
-        self._pairings, self._lookups = pairings, lookups
         self._is_inside = False  # of a function, whose own calls are not followed
+        self._last_function = ""
         self._has_rounded = False  # that function, had it not been kept in float64
 
     @property
     def place(self) -> str:
         return self._names[self._modules[-1]]
 
-    def mark(self, tensor: Tensor, symbol: Symbol, **more: Any) -> None:
-        self._notes[tensor] = Note(symbol, version=_version(tensor), **more)
-        if _is_of_graph(symbol):
-            self._watch(tensor)
+    def mark(self, tensor: Tensor, symbol: Symbol, picks: Picks | None = None) -> None:
+        self._notes[tensor] = Note(symbol, picks or Picks(), _version(tensor))
         if isinstance(symbol, Ids) and symbol.name == "x":  # the example's is marked first
             self._integer_widths.setdefault(symbol.type, tensor.shape[1:].numel())
         if is_of_rows(symbol) and tensor.layout == torch.strided:
@@ -204,48 +162,44 @@ class Tracer(TorchFunctionMode):
         # The first reason for a refusal is the more useful.
         return Note(note.symbol) if isinstance(note.symbol, Refused) else shared
 
-    def run(self, call: Callable[[], object]) -> object:
-        """The call's result. Raises `InvalidInput` if it fails, or depends on its numbers."""
+    def run(self, call: Callable[[], object], advice: str, may_draw: bool = False) -> object:
+        """The call's result. Raises `InvalidInput` if it may have another path, or if it fails.
+
+        The `advice` is for that failure. A call that sizes lazy modules `may_draw` their weights.
+        """
         try:
             with (
                 torch.no_grad(),
                 torch.autocast("cpu", enabled=False),  # the caller's is not the model's
                 torch.autocast("cuda", enabled=False),
                 self._hooked(),
-                self._intercepted(),
-                self._by_luck(self._luck) if self._luck else nullcontext(),
+                self._intercepted() as adopt,
                 self,
             ):
-                result = call()
+                return self._gate.run(call, adopt, may_draw)
+        except Offence as offence:
+            reason = f"{offence.cause}. {self._remedy_for(offence)}"
+            raise self.refusal(Refused(reason, line=offence.line)) from None
         except InvalidInput:
             raise
         except Exception as error:
-            raise InvalidInput(
-                f"cannot export {self.place}: it raised {error!r}. Give export an example= with "
-                "which the model can be called, and name any other method to call with method="
-            ) from error
-        finally:
-            for tensor in self._in_view:
-                tensor.__class__ = Tensor
-        if self._revealed:
-            raise self._revealed
-        readers = sorted({site.code.co_name for site in self.sizes.uses.reads})
-        # Where it splits finely, rows are no longer followed.
-        if readers and not (self.sizes.uses.splits_finely or self._only_compares):
-            raise self.refusal(Refused(_READ.format(" and ".join(readers))))
-        return result
+            reason = f"it raised {error!r}. {advice}"
+            raise self.refusal(Refused(reason, line=line_of(error))) from error
 
     def refusal(self, refused: Refused) -> InvalidInput:
-        return InvalidInput(f"cannot export {refused.place or self.place}: {refused.reason}")
+        line = f"\n  at {refused.line}" if refused.line else ""
+        return InvalidInput(f"cannot export {refused.place or self.place}: {refused.reason}{line}")
+
+    def _remedy_for(self, offence: Offence) -> str:
+        if offence.cause != DRAWS or "dropout" not in self._last_function:
+            return REMEDY
+        is_frozen = isinstance(self._modules[-1], torch.fx.GraphModule)
+        return _OF_FROZEN_DROPOUT if is_frozen else f"{_OF_DROPOUT}. {REMEDY}"
 
     def as_rows(self, tensor: Tensor, table: Table) -> Rows | None:
         """A table as features, if it has a row for each vertex of some type."""
         type = self._type_with(len(tensor), table.name)
         return None if type is None else self._features(type, table.name, tensor)
-
-    def is_picked(self, tensor: Tensor) -> bool:
-        """Whether it is computed from some vertices' rows that a decoder has picked."""
-        return bool((note := self.note_of(tensor)) and note.picks)
 
     def is_of_vertices(self, symbol: object) -> bool:
         return isinstance(symbol, Rows) and isinstance(self.builder.domains[symbol.value], int)
@@ -255,8 +209,7 @@ class Tracer(TorchFunctionMode):
     ) -> Any:
         if _name(func) in ("getitem", "setitem") and not self._is_inside:
             with self:  # which torch has switched off
-                args = args[0], slices.with_numbers_for_bounds(args[1]), *args[2:]
-                args = slices.in_torch(*args) if _name(func) == "getitem" else args
+                args = args[0], _with_numbers_for_bounds(args[1]), *args[2:]
         return self._follow(HANDLERS.get(_name(func)), func, *args, **(kwargs or {}))
 
     def _symbol_of(self, tensor: Tensor) -> Symbol | None:
@@ -273,7 +226,7 @@ class Tracer(TorchFunctionMode):
         domain = self.builder.domains[symbol.value] if isinstance(symbol, Rows) else None
         return domain if isinstance(domain, int) else None
 
-    def _intercepted(self) -> AbstractContextManager[None]:
+    def _intercepted(self) -> AbstractContextManager[Callable[[dict[str, Any]], None]]:
         def by_name(function: Function, /, *args: Any, **kwargs: Any) -> Any:
             return self.__torch_function__(function, (), args, kwargs)
 
@@ -283,38 +236,12 @@ class Tracer(TorchFunctionMode):
         functions |= {torch.cuda.is_available: by_name, maybe_num_nodes: self._number_of_vertices}
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
-        methods |= devices.AUTOCAST | chance.OF_PYTHON | loaders.METHODS
-        methods |= {
-            (Tensor, "new"): _new,
-            (EdgeStorage, "has_self_loops"): _has_loops,
-        }
-        shadows = (*SHADOWS, slices.Enumerate(self.sizes.uses))
-        return intercepted(self._model, functions, methods, shadows, LISTENERS)
-
-    @contextmanager
-    def _by_luck(self, luck: chance.Luck) -> Iterator[None]:
-        with converted(self._model, np.random.Generator, with_listeners), luck.imposed():
-            yield
+        builtins = {"int": as_int} | stand_ins(self._gate)
+        return intercepted(functions, methods | devices.AUTOCAST, builtins)
 
     def _length(self, function: Function, sized: Any) -> Any:
-        are_many_pieces = self._are_many_pieces(function, sized)
-        are_pieces = type(sized) in (Pieces, slices.Starts) or loaders.is_over_a_count(sized)
-        if (are_many_pieces or are_pieces) and _is_asked_by_tqdm():
-            if self.sizes.uses.splits_finely:  # to show what the model makes of the bar's total
-                return sum(1 for _ in sized)
-            raise TypeError("pieces have no length for a progress bar")  # which then does without
-        if isinstance(sized, Pieces) and not self._is_inside:
-            return Count(function(sized), self.sizes.uses)
-        if are_many_pieces:
-            return Count(function(sized), self.sizes.uses, is_of_pieces=True)
         is_followed = isinstance(sized, Tensor) and not self._is_inside and sized.dim()
         return sized.size(0) if is_followed else function(sized)
-
-    def _are_many_pieces(self, length: Function, sized: Any) -> bool:
-        """Whether the model's own code has put them, or what it made of them, in a list."""
-        if self._is_inside or type(sized) not in (list, tuple) or length(sized) < MANY_PIECES:
-            return False
-        return self.sizes.has_made_pieces and asking_site() is not None
 
     def _number_of_vertices(
         self, function: Function, edge_index: Any, num_nodes: Any = None
@@ -328,89 +255,46 @@ class Tracer(TorchFunctionMode):
         """The copy's dtype is not the model's."""
         return function(self._dtype if dtype == torch.float64 else dtype)
 
-    def _watch(self, tensor: Tensor) -> None:
-        if self._watched and type(tensor) is Tensor:
-            tensor.__class__ = self._watched
-            self._in_view.append(tensor)
-
-    def _refuse_another_thread(self) -> None:
-        self._revealed = self.refusal(Refused(ELSEWHERE))
-
     def _follow(self, handler: Any, function: Function, /, *args: Any, **kwargs: Any) -> Any:
         if self._is_inside:
             return self._in_float64(function, plain(args), plain(kwargs))
-        self._is_inside, name = True, _name(function)
+        self._is_inside, self._last_function = True, (name := _name(function))
         try:
-            if (small := self.sizes.uses.small_pieces) and _is_of_a_piece(name, [args, kwargs]):
-                return small.unfollowed(self._in_float64(function, plain(args), plain(kwargs)))
-            if name in devices.ON_A_GPU and asking_site():
-                self.has_asked_for_device = True
-                if self.is_on_a_gpu:
-                    return devices.ON_A_GPU[name]
+            if (answer := self._answer(name, args)) is not None:
+                return answer
+            if not _is_harmless(name):
+                self._gate.require_uncaught()
             step = self.sizes.before(name, function, args, kwargs)
             if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
-                return "tensor(...)"  # or it could be read back
+                self.sizes.counts.forbid(_PRINTS)
+                return "tensor(...)"
             if name in sizes.ASKING and counts_in(step.shapes):
                 return self.sizes.answer(name, *args, **kwargs)
             return self._follow_sizes(step, function, handler)
         finally:
             self._is_inside = False
 
+    def _answer(self, name: str, args: Any) -> object:
+        """What the setting tells the model of its device or its dtype, if not the truth."""
+        if name in devices.ON_A_GPU and is_asked_by_the_model():
+            self.asked = self.asked._replace(is_on_a_gpu=True)
+            return devices.ON_A_GPU[name] if self._setting.is_on_a_gpu else None
+        if name == "dtype" and args[0].dtype == torch.float64 and is_asked_by_the_model():
+            self.asked = self.asked._replace(has_own_dtype=True)
+            return self._dtype if self._setting.has_own_dtype else None
+        return None
+
     def _follow_sizes(self, step: sizes.Step, function: Function, handler: Any) -> Any:
         name, given = step.name, mapped(plain((step.args, step.kwargs)), devices.on_the_cpu)
         is_pygs = handler is not HANDLERS.get(name)
-        try:
-            with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
-                result = self._follow_rows(function, handler, *given)
-        except Exception as error:
-            self._note_a_failure(step, error, is_pygs)
-            raise
+        with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
+            result = self._follow_rows(function, handler, *given)
         are_numbers = not any(isinstance(each, Tensor | None) for each in leaves(result))
         if step.is_of_constants and are_numbers and not _is_harmless(name):
-            self.sizes.uses.note_a_read()
+            self.sizes.counts.forbid(READS)
         for tensor, reason in self.sizes.after(step, result, is_pygs, self._has_cut_receivers()):
             self._refuse(tensor, reason)
-        if isinstance(result, Tensor) and self._watched and counts_in(self.sizes.shape_of(result)):
-            self._watch(result)
-        self._note_an_attempt(step, result)
-        if self._pairings and not (_is_harmless(name) or self._is_in_convolution()):
-            self._pairings.note(step, result, self.is_picked)
-        if self._lookups and not (_is_harmless(name) or self._is_in_convolution()):
-            self._lookups.note(step, result, self.note_of)
-        return self.sizes.split(step, result)
-
-    def _note_a_failure(self, step: sizes.Step, error: BaseException, is_pygs: bool) -> None:
-        """The model may catch it, though another graph would not raise it."""
-        cause = error.__cause__ if isinstance(error, InvalidInput) else error
-        sites = catching_sites() if self._is_by_graph(step) else ()
-        if cause and sites and not failures.fails_for_every_graph(step, cause, is_pygs):
-            self.sizes.uses.reads.add(sites[0])
-
-    def _note_an_attempt(self, step: sizes.Step, result: object) -> None:
-        """Though it has worked, the model may catch what it raises for another graph."""
-        if _is_harmless(step.name) or not (catching_sites() and self._is_by_graph(step)):
-            return
-        uses, results = self.sizes.uses, step.args[0] if step.name == "setitem" else result
-        notes = ((x, note) for x in leaves(results) if (note := self.note_of(x)))
-        served = [x for x, note in notes if not isinstance(note.symbol, Refused)]
-        if not served:
-            is_by_ids = any(x.dtype in (torch.int32, torch.int64) for x in self._of_graph(step))
-            may_fail = failures.may_fail_for_another_graph(step, is_by_ids)
-            uses.note_an_attempt(failures.ERRORS if may_fail else ())
-        elif failures.fits_only_so_far(step, served[0], uses):
-            uses.note_an_attempt(failures.ERRORS)
-
-    def _is_by_graph(self, step: sizes.Step) -> bool:
-        return bool(step.counts or counts_in(step.shapes) or self._of_graph(step))
-
-    def _of_graph(self, step: sizes.Step) -> list[Tensor]:
-        """Those of its tensors that a write can change, or lengthen."""
-        tensors = (each for each in leaves([step.args, step.kwargs]) if isinstance(each, Tensor))
-        return [
-            tensor
-            for tensor, shape in zip(tensors, step.shapes, strict=True)
-            if (_is_of_graph(symbol) if (symbol := self._symbol_of(tensor)) else counts_in(shape))
-        ]
+        return result
 
     def _follow_rows(self, function: Function, handler: Any, args: Any, kwargs: Any) -> Any:
         self._has_rounded, name = False, _name(function)
@@ -426,7 +310,7 @@ class Tracer(TorchFunctionMode):
         else:
             result = self._translate(function, handler, args, kwargs, notes)
         if self._has_rounded:
-            self._refuse(result, ROUNDED)
+            self._refuse(result, _ROUNDED)
         return result
 
     def _epsilon(self, eps: float | None = None, **_: object) -> float:
@@ -442,7 +326,7 @@ class Tracer(TorchFunctionMode):
         """Call it, but keep a model that asks for float32 from rounding."""
         name = _name(function)
         # Changes through `data` are not counted, and those through `detach` are.
-        is_data = name == "data" and args[0] in self._notes
+        is_data = name == "data" and not is_lazy(args[0])
         result = args[0].detach() if is_data else function(*args, **kwargs)
         if not _is_float(result):
             return result
@@ -456,12 +340,12 @@ class Tracer(TorchFunctionMode):
         return args[0].to(torch.float64, copy=is_copy)
 
     def _refuse(self, results: object, reason: str) -> None:
-        """Their picks stay, since a decoder may do as it likes."""
+        """Their picks stay, since a decoder may compute what it likes."""
         for tensor in (each for each in leaves(results) if isinstance(each, Tensor)):
             note = self.note_of(tensor) or Note(Symbol())
             if not isinstance(note.symbol, Refused):
-                refused = Refused(reason, self.place, True, True)
-                self.mark(tensor, refused, picks=note.picks, is_paired=note.is_paired)
+                refused = Refused(reason, self.place, True, True, own_line())
+                self.mark(tensor, refused, note.picks._replace(are_unchanged=False))
 
     def _translate(
         self, function: Function, handler: Any, args: Any, kwargs: Any, notes: dict[int, Note]
@@ -510,10 +394,7 @@ class Tracer(TorchFunctionMode):
             return handler(call, *symbols, **keywords)
         except Unsupported as reason:
             earlier = (each for each in leaves(symbols) if isinstance(each, Refused))
-            is_frozen = str(reason) == RANDOM and isinstance(
-                self._modules[-1], torch.fx.GraphModule
-            )
-            return next(earlier, Refused(_FROZEN if is_frozen else str(reason)))
+            return next(earlier, Refused(str(reason)))
 
     def _look_up(self, call: Call, args: Any, notes: dict[int, Note]) -> Symbol | None:
         """What becomes of ids and tables, until a table's rows become features."""
@@ -580,7 +461,7 @@ class Tracer(TorchFunctionMode):
 
         Integers may leave if no write changes them, if PyG sizes a result by them, or as a `Count`.
         """
-        is_own = asking_site() is not None
+        is_own = is_asked_by_the_model()
         if _is_harmless(name) or not (is_own or name in _REVEALING):
             return result
         are_integers = bool(args) and isinstance(args[0], Tensor) and args[0].dtype == torch.int64
@@ -588,91 +469,56 @@ class Tracer(TorchFunctionMode):
             return result
         if are_integers and not any(map(is_of_rows, symbols)) and (name == "item" or not is_own):
             self.sizes.has_counted_by_edges = True
-            return Count(result, self.sizes.uses) if is_own else result
-        if self._only_compares:
-            return result
+            return Count(result, self.sizes.counts) if is_own else result
         reason = f"it takes its numbers out of torch, by {name}; keep to functions of tensors"
         refused = next((each for each in symbols if isinstance(each, Refused)), Refused(reason))
-        self._revealed = self.refusal(refused)
-        raise self._revealed
+        raise self._gate.refuse(f"{refused.reason}. Its Python code may then branch on the graph")
 
     def _mark_results(self, name: str, result: Any, symbols: Any, args: Any, notes: Any) -> None:
         tensors = leaves(result)
-        for tensor, symbol in zip(
-            tensors,
-            [symbols] * len(tensors) if isinstance(symbols, Symbol | None) else leaves(symbols),
-            strict=True,
-        ):
+        symbols = (
+            [symbols] * len(tensors) if isinstance(symbols, Symbol | None) else leaves(symbols)
+        )
+        for place, (tensor, symbol) in enumerate(zip(tensors, symbols, strict=True)):
             if isinstance(symbol, Rows) and tensor.dtype in (torch.int8, torch.uint8, torch.int16):
                 symbol = Refused(_NARROW)
             if isinstance(symbol, Refused):
                 of_rows = any(is_of_rows(note.symbol) for note in notes.values())
                 of_graph = any(_is_of_graph(note.symbol) for note in notes.values())
-                symbol = Refused(symbol.reason, symbol.place or self.place, of_rows, of_graph)
+                where, line = symbol.place or self.place, symbol.line or own_line()
+                symbol = Refused(symbol.reason, where, of_rows, of_graph, line)
             if isinstance(tensor, Tensor) and symbol is not None:
                 is_free = not (self.is_of_vertices(symbol) or self._is_in_convolution())
-                picks = self._picks(name, tensor, args, notes) if is_free else {}
-                is_whole = self._whole_rows(tensor, Note(symbol, **picks))
-                self.mark(tensor, symbol, **({} if is_whole else picks))
+                picks = self._picks(name, tensor, place, args, notes) if is_free else None
+                self.mark(tensor, symbol, picks)
 
-    def _whole_rows(self, tensor: Tensor, note: Note) -> Rows | None:
-        """If it has a row for each vertex. Those that are refused stand for no value."""
-        symbol, are_pairs = (
-            note.symbol,
-            any(x.is_by_argument and not x.is_by_graph for x in note.picks),
-        )
-        if self._is_lenient and isinstance(symbol, Refused) and symbol.is_of_rows and not are_pairs:
-            is_whole = _is_float(tensor) and tensor.dim() and len(tensor) in self._counts.values()
-            return Rows(-1, tuple(tensor.shape)) if is_whole else None
-        return symbol if isinstance(symbol, Rows) and self.is_of_vertices(symbol) else None
-
-    def _picks(self, name: str, result: Tensor, args: Any, notes: dict[int, Note]) -> Any:
-        given = notes.get(id(args[0])) if args else None
-        if name in PICKING and given and (first := self._whole_rows(args[0], given)):
-            if first.axis or result.shape[result.dim() - len(first.shape) + 1 :] != first.shape[1:]:
-                return {}
-            is_of_pairs = result.dim() > len(first.shape)
-            is_by_argument = any(
-                isinstance(notes[id(x)].symbol, Ids | Refused) and x.dtype != torch.bool
-                for x in leaves(args[1:])
-                if id(x) in notes
-            )
-            keys = (notes[id(x)].symbol for x in leaves(args[1:]) if id(x) in notes)
-            is_by_graph = any(isinstance(key, Refused) and key.is_of_graph for key in keys)
-            picks = frozenset(
-                Pick(first, args[0].clone(), is_by_argument, is_by_graph)
-                for _ in range(1 + is_of_pairs)
-            )
-            return {"picks": picks, "is_pick": True, "is_paired": is_of_pairs}
-        is_of_vertices = any(self.is_of_vertices(note.symbol) for note in notes.values())
-        if is_of_vertices or name.startswith(_AGGREGATING):
-            return {}
-        picked = [note for note in notes.values() if note.picks]
-        is_joined = name in _JOINING and bool(args) and len(result) == sum(map(len, args[0]))
-        return {
-            "picks": frozenset(pick for note in picked for pick in note.picks),
-            "is_pick": is_joined and all(note.is_pick for note in notes.values()),
-            "is_paired": any(x.is_paired for x in picked) or (len(picked) > 1 and not is_joined),
-        }
+    def _picks(self, name: str, result: Tensor, place: int, args: Any, notes: Any) -> Picks:
+        first = notes.get(id(args[0])) if args else None
+        if name in PICKING and first and self.is_of_vertices(first.symbol):
+            keys = {id(x): notes[id(x)].symbol for x in leaves(args[1:]) if id(x) in notes}
+            return picks_of(first.symbol, self._type_of(first.symbol), args, keys, result, place)
+        if any(self.is_of_vertices(note.symbol) for note in notes.values()):
+            return Picks()
+        return picks_after(name, args, [note.picks for note in notes.values()], result)
 
     def _is_in_convolution(self) -> bool:
-        return any(isinstance(x, nn.MessagePassing) for x in self._running)
+        return any(isinstance(x, nn.MessagePassing) for x in self._modules)
 
     def _has_cut_receivers(self) -> bool:
-        return any(map(self._given_cut_rows.get, self._running))
+        return any(map(self._given_cut_rows.get, self._modules))
 
     @contextmanager
     def _hooked(self) -> Iterator[None]:
         with ExitStack() as hooks:
-            for module in self._names:
+            for module, name in self._names.items():
+                if isinstance(module, torch.jit.ScriptModule):
+                    raise InvalidInput(f"cannot export {name}: {_SCRIPTED}")
                 hooks.enter_context(module.register_forward_pre_hook(self._enter, with_kwargs=True))
                 hooks.enter_context(module.register_forward_hook(self._leave))
-                hooks.enter_context(module.register_forward_hook(self._end, always_call=True))
             yield
 
     def _enter(self, module: torch.nn.Module, args: Any, kwargs: dict[str, Any]) -> Any:
         self._modules.append(module)
-        self._running.append(module)
         if isinstance(module, nn.MessagePassing):  # whose x may be a pair, with the receivers last
             rows = [x for x in leaves(args[:1] or kwargs.get("x")) if isinstance(x, Tensor)]
             self._given_cut_rows[module] = bool(rows) and rows[-1] in self.sizes.cut
@@ -687,32 +533,15 @@ class Tracer(TorchFunctionMode):
     def _leave(self, module: torch.nn.Module, args: Any, result: object) -> None:
         self._modules.pop()
 
-    def _end(self, module: torch.nn.Module, args: Any, result: object) -> None:
-        if self._running[-1:] == [module]:  # or another hook has raised before it began
-            self._running.pop()
 
-
-def _is_of_a_piece(name: str, given: object) -> bool:
-    """Whether it works on a piece that is not followed, and does not join that to one that is."""
-    marks = [is_unfollowed(each) for each in leaves(given) if isinstance(each, Tensor)]
-    return all(marks) if marks and name in _JOINING else any(marks)
-
-
-def _is_asked_by_tqdm() -> bool:
-    site = asking_site()
-    return site is not None and site.code.co_qualname.startswith("tqdm.")
-
-
-def _new(function: Function, like: Tensor, *args: Any, **kwargs: Any) -> Any:
-    """The old spelling of `new_empty`, which would read a count."""
-    are_lengths = all(isinstance(each, int | torch.Size) for each in args) and counts_in(args)
-    return like.new_empty(*args, **kwargs) if are_lengths else function(like, *args, **kwargs)
-
-
-def _has_loops(_: Function, store: EdgeStorage) -> Any:
-    """As a comparison of a `Count`, where PyG's own takes an int."""
-    src, dst = store.edge_index
-    return not store.is_bipartite() and len(src[src == dst]) > 0
+def _with_numbers_for_bounds(key: Any) -> Any:
+    """Torch would read a tensor that bounds a slice unseen."""
+    if type(key) is tuple:
+        return tuple(map(_with_numbers_for_bounds, key))
+    if type(key) is not slice:
+        return key
+    bounds = key.start, key.stop, key.step
+    return slice(*(each.item() if isinstance(each, Tensor) else each for each in bounds))
 
 
 def _name(function: Any) -> str:
