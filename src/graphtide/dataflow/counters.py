@@ -16,6 +16,7 @@ class Counters:
     deltas: int = 0  # one arc's effect on one aggregator
     arcs_scanned: int = 0
     segments_repaired: int = 0  # parts of hubs' lists that were read to find a lost maximum
+    cells_searched: int = 0  # of those segments, empty ones included
     outputs: int = 0
     dense_passes: int = 0
     rebuilds: int = 0  # windows that sent every row
@@ -27,3 +28,8 @@ class Counters:
     mirrors: int = 0
     hubs: int = 0
     split: int = 0  # hubs whose edges are split among all workers
+
+    @property
+    def gathered_rows(self) -> int:
+        """Neighbours' rows that windows and audits have read from memory. Reads' folds are not."""
+        return self.arcs_scanned + self.cells_searched

@@ -56,6 +56,17 @@ def run_windows(timer, clock, *lengths_s):
         timer.end_window(7)
 
 
+def test_a_phase_has_the_rows_that_were_gathered_in_it(clock):
+    counters = Counters(arcs_scanned=1_000)
+    timer = PhaseTimer([], Traffic(), counters)
+    timer.begin("layer 1")
+    counters.arcs_scanned, counters.cells_searched = 1_030, 12
+    timer.begin("publish")
+    timer.end_window(1)
+    totals = timer.record().totals
+    assert (totals["layer 1"].gathered_rows, totals["publish"].gathered_rows) == (42, 0)
+
+
 def test_a_phase_that_comes_twice_is_added_up_and_has_its_own_waits(clock):
     traffic = Traffic()
     timer = PhaseTimer([], traffic, Counters())

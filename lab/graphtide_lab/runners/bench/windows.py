@@ -43,7 +43,7 @@ from graphtide_lab.workloads.scenario import TICKS_PER_SECOND, Scenario
 from graphtide_lab.workloads.writers import open_stream
 
 WARM_UP_WINDOWS = 2
-COUNTED = ("records", "deltas", "arcs_scanned", "segments_repaired", "outputs")
+COUNTED = ("records", "deltas", "arcs_scanned", "cells_searched", "outputs")
 
 _CHUNKS_AHEAD = 4
 _IDS_READ = 400_000
@@ -220,7 +220,7 @@ def _timed_window(worker: Worker, log: _Log) -> Window:
     marks: list[tuple[str, float, int]] = []
 
     def mark(phase: str) -> None:
-        marks.append((phase, 1e3 * time.perf_counter(), worker.counters.arcs_scanned))
+        marks.append((phase, 1e3 * time.perf_counter(), worker.counters.gathered_rows))
 
     before, cpu_s, worker.on_phase = asdict(worker.counters), time.process_time(), mark
     while worker.published != log.offer().position:

@@ -112,9 +112,9 @@ class HubAggregates:
         """Find the lost maxima of these hubs, whose lists are hashed."""
         senders = Senders(inputs.weights.aggregation, inputs.blocks, inputs.versions.rows)
         repairing = (senders, heads, slots, self.totals.maxima, self.bounds.array)
-        self._counters.segments_repaired += sum(
-            self.graph.pool.share(len(slots), _REPAIRS_AT_ONCE, repair, *repairing)
-        )
+        searched = sum(self.graph.pool.share(len(slots), _REPAIRS_AT_ONCE, repair, *repairing))
+        self._counters.segments_repaired += searched
+        self._counters.cells_searched += searched << uncompiled(segment_order)(inputs.blocks)
 
 
 class HubUpdate:

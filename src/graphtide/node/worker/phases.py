@@ -133,7 +133,7 @@ class PhaseTimer:
             sum(map(threads.cpu_s, self._native_ids)),
             sum(map(self._run_queues.waited_s, self._native_ids)),
             self._traffic.waited_s,
-            float(self._counters.arcs_scanned),
+            float(self._counters.gathered_rows),
         )
 
     def _newly_stolen_s(self) -> float:
