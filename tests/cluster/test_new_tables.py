@@ -182,6 +182,8 @@ class TestOneCluster:
         assert "as --graph" in refusal(*rollout, "--model", new.model)
         assert "with the digest" in refusal(*rollout, "--model", new.model, "--graph", old.graph)
         assert f"vertex {IDS[-1]} has a row of the old" in refusal(*rollout, *partial.options)
+        ingest = "ingest", "--dir", root / "cluster", new.graph / "vertices/0.parquet"
+        assert "other embedding tables" in refusal(*ingest)
         assert history.write_and_check() == old.name
 
     def test_a_row_that_is_written_meanwhile_withdraws_the_new_model(
@@ -225,3 +227,6 @@ class TestOneCluster:
         checked_model(saved / backup.MODEL, saved, None)
         with pytest.raises(InvalidInput, match="takes the tables as those with the digest"):
             checked_model(old.model, saved, None)
+        ingest = "ingest", "--dir", folder
+        assert "other embedding tables" in refusal(*ingest, old.graph / "vertices/0.parquet")
+        succeed(start(*ingest, new.graph / "vertices/0.parquet"))

@@ -154,10 +154,14 @@ def _ingest_files(
     from graphtide.connectors.ingest import Ingester, Tally
     from graphtide.log.registry import Registry
     from graphtide.metadata.description import read_description
+    from graphtide.metadata.topology import read_topology
+    from graphtide.protocol.conventions import merged
 
     async def run(report: "Report") -> Tally:
         async with shared.connected(cluster, Role.WRITE) as connection:
             schema = (await read_description(Registry(connection))).schema
+            digests = (await read_topology(Registry(connection))).serving[0].layout.digests
+            schema = schema._replace(conventions=merged(schema.conventions, digests))
             await asyncio.to_thread(refuse_mirrored, files, schema, choices)
             ingester = Ingester(connection, schema, batch_rows, rate)
             await _ingest_all(ingester, files, choices, writer, report)

@@ -36,7 +36,7 @@ from graphtide.protocol.arrow import (
 )
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
-from graphtide.protocol.conventions import lasting
+from graphtide.protocol.conventions import lasting, of_tables
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.json_updates import OPS, Update, updates_from_objects
 from graphtide.protocol.parquet import (
@@ -276,9 +276,21 @@ class _Table:
             try:
                 updates = updates_from_table(table, schema)
                 columns = our_names(table.column_names)
-                return check(self._typed_by_folder(updates, columns, schema), schema)
+                batch = check(self._typed_by_folder(updates, columns, schema), schema)
             except InvalidRow as bad:
                 raise InvalidRow(self._removed + bad.row, bad.reason) from bad
+            if batch.features.size:
+                self._require_same_tables(schema)
+            return batch
+
+    def _require_same_tables(self, schema: Schema) -> None:
+        try:
+            require_conventions(of_tables(schema.conventions), self._recorded)
+        except InvalidInput as error:
+            raise InvalidInput(
+                "it was saved with other embedding tables than those of the model that serves. "
+                "Give the folder and its model to `graphtide rollout`"
+            ) from error
 
     def drop(self, rows: int) -> None:
         self._held = self._held[rows:]

@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from graphtide.log.registry import Entry, Registry, change_record
+from graphtide.protocol.conventions import Conventions
 
 _PREFIX = "lineup."
 TOPOLOGY_KEY = f"{_PREFIX}current"
@@ -46,13 +47,16 @@ class Design(NamedTuple):
     type_widths: tuple[int, ...] = ()
     title: str = ""
     tables: int = 0  # as in `Layout`
+    digests: Conventions = ()  # likewise
 
     @classmethod
     def of(cls, replicas: "list[Replica]") -> Self:
         """What these replicas, which were added together, are."""
         first = replicas[0]
         described = first.model, first.output_width, first.cores, first.type_widths, first.title
-        return cls(len(replicas), first.workers, *described, first.layout.tables)
+        return cls(
+            len(replicas), first.workers, *described, first.layout.tables, first.layout.digests
+        )
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -61,6 +65,7 @@ class Layout(msgspec.Struct, frozen=True):
     number: int
     workers: int
     tables: int = 0  # the layout with which a rollout brought its tables' rows, if one did
+    digests: Conventions = ()  # of those rows. They replace any in the cluster's description
 
 
 class Replica(msgspec.Struct, frozen=True):
@@ -154,7 +159,7 @@ class Topology(msgspec.Struct, frozen=True):
         layout = self.serving[0].layout
         if (design.workers, design.tables) == (layout.workers, layout.tables):
             return self._with_replicas(design, layout, "joining")
-        layout = Layout(self.next_layout, design.workers, design.tables)
+        layout = Layout(self.next_layout, design.workers, design.tables, design.digests)
         return replace(self, next_layout=layout.number + 1)._with_replicas(
             design, layout, "joining"
         )
