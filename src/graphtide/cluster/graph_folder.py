@@ -77,9 +77,9 @@ def table_files(graph: str, children: Children, schema: Schema) -> list[str]:
                 files += [
                     folder + each for each in _data_files(f"{graph}/{folder}", children(folder))
                 ]
-    lacking = [table for table in TABLES if not any(each.startswith(table) for each in files)]
+    has_both = all(f"{table}/" in names for table in TABLES)
     for name in other_data(children):
-        if _LIKE_A_TABLE.fullmatch(name) or (lacking and f"{lacking[0]}/" not in names):
+        if _LIKE_A_TABLE.fullmatch(name) or not has_both:
             raise InvalidInput(
                 f"{graph}/{name.rstrip('/')} would not be loaded. A graph needs its files in "
                 "vertices/ and edges/: move it into one of them, or out of the graph's folder"

@@ -80,7 +80,7 @@ def with_our_names(table: pa.Table) -> pa.Table:
     names = our_names(table.column_names)
     if "op" in names and "op" not in table.column_names and len(table):
         at = names.index("op")
-        first = table.column(at)[0].as_py()
+        first = None if pa.types.is_temporal(table.field(at).type) else table[at][0].as_py()
         if not str(first).isdecimal() and str(first).strip().lower() not in _OP_NAMES:
             names[at] = table.column_names[at]
     return table if names == table.column_names else table.rename_columns(names)

@@ -22,7 +22,7 @@ REMEDY = (
 )
 
 # Cells, as text. Python's `re` and Arrow's RE2 must both understand these.
-_NO = r"f(alse)?|no?|0(\.0*)?|\x00"
+_NO = r"f(alse)?|no?|0(\.0*)?(e[-+]\d+)?|\x00"
 _NOTHING = r"|null|none|nan|nat|n/?a|\\N"
 _NEVER = r"(0000-00-00|0001-01-01|1970-01-01|9999-\d\d-\d\d)([ T].*)?"  # stand-ins for a null time
 _INSERTED = r"\+?i|[acr+]|ins(ert(ed)?)?|add(ed)?|add_edge|created?|read|snapshot|load|refresh|new"

@@ -273,6 +273,7 @@ def test_a_list_with_every_edge_both_ways_is_loaded_once_and_reported(cluster, t
     (folder / "edges").mkdir(parents=True)
     (folder / "edges/forth.txt").write_text("1 2\n1 2\n5 3\n")
     (folder / "edges/back.txt").write_text("2 1\n2 1\n3 5\n")
+    (folder / "vertices").mkdir()
     (folder / "labels.csv").touch()
     founding = Founding(WORKERS, 1, graph=fingerprint(find_pieces(folder, schema)))
     wanted = msgspec.structs.replace(load.description, schema=schema, founding=founding)
