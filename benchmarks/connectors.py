@@ -73,8 +73,13 @@ def arrow_records(topics: list[str]) -> Iterator[Record]:
 
 
 def debezium_records(topics: list[str]) -> Iterator[Record]:
+    """A delete of no row would give no update, so each of the first 1,000 inserts one instead."""
+    added = set()
     for row in updates():
-        op = row.pop("op")
+        if (op := row.pop("op")) == 0:
+            added.add((row["src"], row["dst"]))
+        elif op == 1 and (row["src"], row["dst"]) not in added:
+            op, row = 0, {"src": row["dst"], "dst": row["src"]}
         before, after = (row, None) if op == 1 else (None, row)
         envelope = {"before": before, "after": after, "source": SOURCE, "op": "cdu"[op]}
         key = {name: row[name] for name in ("src", "dst") if name in row}

@@ -18,3 +18,8 @@ A successor remembers none, so its repeat of a batch can have more updates than 
 **Cost.** Debezium's records are parsed once more for each entry of vertices, and a partition takes up to 3 MB more for each. Where updates of unmapped columns are spread over many rows,
 nearly each is now a write, and makes the workers recompute that vertex's neighbours. It also replaces any features that another writer has given the vertex.
 `backfill = "some"` says that the graph has the rows which no snapshot brings, so it turns all this off. A row that is left out is then [lost as its edges are](debezium_change_overtakes_a_backfill.md).
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+Every update sets its vertex's features. `tests/connectors/test_debezium_histories.py` tests it.

@@ -1,4 +1,4 @@
-# A change that overtakes Debezium's incremental snapshot can lose an edge (partly open)
+# A change that overtakes Debezium's incremental snapshot can lose an edge
 
 **How it showed.** Debezium 3.6.3 filled an empty graph from a table of PostgreSQL's by an incremental snapshot, while an unmapped column of its rows was being updated. Of 1,733 edges,
 2 were never added, and the connector ran on. With envelopes written by hand, the delete of a row that the snapshot had yet to reach removed another row's copy of the same edge.
@@ -34,7 +34,7 @@ On a busy machine, 400,000 records took about 13 s. At first, that [could cost t
 Each process joins its group again once for each table that is filled. With several partitions, each batch asks the cluster one more question, and so does each process twice a second.
 Each filled table takes one name, and one more for each partition.
 
-**Still open.**
+**What that left open.**
 
 - With `"some"`, a row that Debezium leaves out is lost. No fix is possible: the topic is the same, byte for byte, as if that row were outside the snapshot and already in the graph,
   and adding it then would double it. Stopping at each such change would stop at every update of a loaded row, for ever. The same holds for `apply_again` once the topic no longer shows
@@ -43,3 +43,8 @@ Each filled table takes one name, and one more for each partition.
 - Before any snapshot, a row is deleted, another with its edge is inserted in another partition, and a lagging connector applies the two in the wrong order. Nothing records that order.
   Stopping at every such pair would stop every graph in which an edge was removed and made again, so it stops only if the delete was waiting when the connector first began.
   `test_an_edge_that_is_made_again_before_a_snapshot_may_overtake_its_delete` is expected to fail.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+A change of a key that the state lacks is an insert, and its delete removes nothing. `backfill` is gone. `tests/connectors/test_debezium_histories.py` tests it.

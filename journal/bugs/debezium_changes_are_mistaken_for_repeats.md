@@ -20,3 +20,8 @@ knows no change yet first reads the 10,000 records before its start.
 
 **Cost.** Up to 10,000 more records are read at a first start, and one more digest is kept of each recent change from PostgreSQL. A row of a snapshot that is
 equal to an earlier one, key and all, is a bad record, unless the snapshot has begun again with its first row.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+No change is passed over now. `tests/connectors/test_debezium_histories.py` tests it.

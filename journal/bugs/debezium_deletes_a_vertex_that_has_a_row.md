@@ -1,4 +1,4 @@
-# Through Debezium, a vertex that has a row can be deleted (open)
+# Through Debezium, a vertex that has a row can be deleted
 
 **How it showed.** With the changes of `UPDATE users SET id = id + 1` on two rows, the vertex that one row left and the other took had zeros. With `on_delete = "remove_vertex"`, the delete and
 the insert of a row that moves to another partition of its table removed the vertex's edge. The envelopes were written by hand.
@@ -13,7 +13,7 @@ It is done only if the topic has one partition. Otherwise the old key's records 
 
 **Cost.** With `remove_vertex`, each record's headers are read, and the broker may be asked how many partitions there are when a key changes.
 
-**Still open.** A topic does not say enough for the rest.
+**What that left open.** A topic does not say enough for the rest.
 
 *A move in PostgreSQL* is logged as a delete and an insert, so it has no header. Up to that delete, the topic is just what it would be after a real one. The insert may come at any later time,
 and nothing in the topic marks a transaction's end. To wait for it would leave real deletes unapplied, and to stop would stop at all of them.
@@ -34,3 +34,8 @@ Vertex 2 must stay in the first case, and go in the second.
 
 **Test.** In `tests/connectors/test_kafka.py`, `test_a_vertex_whose_row_gets_another_key_is_removed_only_if_its_id_changes` and the next.
 `test_a_vertex_whose_id_another_row_has_taken_keeps_that_rows_features` and the next are expected to fail.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+The key must be the id, `remove_vertex` is refused, and an update of a key stops the connector unless the mapping says that the key is not deferrable. That a row never moves to another topic is a stated assumption, since two topics have no order. `tests/connectors/test_debezium.py` tests it.

@@ -1,4 +1,4 @@
-# Equal rows from Debezium were dropped, or a snapshot was doubled (partly open)
+# Equal rows from Debezium were dropped, or a snapshot was doubled
 
 **How it showed.** In three ways, all silent.
 
@@ -22,7 +22,12 @@ sends a record again keeps its time. Repeats that begin with a `COPY`'s first ro
 **Cost.** More bad records: a producer's repeat of part of a `COPY` that was all published in one millisecond, and, from a database without an order, a snapshot's row
 that follows a change of its table. Records without keys go to any partition, so other partitions may apply some of a second snapshot before one sees its first row.
 
-**Still open.** Two rows in a row that are equal in key and value, and were published in the same millisecond, are byte for byte what a producer sends twice when
+**What that left open.** Two rows in a row that are equal in key and value, and were published in the same millisecond, are byte for byte what a producer sends twice when
 an answer is lost. No fix can tell them apart, and stopping at both would stop at a broker's failover. From Debezium 2.6 on, envelopes have nanoseconds.
 An equal row also passes for a repeat if it is a second late, or is the first record that a process reads.
 `test_two_rows_of_a_copy_may_be_equal_in_their_keys_and_times` is expected to fail.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+No change is passed over now. Edges must name a unique key, and a record without that key is bad. `tests/connectors/test_debezium.py` tests it.

@@ -1,4 +1,4 @@
-# A delete of Debezium's struck vertex 0 (partly open)
+# A delete of Debezium's struck vertex 0
 
 **How it showed.** A table of vertices had a surrogate primary key, and PostgreSQL's default replica identity. Deleting a row zeroed vertex 0, and left the row's own
 vertex as it was. The envelopes were written by hand.
@@ -16,6 +16,11 @@ Its new row is still applied. An update that leaves the id at 0 deletes nothing,
 
 **Cost.** Such topics' records are parsed once more. Under a surrogate key, a delete or renumbering of vertex 0 that has its whole old row is refused too if its features are single numbers that are all 0, or include a null.
 
-**Still open.** An old row whose features have other defaults is just what the real delete of a vertex 0 with those features would be, so one record cannot tell them apart.
+**What that left open.** An old row whose features have other defaults is just what the real delete of a vertex 0 with those features would be, so one record cannot tell them apart.
 Nor is anything noticed if the id has a default other than 0, or if the record's key is not the primary key as a JSON object. And an update that changes such an id comes with no old row,
 so the old vertex keeps its features. `test_an_old_row_that_has_only_its_key_may_have_defaults_for_features` is expected to fail.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+A vertex is named by its record's key, which must be its id. `tests/connectors/test_debezium.py` tests it.

@@ -1,4 +1,4 @@
-# A change that Debezium published twice added two edges (partly open)
+# A change that Debezium published twice added two edges
 
 **How it showed.** Debezium goes back to its last saved position after a crash. Each insert that it repeated added another copy of its edge.
 
@@ -30,7 +30,12 @@ The tests are `test_a_database_whose_places_have_no_order_may_go_back_further_th
 `test_repeats_without_an_order_are_searched_for_in_the_topic`. A developer who attacked that fix found that the search ended too soon if a shard lagged and Debezium's clock was
 more than a minute behind the database's. It now allows for as much as the records that it has searched show the clocks to be apart.
 
-**Still open.** If the first copy of such a change has been deleted, nothing can tell it from a late one: the topic has the same records either way, and a bookmark
+**What that left open.** If the first copy of such a change has been deleted, nothing can tell it from a late one: the topic has the same records either way, and a bookmark
 has 256 bytes. It is applied if it is no older than the oldest change that is left, or if it was in the topic when the connector first began, since stopping there would
 stop ordinary use. If it was a repeat, the connector stops when the repeats reach one that it finds.
 `test_a_repeat_without_an_order_may_be_as_old_as_the_oldest_change_that_is_left` is expected to fail.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+A repeat takes its key through older rows and back to the last, so nothing has to be recognised. `tests/connectors/test_debezium_histories.py` tests it.

@@ -17,3 +17,8 @@ has the offset at which the connector began, to tell that.
 **Cost.** A process reads a partition again at its first row of an incremental snapshot, or of a new table's. That must take less than `max.poll.interval.ms`. After an incremental one it keeps
 about 10 bytes for each row and entry, and parses each change once more. After `start = "committed"`, or once the topic has lost records, an incremental snapshot or a new table's first one
 needs `apply_again`, even if the graph does lack its rows.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+A snapshot's row replaces its key's edges, and a second ordinary snapshot stops the connector. `tests/connectors/test_debezium_histories.py` tests it.

@@ -20,3 +20,8 @@ This relies on the records' times being in order, as they are when Kafka Connect
 **Cost.** Those snapshots need `apply_again`, even if the graph does lack their rows. During an incremental one, the brokers are asked two more questions whenever the connector has caught up.
 Each process reads the records that are older than the last partition's, once, and keeps 16 bytes for each of their rows. In a topic that never gained partitions those are few,
 unless its last partition is left empty.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+A key outside its default partition, or a new number of partitions, stops the connector. `tests/connectors/test_debezium.py` tests it.

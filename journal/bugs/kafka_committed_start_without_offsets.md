@@ -18,3 +18,8 @@ The graph got 20 edges for 10, and there was no error.
 That release bookmarked a partition only at its first record. After an upgrade, a connector that still had the setting stopped at any partition whose first records had come meanwhile.
 So a group that the sequencer lists as an earlier release's needs no offset either, and reads such a partition from its beginning, as it always did.
 `test_a_group_of_an_earlier_release_needs_no_offset_where_it_has_had_no_record` shows it. One of that release that never had any record cannot be told from a new one, and stops.
+
+## Closed by a new design
+
+[Naming a stream by its topic](../kafka-streams-by-topic.md) replaced the fix above, with its settings and most of its tests.
+The exception for groups of earlier releases let a topic that was added later be read from its start, which doubled its edges. It is gone, and so is the one for features. `tests/connectors/test_kafka.py` tests the stop.

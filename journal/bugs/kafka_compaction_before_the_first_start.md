@@ -14,3 +14,8 @@ was applied stops it. A successor reads the keys again, and checks them against 
 
 **Cost.** That history is parsed once more, and may be fetched three times. Beyond 2 million keys in a partition, an update of a key that is not remembered
 stops the connector. So does a restart in that history, if compaction has meanwhile taken a row that was applied.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+What is left of a key is simply its last record. `tests/connectors/test_debezium_histories.py` tests it.

@@ -17,3 +17,8 @@ of its row's records is taken into the history, and so counts as an insert.
 **Cost.** A history with gaps is fetched once more, or up to three times if it has changed. Only edges from Debezium have a sum, and only up to 2 million rows. So with
 other entries it also stops when the records that went did no harm, as it may if retention trims such a history meanwhile. A first reading that an earlier release
 began is not checked. The count has 15 bits, so one such loss in 32,768 can pass. The largest bookmark now has no byte to spare.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+A gap passes only while no tombstone can have expired. `tests/connectors/test_debezium_histories.py` tests it.

@@ -14,3 +14,8 @@ and the row's edge was never added. After the first fix, it still did so if one 
 **Cost.** A topic with transactions is fetched twice, as a compacted one already was, and so are records that are read again. A transaction over 8 partitions was applied after 0.09 s
 with and without that (medians of 25, with the tests' broker). A backlog was not measured. A connector also stops if retention takes such a gap before it is looked into. In a first reading, the rows
 before the first gap have no sum, so Debezium's edges stop there if there were any: turn compaction on again before the first start.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+Gaps are still judged whatever the policy now is. `tests/connectors/test_kafka.py` tests it.

@@ -12,3 +12,8 @@ The connector was given a new `group.id`. It read the topic from its start, and 
 **Test.** `test_another_group_may_set_features_again_but_removes_no_vertex_again` in `tests/connectors/test_kafka.py`.
 
 **Cost.** One name for each partition of such a topic. A new group is refused even if the topic has no deletes. Without `on_delete`, it may still read the features again.
+
+## Closed by a new design
+
+[Naming a stream by its topic](../kafka-streams-by-topic.md) replaced the fix above, with its settings and most of its tests.
+A new group goes on from the same bookmark, and Debezium cannot remove vertices. `tests/connectors/test_kafka.py` tests it.

@@ -21,3 +21,8 @@ and `test_a_group_for_other_edges_may_begin_beyond_one_of_an_earlier_release`.
 
 That also stops a new group that is meant for other edges of the topic, or whose gap a second old group has applied. The message gives two ways on: start the old group once, which gives it
 claims, or give `apply_again`. A new group that begins before the old one's end needed the same already.
+
+## Closed by a new design
+
+[Naming a stream by its topic](../kafka-streams-by-topic.md) replaced the fix above, with its settings and most of its tests.
+A new group goes on from the same bookmark. `tests/connectors/test_kafka.py` tests it.

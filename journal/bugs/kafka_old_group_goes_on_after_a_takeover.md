@@ -12,3 +12,8 @@ Otherwise the old one can no longer move it, and stops.
 **Test.** `test_a_group_that_still_runs_stops_once_another_has_taken_over` in `tests/connectors/test_kafka.py`.
 
 **Cost.** A few requests at a takeover. The old group needs `apply_again` to go on with any edges of that partition, even with others.
+
+## Closed by a new design
+
+[Naming a stream by its topic](../kafka-streams-by-topic.md) replaced the fix above, with its settings and most of its tests.
+Both groups share one bookmark, so each record is applied by only one. `tests/connectors/test_kafka.py` tests it.

@@ -12,3 +12,8 @@ At its second batch it stopped: the topic was "not what the cluster has followed
 **Test.** `test_a_record_before_the_start_that_is_dated_ahead_does_not_make_it_another_topic` in `tests/connectors/test_kafka.py`.
 
 **Cost.** None.
+
+## Closed by a new design
+
+[Naming a stream by its topic](../kafka-streams-by-topic.md) replaced the fix above, with its settings and most of its tests.
+Records' times are no longer compared, since every topic has an id.

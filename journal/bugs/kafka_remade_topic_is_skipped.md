@@ -1,4 +1,4 @@
-# The first records of a topic that was made again were skipped (partly open)
+# The first records of a topic that was made again were skipped
 
 **How it showed.** A topic was deleted and made again under a connector with `auto.offset.reset = "earliest"`. 30 of its 130 records were
 applied, with a lag of 0.
@@ -20,7 +20,12 @@ is fetched again at each start and before each batch, and nothing else may have 
 **Cost.** One request to a broker for each batch. Records that have been read are not applied while no broker answers. A bookmark may have
 256 bytes instead of 128, so a cut decides 7,000 requests instead of 8,000. Without ids there is also a fetch for each batch, which took 1 to 35 ms from the tests' broker.
 
-**Still open.** Without ids, a new topic passes for the old one if it has the old times, and either has that very record at its offset, or has lost that offset
+**What that left open.** Without ids, a new topic passes for the old one if it has the old times, and either has that very record at its offset, or has lost that offset
 to compaction. Its records up to the bookmark are skipped. No fix can be complete. Such a broker says nothing of a topic but its records, and the records that differ
 may have been deleted by retention or compaction, which leaves just what the old topic would have. While they are there, only a digest of every record would tell,
 and the whole topic would have to be read before each batch. `test_a_topic_without_an_id_is_known_to_be_another_even_if_it_ends_alike` is expected to fail.
+
+## Closed by a new design
+
+[Naming a stream by its topic](../kafka-streams-by-topic.md) replaced the fix above, with its settings and most of its tests.
+A broker that gives no ids is refused. `tests/connectors/test_kafka.py` tests it.

@@ -19,3 +19,8 @@ In `test_a_member_that_is_reading_a_partition_again_takes_part_in_a_rebalance`, 
 
 **Cost.** A rebalance during the reading makes it begin again, unless the group is cooperative and the partition stays. At most 10,000 records wait, so after nearly three hours
 of one reading, with a backlog, the polls cease.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+A partition is read again only to rebuild its state, and the group is still polled meanwhile. `tests/connectors/test_kafka.py` tests it.

@@ -14,3 +14,8 @@ A process that opens the partition later hears of the snapshot before its first 
 **Test.** `test_a_zombie_that_wakes_after_its_successor_has_taken_a_turn_loses_no_row` in `tests/connectors/test_kafka.py`.
 
 **Cost.** One request for each turn.
+
+## Closed by a new design
+
+[Following Debezium by key](../debezium-by-key.md) replaced the fix above, with its settings and most of its tests.
+Partitions take no turns now. `tests/connectors/test_debezium_histories.py` has zombies.

@@ -53,6 +53,7 @@ from tests.connectors.following import (
     graph_of,
     open_connectors,
     restart_cluster,
+    restored_from,
 )
 from tests.e2e.rig import WIDTH, Rig, open_rig
 
@@ -659,6 +660,21 @@ def test_a_changed_mapping_is_refused_before_the_process_joins_its_group(
     await_end(2, old := connectors.start(text))
     said = connectors.start(text.replace('["x"]', '["y"]').replace(ONLY, "")).last_words()
     assert "is not the one with which" in said and len(lag(old)) == 2
+
+
+def test_a_restored_cluster_goes_on_from_its_backup_whatever_the_group_has_read_since(
+    rig: Rig, broker: Broker, connectors: Connectors, tmp_path: Path
+) -> None:
+    topic = broker.new_topic()
+    publish_rows(broker, topic, (1, {"a": 191, "b": 1}), (2, {"a": 191, "b": 2}))
+    await_end(1, connector := connectors.start(text := debezium_mapping(broker, topic)))
+    (folder := tmp_path / "restored").mkdir()
+    with restored_from(rig, folder) as restored, open_connectors(restored, folder) as others:
+        publish_rows(broker, topic, (1, {"a": 191, "b": 3}))
+        eventually(lambda: connector.check_running() or committed(broker, topic) == 3)
+        connector.kill()
+        await_end(1, others.start(text))
+        assert graph_of(restored, range(191, 192)).edges == {(191, 2, 0): 1, (191, 3, 0): 1}
 
 
 def as_format_7_left_it(rig: Rig, broker: Broker, group: str, topic: str, end: int) -> None:
