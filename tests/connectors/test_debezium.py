@@ -10,11 +10,15 @@ from pathlib import Path
 import pytest
 
 from graphtide.connectors.exactly_once import Overtaken
+from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.memo import digest_of
 from graphtide.connectors.mapping import Edges, Entry, Vertices
+from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import BadRecord, SourceError
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import decode
 from tests.connectors.fakes import KEPT_S, Crash, Scene
+from tests.protocol.schemas import MOVIE, TYPED
 
 SCHEMA = Schema(width=1)
 FOLLOWS = Edges(src="a", dst="b", format="debezium", key=["pk"])
@@ -109,6 +113,18 @@ def test_a_row_that_is_spoilt_leaves_the_graph_and_one_that_is_mended_enters_it(
     put(scene, 1, 3, "u")
     scene.follow()
     assert (dsts(scene), len(reasons)) == ([3], 1)
+
+
+def test_a_typed_edge_is_removed_with_the_attributes_that_it_was_added_with() -> None:
+    entry = replace(FOLLOWS, kind_column="k", attributes=["stars"])
+    decoder, out = DebeziumDecoder([entry], 1), BatchBuilder(TYPED)
+    row, edges = {"a": 7, "b": 8, "k": ["user", "rates", "movie"], "stars": 0.1}, None
+    for each in row, row | {"note": "unmapped"}, row | {"stars": 5}, None:
+        edges, problems = decoder.replace_edges(edges, each, out)
+        assert not problems
+    batch = decode(out.take(out.length()), TYPED)
+    assert (edges, batch.op.tolist(), set(batch.dst)) == (None, [0, 1, 0, 1], {MOVIE | 8})
+    assert batch.attributes.tolist() == [pytest.approx(0.1)] * 2 + [5, 5]
 
 
 def test_a_column_that_only_looks_like_a_mark_of_deletion_can_be_ignored(make: Make) -> None:

@@ -41,7 +41,7 @@ OTHER_STRUCTS = {
     *("ClusterStatus", "NodeStatus", "Answers", "SequencerStatus", "SnapshotStatus"),
     *("ProxyConfig", "Login", "_Get", "_Scan", "_Latest"),
     *("_Settings", "_JetStream", "_SettingsReport"),
-    *("_Segment", "Rates", "LogLocation", "DebeziumEnvelope", "_Source", "_Envelope", "Change"),
+    *("_Segment", "Rates", "LogLocation", "_Envelope"),
     *("Change", "Transaction"),
     *("ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
 }
