@@ -2,14 +2,16 @@
 
 It is as much of an S3 bucket as a cluster uses, on loopback. A blob's name has its size and
 checksum, and its parts are named by their offsets, so they are hashed in order as they come.
+They are encrypted, and the key is taken from the cluster's log.
 Only the first blob is kept, and only until the worker has started from it.
 So a worker that restarts cannot recover.
 """
 
+import asyncio
 import socket
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -23,8 +25,14 @@ from xml.sax.saxutils import escape
 import msgspec
 import xxhash
 
+from graphtide.cluster.config import load_config
+from graphtide.cluster.layout import ClusterFolder
+from graphtide.log.connection import connected
+from graphtide.log.registry import Registry
 from graphtide.metadata.storage import Bucket
+from graphtide.snapshots.ownership import Uploads, uploads_key
 from graphtide.snapshots.stores.blobs import Blob
+from graphtide.snapshots.stores.bucket import cipher
 from graphtide_lab.runners.bench.children import child, receive
 
 _NAME = "discarded"
@@ -32,6 +40,8 @@ _LISTED = (
     "<Contents><Key>{}</Key><Size>{}</Size>"
     "<LastModified>2000-01-01T00:00:00.000Z</LastModified></Contents>"
 )
+
+WithKey = Callable[[Blob], Blob]
 
 
 class Discarded(msgspec.Struct):
@@ -46,13 +56,15 @@ class Discarded(msgspec.Struct):
 class _Arrival:
     """A blob that is coming in. Parts wait until those before them have been hashed."""
 
+    keyed: Blob
     digest: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
     hashed_bytes: int = 0
     waiting: dict[int, bytes] = field(default_factory=dict)
 
 
 class _Objects:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, with_key: WithKey) -> None:
+        self._with_key = with_key
         self.found = Discarded()
         self._folder = folder
         self._lock = threading.Lock()
@@ -71,12 +83,14 @@ class _Objects:
                 self._kept[key].write_bytes(content)
 
     def _check(self, blob: Blob, offset: int, content: bytes) -> None:
-        arrival = self._arrivals.setdefault(blob, _Arrival())
+        if blob not in self._arrivals:
+            self._arrivals[blob] = _Arrival(self._with_key(blob))
+        arrival = self._arrivals[blob]
         if offset < arrival.hashed_bytes:  # a repeat
             return
         arrival.waiting[offset] = content
         while part := arrival.waiting.pop(arrival.hashed_bytes, b""):
-            arrival.digest.update(part)
+            arrival.digest.update(cipher(arrival.keyed, arrival.hashed_bytes, memoryview(part)))
             arrival.hashed_bytes += len(part)
         if arrival.hashed_bytes >= blob.size_bytes:
             found = arrival.hashed_bytes, arrival.digest.intdigest()
@@ -157,10 +171,25 @@ class DiscardingStore(NamedTuple):
         return found
 
 
+def as_recorded(cluster: Path, blob: Blob) -> Blob:
+    """With its key. A cluster records each upload before it sends the first byte."""
+
+    async def ask() -> Blob:
+        async with connected(load_config(ClusterFolder.at(cluster).config_file).access) as log:
+            entry = await Registry(log).get(uploads_key(blob.layout, blob.partition))
+        recorded = msgspec.json.decode(entry.value, type=Uploads).blobs if entry else ()
+        return next((each for each in recorded if each.name == blob.name), blob)
+
+    return asyncio.run(ask())
+
+
 @contextmanager
-def discarding_store(scratch: Path) -> Iterator[DiscardingStore]:
+def discarding_store(scratch: Path, with_key: WithKey) -> Iterator[DiscardingStore]:
     """In a process of its own, which has this one's cores and does not outlive the block."""
-    with tempfile.TemporaryDirectory(dir=scratch) as folder, child(_serve, Path(folder)) as pipe:
+    with (
+        tempfile.TemporaryDirectory(dir=scratch) as folder,
+        child(_serve, Path(folder), with_key) as pipe,
+    ):
         options = {
             "endpoint": f"http://127.0.0.1:{receive(pipe)}",
             "skip_signature": "true",  # so that no credentials are looked for
@@ -169,8 +198,8 @@ def discarding_store(scratch: Path) -> Iterator[DiscardingStore]:
         yield DiscardingStore(Bucket(f"s3://{_NAME}", options), pipe)
 
 
-def _serve(pipe: Connection, folder: Path) -> None:
-    _Handler.objects = _Objects(folder)
+def _serve(pipe: Connection, folder: Path, with_key: WithKey) -> None:
+    _Handler.objects = _Objects(folder, with_key)
     ThreadingHTTPServer.request_queue_size = socket.SOMAXCONN
     server = ThreadingHTTPServer(("127.0.0.1", 0), _Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()

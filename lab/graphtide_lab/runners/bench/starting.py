@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from threading import Event
 from typing import NamedTuple
@@ -17,7 +18,7 @@ from graphtide.cluster.loading.loader import Part, load_part
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.settings import LOOPBACK
-from graphtide_lab.runners.bench.discarding import DiscardingStore, discarding_store
+from graphtide_lab.runners.bench.discarding import DiscardingStore, as_recorded, discarding_store
 from graphtide_lab.runners.bench.rig import Rig, pinned
 from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.scenario import Scenario
@@ -60,7 +61,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
         store = None
         if rig.discards_snapshots:
             with pinned(rig.server_cpus[rig.cores :] or rig.server_cpus):
-                store = stack.enter_context(discarding_store(root))
+                store = stack.enter_context(discarding_store(root, partial(as_recorded, folder)))
             options = replace(options, bucket=store.bucket)
         began = time.monotonic()
         with pinned(rig.server_cpus):

@@ -57,7 +57,7 @@ class BucketClient:
 
         async def send(placed: tuple[int, memoryview]) -> None:
             offset, part = placed
-            sealed = await asyncio.to_thread(_cipher, blob, offset, part)
+            sealed = await asyncio.to_thread(cipher, blob, offset, part)
             await self._objects.put_async(f"{_prefix(blob)}/{offset}", sealed, use_multipart=False)
             await asyncio.sleep(_PARTS_IN_FLIGHT * len(part) / delivery.bytes_per_s)
 
@@ -98,7 +98,7 @@ class BucketClient:
         offset = int(path.rpartition("/")[2])
         response = await self._objects.get_async(path)
         sealed = memoryview(await response.bytes_async())
-        part = np.asarray(await asyncio.to_thread(_cipher, blob, offset, sealed))
+        part = np.asarray(await asyncio.to_thread(cipher, blob, offset, sealed))
         if offset + len(part) > len(content):
             raise StorageError(f"{path} is too long")
         await asyncio.to_thread(np.copyto, np.asarray(content[offset : offset + len(part)]), part)
@@ -129,7 +129,7 @@ async def read_sample(bucket: Bucket, layout: int, connect_s: float | None) -> N
             await objects.get_range_async(part["path"], start=0, length=_SAMPLE_BYTES)
 
 
-def _cipher(blob: Blob, offset: int, part: memoryview) -> memoryview:
+def cipher(blob: Blob, offset: int, part: memoryview) -> memoryview:
     """Encrypts a part, or decrypts it. Earlier releases' blobs have no key.
 
     The counter begins at `offset << 64`, so no two parts share any of its values.
