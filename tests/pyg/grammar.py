@@ -50,6 +50,7 @@ CONSTRUCTS = {
     "len(x) > 10**6": COMPARES,
     "assert x.shape[0] < 10**9": COMPARES,
     "max(x.numel(), 10**6)": COMPARES,
+    "torch.sym_max(len(x), 10**6)": READS,
     "range(len(x))": READS,
     "math.log(x.size(0))": READS,
     "np.sqrt(len(x))": READS,
@@ -58,6 +59,7 @@ CONSTRUCTS = {
     "f'{x}'": PRINTS,
     "x.split(1000)": SPLITS,
     "torch.chunk(x, 4)": SPLITS,
+    "x.tensor_split(len(x) // 1000 + 1)": SPLITS,
     "[row for row in x]": SPLITS,
     "bool(x.max() > 1e9)": "branch on the graph",
     "m.calls += 1": KEEPS,
@@ -71,6 +73,8 @@ CONSTRUCTS = {
     "type(m).uses += 1": KEEPS,
     "COUNTS['calls'] += 1": KEEPS,
     "next(TICKETS)": KEEPS,
+    "TAKE()": KEEPS,
+    "GRAPH.calls += 1": KEEPS,
     "remember()": KEEPS,
     "count_globally()": WRITES,
     "count_in_a_closure()": WRITES,
@@ -82,9 +86,11 @@ from random import randint
 import numpy as np, torch
 from torch.nn import functional as F
 from torch_geometric import nn
+from torch_geometric.data import Data
 
 NOW, CLOCKS, TOOLS = functools.partial(time.time), [time.time], {"draw": random.randint}
 COUNTS, TICKETS, CALLS = {"calls": 0}, itertools.count(), 0
+TAKE, GRAPH = [*range(1000)].pop, Data(calls=0)
 
 def by_default(clock=time.time):
     return clock()

@@ -389,6 +389,12 @@ class CachingGCN(nn.MessagePassing):
 
 
 class KeepingAttention(nn.GATConv):
+    def edge_update(self, alpha_j, alpha_i, edge_attr, index, ptr, dim_size):
+        alpha = alpha_j if alpha_i is None else alpha_j + alpha_i
+        if index.numel() == 0:
+            return alpha
+        return utils.softmax(F.leaky_relu(alpha), index, ptr, dim_size)
+
     def message(self, x_j, alpha):
         self._alpha = alpha
         return super().message(x_j, alpha)

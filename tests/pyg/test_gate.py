@@ -11,6 +11,7 @@ import time
 import numpy as np
 import pytest
 import torch
+from torch_geometric import utils
 
 import graphtide
 from graphtide.model.files import save_program
@@ -90,6 +91,22 @@ def test_a_refusal_that_the_model_swallows_still_holds():
         return m.conv(x, e)
 
     with pytest.raises(graphtide.InvalidInput, match=r"time\.time"):
+        translate(model_with(forward), graph())
+
+
+def test_a_model_may_ask_whether_its_graph_is_undirected_only_if_every_graph_is():
+    model = model_with(lambda m, x, e: m.conv(x, e) * (1 + utils.is_undirected(e)))
+    translate(model, graph(), direction="both")
+    with pytest.raises(graphtide.InvalidInput, match="by is_undirected"):
+        translate(model, graph())
+
+
+def test_a_model_that_changes_its_weights_without_naming_them_is_refused():
+    def forward(m, x, e):
+        next(m.head.parameters()).mul_(1 - 1e-12)
+        return m.head(m.conv(x, e))
+
+    with pytest.raises(graphtide.InvalidInput, match=r"reads and changes head\.weight"):
         translate(model_with(forward), graph())
 
 

@@ -36,7 +36,8 @@ _EXCEPT = """
     torch.random torch.cuda.random torch.Generator torch._C.Generator torch.serialization torch.hub
     torch.distributed torch.multiprocessing torch.futures torch.jit._async torch.utils.data
     torch.cuda.memory torch.cuda.streams torch.jit.ScriptFunction torch._C.ScriptMethod
-    torch.ScriptMethod torch_geometric.datasets torch_geometric.io torch_geometric.loader
+    torch.ScriptMethod torch.get_num_threads torch.get_num_interop_threads
+    torch_geometric.datasets torch_geometric.io torch_geometric.loader
     torch_geometric.profile torch_geometric.sampler torch_geometric.seed
     contextlib.suppress contextlib.ExitStack contextlib._BaseExitStack
     operator.attrgetter operator.methodcaller

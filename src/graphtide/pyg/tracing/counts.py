@@ -16,7 +16,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from graphtide.pyg.tracing.gate import Gate, is_asked_by_the_model
+from graphtide.pyg.tracing.gate import Gate, is_asked_by_the_model, is_computing_for_edges
 from graphtide.pyg.tracing.symbols import leaves
 
 _FEWEST_VERTICES = 2  # that a graph has, since every id that is read is one
@@ -114,7 +114,8 @@ class Count:
             is_settled = self._grows_with(other) and self.value == plain(other)
         else:
             is_of_vertices = self.owner is not None and self.value in self.counts.vertices
-            fewest = _FEWEST_VERTICES if is_of_vertices else 0
+            # Without edges such a step has no rows to get wrong. Copies of GATConv ask that.
+            fewest = _FEWEST_VERTICES if is_of_vertices else int(is_computing_for_edges(self.value))
             is_settled = self.is_whole and _is_alike_from(fewest, function, other)
         if not is_settled:
             self.counts.forbid(_COMPARES)

@@ -11,6 +11,7 @@ from typing import Any
 import torch
 
 ON_A_GPU = {"is_cuda": True, "is_cpu": False, "is_available": True, "device": torch.device("cuda")}
+ON_A_GPU |= {"device_count": 1, "get_device": 0}
 _ASKED = "_graphtide_asked"  # on each that is made while a model is traced
 
 
@@ -28,7 +29,8 @@ def _initialise(original: Callable[..., None], autocast: Any, *args: Any, **kwar
 
 def _enter(original: Callable[..., Any], autocast: Any) -> Any:
     entered = original(autocast)
-    if autocast.device == "cuda" and not torch.cuda.device_count():  # leaving it undoes this
+    gpus = inspect.unwrap(torch.cuda.device_count)()  # and not what the model is told
+    if autocast.device == "cuda" and not gpus:  # leaving it undoes this
         is_asked = getattr(autocast, _ASKED, None)
         is_asked = not _is_disabled() if is_asked is None else is_asked
         torch.set_autocast_enabled("cuda", is_asked and autocast.fast_dtype != torch.float32)

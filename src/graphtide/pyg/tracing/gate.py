@@ -19,7 +19,15 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import takewhile
 from pathlib import PurePath
-from types import CodeType, FrameType, FunctionType, MethodType, ModuleType
+from types import (
+    BuiltinMethodType,
+    CodeType,
+    FrameType,
+    FunctionType,
+    MethodType,
+    MethodWrapperType,
+    ModuleType,
+)
 from typing import Any, NamedTuple
 
 import torch
@@ -43,6 +51,8 @@ _WRITES = "it writes the {} variable {}, so a later call may take another path"
 _UNWATCHED = "a debugger or another tracer took over while export was watching it"
 # What these call is not the model's doing. The last two are torch's and PyG's tools.
 _ASIDE = ("importlib._bootstrap", "logging", "warnings", "sympy", "jinja2")
+_BOUND = (MethodType, BuiltinMethodType, MethodWrapperType)
+_READING_ATTRIBUTES = ("getattr", "hasattr", "vars")
 _APPENDING = ("append", "appendleft", "extend", "add")
 _OF_PYG = ("torch_geometric.utils", "torch_geometric.data")
 _OF_TORCH = ("torch.overrides", "torch._tensor", "torch.functional")
@@ -98,18 +108,22 @@ class Gate:
         tracer, is_collecting = sys.gettrace(), gc.isenabled()
         for module in self._model.modules():
             self.hold(module, "its modules")
+        changed = [name for name, each in _weights_of(self._model) if self.state.read(each)]
         _ask_for_instructions()
         gc.disable()  # or it would run other people's finalizers among the model's frames
         try:
             with _Draws(self):
                 sys.settrace(self._on_call)
                 try:
-                    return call()
+                    result = call()
                 finally:
                     is_still_watching = sys.gettrace() == self._on_call
                     sys.settrace(tracer)
                     if self.offence or not is_still_watching:
                         raise self.offence or Offence(_UNWATCHED, None)
+            if changed:  # by code that never names it, so there is no line to give
+                raise Offence(_KEEPS.format(changed[0]), None)
+            return result
         finally:
             self.state.end_call()
             if is_collecting:
@@ -150,6 +164,8 @@ class Gate:
             items = [each for store in value.stores for each in store._mapping.values()]
         elif issubclass(kind, partial):
             items = [value.args, value.keywords]
+        elif kind in _BOUND and type(value.__self__) is not ModuleType:
+            items = [value.__self__]
         if not issubclass(kind, torch.Tensor):
             self._holders.append(value)
         for item in items:
@@ -157,7 +173,7 @@ class Gate:
 
     def read_attribute(self, holder: object, name: str) -> object:
         """Returns its value, or `MISSING` if only running code would tell."""
-        if issubclass(type(holder), torch.Tensor):
+        if issubclass(type(holder), torch.Tensor) and hasattr(torch.Tensor, name):
             return MISSING
         if self.state.read(holder, name):
             raise self.refuse(_KEEPS.format(f"the attribute {name}"))
@@ -235,7 +251,7 @@ class _Watch:
         """Judges what it is about to do. Returns what it will load, if that is known."""
         gate, operation, name = self._gate, instruction.opname, instruction.argval
         if operation in ("LOAD_GLOBAL", "LOAD_NAME"):
-            if name in READING_ATTRIBUTES and self._bytecode.is_callee(instruction.offset):
+            if name in _READING_ATTRIBUTES and self._bytecode.is_callee(instruction.offset):
                 return MISSING
             scopes = [frame.f_locals] * (operation == "LOAD_NAME")
             scopes += [frame.f_globals, frame.f_builtins]
@@ -254,9 +270,7 @@ class _Watch:
             gate.state.overwrite(self._top, name)
         elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
             raise gate.refuse(_WRITES.format("global", name))
-        elif operation == "STORE_DEREF" and all(
-            name not in x.f_code.co_cellvars for x in _own_frames()
-        ):
+        elif operation == "STORE_DEREF" and not _is_a_variable_of_this_call(name):
             raise gate.refuse(_WRITES.format("nonlocal", name))
         elif operation == "YIELD_VALUE" and self._bytecode.is_caught(instruction.offset):
             raise gate.refuse(_CATCHES)  # as a context manager that is made of a generator may
@@ -290,18 +304,14 @@ class _Draws(TorchDispatchMode):
             given = {each.name: each.default_value for each in func._schema.arguments}
             given |= dict(zip(given, args, strict=False)) | (kwargs or {})
             # An LSTM, attention and RReLU have the tag too, for what they do in training.
-            if all(
-                given.get(name) not in (False, 0) for name in ("train", "training", "dropout_p")
-            ):
+            switches = (given.get(name) for name in ("train", "training", "dropout_p"))
+            if False not in switches:
                 self._gate.note_a_draw()
         return func(*args, **(kwargs or {}))
 
 
-READING_ATTRIBUTES = ("getattr", "hasattr", "vars")
-
-
 def stand_ins(gate: Gate) -> dict[str, Callable[..., Any]]:
-    """For the builtins that are `READING_ATTRIBUTES`, which no instruction shows."""
+    """For the builtins that read an attribute, which no instruction then names."""
 
     def taken(holder: object, name: str) -> str:
         gate.take(gate.read_attribute(holder, name), f"the attribute {name}")
@@ -324,9 +334,22 @@ def is_asked_by_the_model() -> bool:
         if frame.f_code is Gate.run.__code__ or _is_for_the_side(frame):
             break
         is_support = author_of(frame.f_globals, frame.f_code) is Author.SUPPORT
-        if not (is_support or module_of(frame.f_globals).startswith(_ANSWERING_THEIR_CALLER)):
+        module = module_of(frame.f_globals)
+        if not (is_support or module == "torch" or module.startswith(_ANSWERING_THEIR_CALLER)):
             return _is_own(frame)
     return False
+
+
+def is_computing_for_edges(count: int) -> bool:
+    """Whether the model's code is in a step that PyG calls for a row for each of so many edges."""
+    frame = next(_own_frames(), None)
+    if not (frame and frame.f_back and _is_by_a_library(frame.f_back)):
+        return False
+    code = frame.f_code
+    given = (frame.f_locals.get(name) for name in code.co_varnames[: code.co_argcount])
+    with torch._C.DisableTorchFunction():
+        has_them = any(isinstance(x, torch.Tensor) and x.shape[:1] == (count,) for x in given)
+    return has_them and code.co_name in ("message", "edge_update")
 
 
 def own_line() -> Line | None:
@@ -347,6 +370,18 @@ def _most_useful(places: list[tuple[FrameType, int]]) -> Line | None:
 
 def _own_frames() -> Iterator[FrameType]:
     return filter(_is_own, _frames_from(sys._getframe(1)))
+
+
+def _is_a_variable_of_this_call(name: str) -> bool:
+    return any(name in each.f_code.co_cellvars for each in _own_frames())
+
+
+def _weights_of(model: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
+    """And its buffers. An Embedding with a max_norm shortens its rows, and then leaves them."""
+    for prefix, module in model.named_modules():
+        if getattr(module, "max_norm", None) is None:
+            yield from module.named_parameters(prefix, recurse=False)
+            yield from module.named_buffers(prefix, recurse=False)
 
 
 def _is_own(frame: FrameType) -> bool:

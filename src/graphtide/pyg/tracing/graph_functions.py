@@ -414,7 +414,7 @@ def _hgt_source(
 
 
 def _other_edges(call: Call, *args: Any, **kwargs: Any) -> Symbol:
-    """For functions that a decoder or an assert may call. Their work with ids is not followed."""
+    """For a function that an assert may call. Its work with ids is not followed."""
     raise Unsupported(OTHER_EDGES)
 
 
@@ -442,8 +442,6 @@ PYG_FUNCTIONS: dict[Callable[..., Any], Callable[..., Any]] = {
     utils.scatter: _scatter,
     utils.softmax: _softmax,
     utils.is_undirected: _other_edges,
-    utils.negative_sampling: _other_edges,
-    utils.structured_negative_sampling: _other_edges,
 }
 PYG_METHODS: dict[tuple[type, str], Callable[..., Any]] = {
     (nn.StdAggregation, "forward"): partial(_by_module, "std"),

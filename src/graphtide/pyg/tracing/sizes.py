@@ -297,6 +297,9 @@ def _is_given(step: Step, tensors: Container[Tensor]) -> bool:
 
 def _makes_pieces(step: Step) -> bool:
     """Whether their number depends on the graph. That of `split([users, items])` does not."""
+    is_by_a_size = counts_in(step.shapes[1:]) or Count in map(type, step.args[1:2])
+    if is_by_a_size and step.name.endswith(("split", "chunk")):
+        return True
     if step.name not in (*_SPLITTING, *_UNBINDING) or _is_within_rows(step):
         return False
     given = (*step.args[1:], *step.kwargs.values())

@@ -15,6 +15,7 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch.nn.parameter import is_lazy
+from torch_geometric.data import Data, HeteroData
 
 SCALARS = frozenset({type(None), bool, int, float, complex, str, bytes})
 MISSING = object()
@@ -70,6 +71,9 @@ def attribute(holder: Any, name: str) -> object:
     if found is MISSING and issubclass(type(holder), torch.nn.Module):
         stores = (vars(holder).get(each, {}) for each in ("_parameters", "_buffers", "_modules"))
         return next((store[name] for store in stores if name in store), MISSING)
+    if found is MISSING and issubclass(type(holder), Data | HeteroData):
+        kept = holder.stores[0]._mapping.get(name)
+        return kept if type(kept) in (int, float) else MISSING  # each trial replaces its tensors
     return found
 
 
@@ -98,7 +102,7 @@ def _parts(holder: Any, name: str | None) -> list[object]:
     if issubclass(kind, np.ndarray):
         return [holder.tobytes()]
     if issubclass(kind, torch.nn.Module):
-        return items_of(vars(holder).get("_modules"))
+        return [*items_of(vars(holder).get("_modules")), *items_of(vars(holder).get("_parameters"))]
     if hasattr(kind, "__next__"):  # an iterator does not show how far it is
         return [object()]
     return [bytes(holder)] if kind is bytearray else items_of(holder)

@@ -233,7 +233,8 @@ class Tracer(TorchFunctionMode):
         functions: dict[Function, Function] = {len: self._length, torch.finfo: self._limits}
         functions |= {getattr(torch, name): by_name for name in sizes.FACTORIES}
         functions |= {each: partial(self._follow, its) for each, its in PYG_FUNCTIONS.items()}
-        functions |= {torch.cuda.is_available: by_name, maybe_num_nodes: self._number_of_vertices}
+        functions |= dict.fromkeys((torch.cuda.is_available, torch.cuda.device_count), by_name)
+        functions |= {maybe_num_nodes: self._number_of_vertices}
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
         builtins = {"int": as_int} | stand_ins(self._gate)
@@ -290,7 +291,7 @@ class Tracer(TorchFunctionMode):
         with torch.inference_mode(False), torch.no_grad():  # so that changes are counted
             result = self._follow_rows(function, handler, *given)
         are_numbers = not any(isinstance(each, Tensor | None) for each in leaves(result))
-        if step.is_of_constants and are_numbers and not _is_harmless(name):
+        if (step.is_of_constants or step.counts) and are_numbers and not _is_harmless(name):
             self.sizes.counts.forbid(READS)
         for tensor, reason in self.sizes.after(step, result, is_pygs, self._has_cut_receivers()):
             self._refuse(tensor, reason)
@@ -462,7 +463,9 @@ class Tracer(TorchFunctionMode):
         Integers may leave if no write changes them, if PyG sizes a result by them, or as a `Count`.
         """
         is_own = is_asked_by_the_model()
-        if _is_harmless(name) or not (is_own or name in _REVEALING):
+        # A random trial is undirected only if every graph that the model is served on will be.
+        is_settled = result is True if name == "is_undirected" else _is_harmless(name)
+        if is_settled or not (is_own or name in _REVEALING):
             return result
         are_integers = bool(args) and isinstance(args[0], Tensor) and args[0].dtype == torch.int64
         if are_integers and not any(map(_is_of_graph, symbols)):
