@@ -81,6 +81,7 @@ def up(
     from graphtide.cli.loaded import print_loaded
     from graphtide.cluster.config import load_config
     from graphtide.cluster.layout import ClusterFolder
+    from graphtide.cluster.loading.report import ask_loaded
     from graphtide.cluster.local import commands as local
 
     if copy and moved:
@@ -114,7 +115,7 @@ def up(
     with progress_bar() as report:
         local.up(folder, options, report, timeout, arrival)
     if graph or loaders:
-        print_loaded(load_config(config_file).access, timeout)
+        print_loaded(ask_loaded(load_config(config_file).access, timeout))
     typer.echo(f"Serving. Connect with graphtide.connect({str(folder)!r}).")
     url = load_config(config_file).gateway_url
     typer.echo(f"The HTTP API and the status page are at {url}")

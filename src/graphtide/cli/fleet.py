@@ -174,8 +174,8 @@ def init(
     if not plaintext:
         fleet.require_tls(access)
     with progress_bar() as report:
-        fleet.initialise(access, options, report, timeout)
-    print_loaded(access, timeout)
+        loaded = fleet.initialise(access, options, report, timeout)
+    print_loaded(loaded)
     typer.echo("Serving.")
 
 

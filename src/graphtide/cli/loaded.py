@@ -2,15 +2,12 @@
 
 import typer
 
-from graphtide.cluster.bootstrap import Patience, report_nothing
-from graphtide.cluster.loading.report import loaded_by
-from graphtide.protocol.access import Access
+from graphtide.metadata.description import Loaded
 
 
-def print_loaded(access: Access, timeout_s: float) -> None:
+def print_loaded(loaded: Loaded | None) -> None:
     """The same on a later start, which loads nothing."""
-    patience = Patience(timeout_s, report_nothing)
-    if (loaded := patience.wait(loaded_by(access), lambda: "waiting for the log")) is None:
+    if loaded is None:
         return
     typer.echo(
         f"Loaded {loaded.vertex_rows:,} rows of vertices and {loaded.edge_rows:,} rows of edges, "

@@ -16,6 +16,7 @@ from graphtide.cluster.local.options import Options
 from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.locks import claim
 from graphtide.cluster.settings import NodeSettings, log_addresses
+from graphtide.metadata.description import Loaded
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import require_strong
 
@@ -50,10 +51,13 @@ def become_node(node: NodeSettings, path: Path) -> NoReturn:
 
 def initialise(
     access: Access, options: Options, report: Report = report_nothing, timeout_s: float = 300
-) -> None:
+) -> Loaded | None:
     """Give the nodes their model and graph, unless they have them, and wait until they serve."""
+    from graphtide.cluster.loading.report import ask_loaded
+
     model = bootstrap.checked_model(options.model, options.graph, options.feature_limit)
     patience = bootstrap.Patience(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)
     bootstrap.await_healthy(access, patience)
     bootstrap.require_room(access, patience, None, is_new=False)
+    return ask_loaded(access, timeout_s)

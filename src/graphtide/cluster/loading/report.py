@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from graphtide.cluster.bootstrap import Patience, report_nothing
 from graphtide.cluster.graph_files import find_pieces, fingerprint
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
@@ -26,6 +27,11 @@ async def require_graph(access: Access, folder: Path) -> None:
         raise ClusterError(f"{error}. {_REMEDY}") from error
     if found != description.founding.graph:
         raise ClusterError(f"{folder} has changed since this cluster loaded it. {_REMEDY}")
+
+
+def ask_loaded(access: Access, timeout_s: float) -> Loaded | None:
+    patience = Patience(timeout_s, report_nothing)
+    return patience.wait(loaded_by(access), lambda: "waiting for the log")
 
 
 async def loaded_by(access: Access) -> Loaded | None:
