@@ -36,4 +36,6 @@ That is why a source of features takes a record too. The sequencer looks at all 
 **What users lose.** A second connector needs one more line, and so does the first on a loaded graph. A wrong line doubles edges, as `apply_again` did.
 
 **Test.** `tests/connectors/postgres/test_identity.py` is a state machine over a real server and real clusters: it renames the table or a column, takes a new slot, forgets the writer, restores and upgrades.
-MUTANTS
+The suite runs one history, and 7 random ones passed. It fails if the rule is taken out, if a backup holds no writers, and if streams without a record are not counted.
+Its first form missed that last fault: it ran the old slot after every step, which gave it a record. So did its second, since after a restore the graph alone was enough for a refusal. Now its mappings name the graph. Its upgrade only removes the record, so the real one was tried by hand too. A slot and a file of `7adf3aaf` went on
+from their bookmarks, and a new slot was refused, also once the old one's writer and record had been forgotten.

@@ -33,5 +33,11 @@ An automatic writer's name holds the log's time at which it began, and one that 
 would have been refused as from the future, and then, once the clock got there, applied a second time. So sessions are kept too, and the clock goes on from the backup's.
 
 **Cost.** The file has about 60 bytes for a writer beside its name and bookmark, and 24 for each run of sequences. Idle hours begin again at 0.
+With 99,100 writers, 918,200 runs and 200,000 tombstones it had 38 MB in 127 pieces, and took 0.4 s to write and 3.3 s to hand over, on four busy cores.
+
+**Test.** `tests/connectors/test_restored_writers.py` takes a backup while a client and `ingest` write, and then sends everything again. It fails if the graph is taken 0.2 s after the writers.
 
 **What it cannot do.** PostgreSQL drops what a slot has confirmed. A restored cluster whose slot has gone on stops, with that reason. Holding the slot back to the last backup would fill the database's disk instead.
+
+A backup from `7adf3aaf` or before never had the writers, so nothing can tell which files it holds. Connectors are refused there, until they name the graph. To refuse files too would have meant a `--writer` for every file
+for the rest of that cluster's life, or a guess from the files' dates. So that case is as its own docs described it, and the changelog says to make a new backup after the upgrade.

@@ -1,4 +1,4 @@
-"""However a table and its slot are renamed, no row gets a second edge without `beside`.
+"""However things are renamed, no row gets a second edge unless `beside` names its first slot.
 
 `GRAPHTIDE_TEST_HISTORIES=30` runs so many histories.
 """
@@ -45,12 +45,11 @@ class History:
         rig = Rig(root / "cluster", stack.enter_context(graphtide.connect(root / "cluster")), [])
         self.shop = Shop(rig, stack.enter_context(open_server()), self._connectors(rig))
         self.table, self.column = "views", "a"
-        self.first = self.mapping()
         self.can_go_on = True  # under the first slot and the first names
 
     def mapping(self) -> str:
         entries = f'edges = [{{table = "{self.table}", src = "{self.column}", dst = "b"}}]\n'
-        return self.shop.mapping(entries) + "beside = []"
+        return self.shop.mapping(entries) + 'beside = ["graph"]'  # or a restore would hide all else
 
     def rename_table(self) -> None:
         old, self.table = self.table, self._new_name()
@@ -83,7 +82,8 @@ class History:
         self.shop.rig = self._stack.enter_context(restored_from(self.shop.rig, root))
         self.shop.connectors = self._connectors(self.shop.rig)
 
-    def add_a_row_and_follow(self) -> None:
+    def follow(self) -> None:
+        """Add a row, and run a connector with the names of the moment."""
         shop, new_row = self.shop, f"SELECT 1, v(3), v(count(*)::int) FROM {self.table}"
         shop.run(f"INSERT INTO {self.table} (month, {self.column}, b) {new_row}")
         connector = shop.connectors.start(self.mapping())
@@ -108,20 +108,19 @@ class History:
         return f"name_{self._names}"
 
 
-KEEPING = [History.rename_table, History.upgrade, History.restore]
-CHANGING = [History.rename_column, History.new_slot, History.erase_writer]
+# The column is renamed before the old slot has run on this release, so nothing knows its old name.
+STEPS = ["rename_table", "restore", "follow", "upgrade", "rename_column", "new_slot"]
 
 
 @pytest.mark.parametrize("seed", range(HISTORIES))
 def test_no_row_has_two_edges(tmp_path: Path, seed: int) -> None:
-    """Each step comes once. In the first history, those that it must go on after come first."""
-    choices = random.Random(seed)
-    steps = choices.sample(KEEPING, 3) + choices.sample(CHANGING, 3)
-    if seed:
-        choices.shuffle(steps)
+    """The first history has the steps in that order."""
+    steps = (
+        random.Random(seed).sample([*STEPS, "follow", "follow", "upgrade", "erase_writer"], 10)
+        if seed
+        else STEPS
+    )
     with ExitStack() as stack:
         history = History(stack, tmp_path)
-        history.add_a_row_and_follow()
-        for step in steps:
-            step(history)
-            history.add_a_row_and_follow()
+        for step in ["follow", *steps, "follow"]:
+            getattr(history, step)()
