@@ -1,6 +1,6 @@
 """A cluster of an older format opens, and then shuts its old release out.
 
-These tests only imitate that release. `benchmarks/upgrade.py` runs a real one.
+These tests only imitate that release. `python -m graphtide_lab.runners.upgrade` runs a real one.
 """
 
 import asyncio

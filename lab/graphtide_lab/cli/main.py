@@ -3,7 +3,7 @@
 import typer
 
 from graphtide.cli.main import run
-from graphtide_lab.cli import bench, bench_fleet, chaos, simulate, soak, windows
+from graphtide_lab.cli import bench, bench_fleet, chaos, simulate, soak, summarise, windows
 
 app = typer.Typer(
     help="Try, measure and break Graphtide, on clusters that these commands start themselves.",
@@ -20,6 +20,7 @@ app.add_typer(bench_fleet.app, name="bench-fleet")
 app.command()(soak.soak)
 app.add_typer(chaos.app, name="chaos")
 app.command()(simulate.simulate)
+app.command()(summarise.summarise)
 
 
 def main() -> None:

@@ -1,0 +1,1 @@
+"""The same job in PyG and in Pathway, for comparison. See README.md."""
