@@ -1,4 +1,4 @@
-# Export hung in a process that was forked during another export (partly open)
+# Export hung in a process that was forked during another export
 
 **How it showed.** One thread was exporting when another forked. The child's own export never ended. Nor did one that a model's `forward` began while it was being exported. Nothing wrong was served. `3266c08` does the same.
 
@@ -14,5 +14,7 @@ Making the fork wait for the export would hang a model that waits for the thread
 
 **Cost.** Such a child can never export, `serve`, or `save_graph` with `model=`, even if the fork came at a moment when no lock was held. Fork between exports, or use `spawn`.
 
-**Still open.** A model that waits for another thread's export still waits for ever, since exports take turns, and export cannot see what a model waits for.
-`test_a_model_may_wait_for_an_export_in_another_thread` is expected to fail.
+**What that left open.** A model that waits for another thread's export still waits for ever, since exports take turns, and export cannot see what a model waits for.
+`test_a_model_may_wait_for_an_export_in_another_thread` was expected to fail.
+
+**Closed.** Since then, [the gate](../one-path-in-eval-mode.md) refuses a model that uses threads, queues, locks or `graphtide` itself, before it can wait. See `test_a_model_that_would_wait_for_an_export_in_another_thread_is_refused`.

@@ -20,3 +20,5 @@ Removing the stand-ins, and judging a model by trials of several sizes, would le
 
 **Cost.** After an export, CPython no longer specialises lookups of globals in the model's own module, so they are a little slower. A size that is given to
 `int` or `float` under another name is refused.
+
+**Since then,** [the gate](../one-path-in-eval-mode.md) has replaced the trials of other paths and most stand-ins. It refuses the code that they sampled, and the tests of what they served are gone.

@@ -18,3 +18,5 @@ A harmless model was refused: it catches the `IndexError` of `h[:, :, 0]`, which
 
 **Cost.** Three more calls of the model for each such place. Not every call that never fails is known: a model is now refused if it pools rows on the side, say,
 in a `try` whose handler gives other embeddings. Only what torch, PyG and arithmetic raise is tried, and not a lack of memory.
+
+**Since then,** [the gate](../one-path-in-eval-mode.md) has replaced the trials of other paths and most stand-ins. It refuses the code that they sampled, and the tests of what they served are gone.

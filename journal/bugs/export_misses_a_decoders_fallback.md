@@ -1,4 +1,4 @@
-# Export missed that a model with a decoder falls back on other embeddings (partly open)
+# Export missed that a model with a decoder falls back on other embeddings
 
 **How it showed.** After an error that it catches, or a rare draw, a model returned `-h`, scored its pairs by `(z @ z.t())[src, dst]` with another `z`, or scored zeros, noise, or rows that had been through NumPy.
 It was served, as if that never happened. The models were written for the purpose. `3266c08` serves them too.
@@ -27,7 +27,9 @@ No test could find any: the last is the same code whether its author thinks of `
 **Cost.** Up to five more calls of the model for each such fallback, and one more for any model with a decoder. A fallback is refused if it scores a long table of weights that no ordinary call uses, if it picks its scores out of `h @ h.t()`, or if it only logs rows, edges, or several numbers from other rows than the embeddings,
 and scores no pairs. Export such a model's encoder, with `method=`.
 
-**Still open.** A fallback is served if the other rows that it scores are in a table that grows with the graph and has two or more rows to spare, or are single numbers.
+**What that left open.** A fallback is served if the other rows that it scores are in a table that grows with the graph and has two or more rows to spare, or are single numbers.
 So is one that scores the embeddings and adds scores that it has made outside torch, or without looking up whole rows. The embeddings that are served are those of an ordinary call.
 Counting every table that grows would refuse a handler that scores a sample of the edges by their attributes, and counting single numbers one that falls back on a bias. Counting whatever leaves torch would refuse a model that only logs its rows now and then.
-`test_so_is_one_that_scores_a_longer_table_that_grows_or_adds_numpys_scores` is expected to fail.
+`test_so_is_one_that_scores_a_longer_table_that_grows_or_adds_numpys_scores` was expected to fail.
+
+**Closed.** Since then, [the gate](../one-path-in-eval-mode.md) refuses draws, and computation under a handler that can go on, so no fallback can exist. The code above is deleted. `test_a_decoder_that_falls_back_on_other_rows_is_refused` has all the cases.

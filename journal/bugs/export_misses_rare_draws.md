@@ -1,4 +1,4 @@
-# Export served a model that is only seldom random in eval mode (partly open)
+# Export served a model that is only seldom random in eval mode
 
 **How it showed.** `h * (torch.rand(len(x), 1) > 1e-6)` was exported as `h`. The model zeroes about one row in a million, and the file never does.
 
@@ -19,6 +19,8 @@ and its shape are the same in another call, on a graph of another size, after th
 
 **Cost.** One more call of every model for each way through its branches. A model that draws takes up to two for each draw, and one for each of those numbers.
 
-**Still open.** A model can mind only a rare draw in the middle of its range that its code does not name, as `randint(10**9) ** 2 != 12346**2` does. Or it can draw in a way that is not changed: from a NumPy
+**What that left open.** A model can mind only a rare draw in the middle of its range that its code does not name, as `randint(10**9) ** 2 != 12346**2` does. Or it can draw in a way that is not changed: from a NumPy
 `RandomState` of its own, by `randperm` or a rarer distribution, or from the clock. No trial can close that. Refusing whatever is computed from one of torch's draws was tried, and not kept: it also refuses
-noise that is scaled by 0 in eval mode, masks with a `p` of 0, and fixed projections, which are served rightly. `test_so_is_one_that_minds_only_a_draw_that_its_code_does_not_name` is expected to fail.
+noise that is scaled by 0 in eval mode, masks with a `p` of 0, and fixed projections, which are served rightly. `test_so_is_one_that_minds_only_a_draw_that_its_code_does_not_name` was expected to fail.
+
+**Closed.** Since then, [the gate](../one-path-in-eval-mode.md) refuses every draw in eval mode, and the sampling above is deleted. The models that it spared are now refused too, and need `if self.training` or `method=`. The tests are in `tests/pyg/test_chance.py` and `test_gate.py`, and none is expected to fail.

@@ -16,3 +16,5 @@ any other thread's use of them. A count may shape rows only along the graph's ow
 after it.
 
 **Cost.** Export traces at least once more. These are trials and no proof: code that is written to defeat them still can.
+
+**Since then,** [the gate](../one-path-in-eval-mode.md) has replaced the trials of other paths and most stand-ins. It refuses the code that they sampled, and the tests of what they served are gone.

@@ -15,3 +15,5 @@ harmless. TorchScript and threads that the model starts may not touch the graph.
 
 **Cost.** `add_self_loops` needs `num_nodes`. A size that is given to `range`, `math` or NumPy is refused even where that does no
 harm. While a model is traced, `len` and a few of torch's functions are wrapped.
+
+**Since then,** [the gate](../one-path-in-eval-mode.md) has replaced the trials of other paths and most stand-ins. It refuses the code that they sampled, and the tests of what they served are gone.

@@ -13,3 +13,5 @@ taken for something that this machine lacks.
 **Test.** The cases of `test_a_decision_that_no_trial_crosses_is_refused` that ask `is_cuda` or `len(x) > HUB` before they split, round or start a thread.
 
 **Cost.** Up to four more calls of the model for each way.
+
+**Since then,** [the gate](../one-path-in-eval-mode.md) has replaced the trials of other paths and most stand-ins. It refuses the code that they sampled, and the tests of what they served are gone.

@@ -14,3 +14,5 @@ works along another axis. Rounding a count gives a count, and a helper that is g
 **Test.** `checks_with_helpers` and the five cases after it, of `test_what_is_the_same_at_every_size_and_on_every_device_is_served` in `tests/pyg/test_decisions.py`.
 
 **Cost.** None. [Some are still refused](export_refuses_sizes_that_leave_torch.md).
+
+**Since then,** [the gate](../one-path-in-eval-mode.md) has replaced the trials of other paths and most stand-ins. It refuses the code that they sampled, and the tests of what they served are gone.

@@ -1,4 +1,4 @@
-# Export refuses some harmless uses of a size outside torch (partly open)
+# Export refuses some harmless uses of a size outside torch
 
 **How it showed.** Models that `4293658` served rightly were refused, since Python or NumPy took a size as a plain number, which
 cannot be followed. No answer is wrong.
@@ -38,7 +38,9 @@ Accepting them after trials of a few sizes would let `len(range(0, len(x), 10**6
 compares only keys with the same hash, so neither can be followed.
 
 **Test.** In `tests/pyg/test_decisions.py`: the first cases of `test_what_is_the_same_at_every_size_and_on_every_device_is_served`
-and the two tests after it, `test_a_decoder_may_take_the_edges_in_slices_and_show_its_progress`, and `test_a_harmless_use_of_a_size_outside_torch_is_served`. `test_any_other_harmless_use_of_a_size_is_served` is expected to fail.
+and the two tests after it, `test_a_decoder_may_take_the_edges_in_slices_and_show_its_progress`, and `test_a_harmless_use_of_a_size_outside_torch_is_served`. `test_any_other_harmless_use_of_a_size_is_served` was expected to fail.
 In `tests/pyg/test_chance.py`: `test_a_mask_of_numpys_may_choose_the_pairs_but_not_the_encoders_edges` and the test after it.
 
 **Cost.** None.
+
+**Closed.** Since then, this is now the rule, and no bug: under [the gate](../one-path-in-eval-mode.md) a size may only shape tensors. The stand-ins above, and their tests, are deleted, since following sizes through Python never converged.

@@ -1,4 +1,4 @@
-# Export served models that treat the pieces of a `split` differently (partly open)
+# Export served models that treat the pieces of a `split` differently
 
 **How it showed.** Models that joined their pieces in another order, gave them to three heads in turn, or counted those that were not empty, were
 exported. At 3,500 vertices the file computed something else. So it was with a loop over slices.
@@ -20,9 +20,11 @@ In these runs `tqdm` is told their number, since a model that branched on a bar'
 **Cost.** Three or four more calls of a model that splits, for each way through its branches. The one with 2,048 pieces takes a small model about a second.
 Whatever else the model does for each piece, such as printing or collecting garbage, it does that often.
 
-**Still open.** A model can count its pieces by hand, and treat only one after the 2,048th differently. With pieces of 4,096 rows, that takes a graph of over 8 million.
+**What that left open.** A model can count its pieces by hand, and treat only one after the 2,048th differently. With pieces of 4,096 rows, that takes a graph of over 8 million.
 Fewer are tried for a model that is over about 1,000 numbers wide, and none if it fails on pieces of two rows, or makes over 2^18 tensors of them.
 
 No trial can close this. A model that zeroes its pieces from the nth on does just what a sound one does until then, and n can be beyond any trial. Nor can its count be watched,
 since that may be inside one of Python's own iterators. Refusing every `split` of rows would close it, and refuse many models that are served rightly.
-`test_so_is_one_that_minds_only_its_millionth_piece` is expected to fail.
+`test_so_is_one_that_minds_only_its_millionth_piece` was expected to fail.
+
+**Closed.** Since then, [the gate](../one-path-in-eval-mode.md) refuses every `split` of vertices or edges and every loop over their number, and the trials above are deleted. The millionth piece is a case of `test_a_model_that_counts_its_pieces_by_itself_is_refused`.

@@ -16,3 +16,5 @@ large graph. But there it had raised only because the graph was small, or was on
 
 **Later.** A tester of this fix got past it where the `assert` was not about the last comparison, was in a loop, or counted pieces. Now each comparison that is made only behind the branch
 is turned too, while there are fewer than 32 ways, and the branch is tried with several pieces. The cases that use `checks_each` show it.
+
+**Since then,** [the gate](../one-path-in-eval-mode.md) has replaced the trials of other paths and most stand-ins. It refuses the code that they sampled, and the tests of what they served are gone.

@@ -1,0 +1,95 @@
+# Exporting only code that has one path in eval mode
+
+## The problem
+
+Export translates the call that it watches. At `7adf3aaf` the model's Python could take other paths on other calls, and export went looking for them: it flipped each
+comparison of a size, made caught calls fail, forced draws low and high, and gave a `split` up to 2,048 pieces. Each round of testing found a model that the samplers missed,
+and each fix added one. Three bugs stayed open with a proof that no trial could close them. Of 15 unsound models written to show that, 12 were accepted,
+among them one that counts its calls, which no document mentioned.
+
+## Options
+
+The first four rows were measured with a prototype of 94 lines, before this work. They compare translations, and do not run the engine.
+
+| | unsound models accepted, of 15 | the 45 baselines |
+|---|---|---|
+| sampling the other paths | 12 | 45 |
+| `torch.export` | 10 | 33 |
+| `torch.export`, strict | 4 | 32 |
+| a prototype of an allow-list | 0 | 45, with the same bytes |
+| **the gate, as built** | **0** | **45, with the same bytes** |
+
+`torch.export` fails on R-GCN, HGT and a sparse `adj_t`. Without `strict` it bakes in Python's draws and the clock. With it, it fails on `to_hetero`, and passed a counter.
+
+Three ways to watch were considered, and only the last was built:
+
+- **Reading the source.** A notebook or `exec` may have none, and it cannot tell what `if self.training` leaves out.
+- **`sys.setprofile`,** which reports calls of C functions. It misses `partial(time.time)`, Cython's functions and `next(counter)`.
+- **`sys.settrace`, by instruction.** Lines are too coarse: `if self.training and random.random() < p` is ordinary.
+
+## The design
+
+A second call can differ from the first in five ways. `pyg/tracing/gate.py` stops at the first instruction that lets one in.
+
+| what differs | how it is kept out |
+|---|---|
+| chance | A dispatch mode refuses any operation that torch tags as random. Other generators are not on the allow-list. |
+| the world | Each value that the code loads, and each Python function that it calls, must be its own or on the list in `allowed.py`. |
+| an error that is caught | No computation with tensors or sizes may run under a handler that can reach a `return`. |
+| what an earlier call left | Whatever a call reads must be unchanged at its end, if the next call reads it too (`state.py`). |
+| the graph | A size is a `Count`, which cannot be compared, printed or read. The graph's numbers do not leave torch. |
+
+Two questions with two answers remain: whether the model is on a GPU, and which dtype it has. Each is traced both ways, under the gate, and must give the same program.
+
+Python does not show its stack to a tracer. So the gate remembers what the last instruction loaded, which resolves `self.config.depth`. Where it cannot know whose attribute is loaded,
+as in `self.parts[0].generator`, it looks that name up on every object that the code has had within reach. `getattr`, `hasattr` and `vars` have stand-ins.
+
+## Where the prototype was too strict
+
+A false refusal of an ordinary model is a bug too. These rules of the prototype were changed for that reason:
+
+| its rule | what that would refuse | now |
+|---|---|---|
+| no instruction in a `try` | Lightning's `hparams`, whose `__getattr__` has one; `try: import`; `finally` | only computation, and only under a handler that can go on |
+| no attribute that is read and then written | `self.h = f(self.h)` after `self.h = ...`; a dataclass made for one call | by values, across two calls |
+| all that is in a container must be allowed | a dict of settings that also holds a path, a date or a generator for training | an object is judged when it is used |
+| no NumPy | `/ np.sqrt(width)` | ufuncs, scalars and arrays are allowed |
+
+Running real packages and real code found two more. OmegaConf fills caches and uses a thread-local when it is read, so its methods for reading are on the list.
+And of 51 of PyG's classes, pasted into a module of the user's so that they are watched, one had exported and no longer did: `GATConv.edge_update` asks `index.numel() == 0`.
+That question is now free inside `message` and `edge_update`, which without edges have no rows to get wrong. The 51 now have the same verdicts and bytes as before.
+
+## What went wrong on the way
+
+- Python generates a namedtuple's `__new__` with globals of its own. It was taken for the model's code, so the gate watched the tracer's own tuples, and refused a model for changing one.
+- PyG writes `propagate` with Jinja, when a convolution is first made, even inside `forward`. What Jinja and SymPy call is now not watched.
+- Python 3.12 puts a handler around `yield from`, which looked like a `try`.
+- We attacked the first gate with about a hundred more models, and 33 were served. The honest ones among them are closed: state in a bound method, a `Data`, a tensor's attribute or an unnamed weight;
+  `tensor_split` by a size; `torch.sym_max`; `device_count`; and `is_undirected`, which `7adf3aaf` let through as well because its name begins with `is_`.
+
+## What it costs
+
+- **Users lose** chunked heads, `assert len(x) > k`, printed sizes, most of NumPy, noise that is scaled by 0, seeded projections, and negative sampling in `forward`. Of the cases in the old
+  `test_decisions.py`, `test_chance.py` and `test_cuts.py`, 88 tests that exported now fail. None that had to be refused is served. The remedy is `if self.training`, or `method=`.
+- **Time.** Translating the 45 baselines twice took 31 s before and 45 s after, in single runs on a busy machine. Python runs the tracer's own code more slowly while a trace function is set.
+- **Source.** `pyg/` went from 8,493 lines to about 7,450. Ten files of samplers and stand-ins are gone.
+
+## What it does not do
+
+Torch and PyG are trusted, and it is no sandbox. These are still served, and each takes intent or a model that is broken already:
+
+- state that is changed through `tensor.numpy()`, by `torch._foreach_mul_`, or by `setattr` on the model's own Python module; the clock by way of `object.__getattribute__` or a log record;
+- reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`;
+- a branch on a size that is reached only with a sparse `adj_t`, since sizes are followed in the call with an `edge_index`.
+
+## Serving what the call returns
+
+Three models were served as something else, all because export guessed at what was meant.
+
+| it guessed | now |
+|---|---|
+| any result with picked rows in it is a decoder's | Only scores of pairs, or the rows as they are. A pair needs two different lookups, and a mean over picked rows is no vertex. Any other result from picked rows is refused. |
+| a `GAE` is served by `encode` | It is called. One that overrides only `encode` must choose with `method=`. |
+| `**kwargs` wants nothing | It is given what the example has. A keyword that the call rejects is left out, and the model is tried again. |
+
+The first form of that retry left out `group` and `group_dict` together when either was rejected, and served a typed model without the one that it used. A test caught it.
