@@ -33,6 +33,7 @@ def after(function):
         lambda m, h, e: h[SOME] + m.head(h[SOME]),
         lambda m, h, e: m.head(h[SOME[:, None]]),
         lambda m, h, e: h[20:] + h[:20].mean(dim=0),
+        lambda m, h, e: (h[:20], m.head(h[20:])[:, 0]),
         lambda m, h, e: (h[:20], h.mean(dim=0)),
     ],
 )
@@ -49,7 +50,7 @@ def test_a_head_on_some_vertices_is_not_taken_for_a_decoder(function):
         lambda m, h, e: h[:20] @ h[20:].t(),
         lambda m, h, e: h[e].prod(dim=0).sum(dim=1),
         lambda m, h, e: (m.head(h[e[0]]) * h[e[1]]).sum(dim=1).sigmoid(),
-        lambda m, h, e: ((h[e[0]] * h[e[1]]).sum(dim=1), h[e[0]].norm(), h.mean(dim=0)),
+        lambda m, h, e: ((h[e[0]] * h[e[1]]).sum(dim=1), h[e[0]].norm(dim=1), h.mean(dim=0)),
         lambda m, h, e: (h[e[0]] - h[e[1]]).square().mean() + h[e[0]].norm(),
     ],
 )

@@ -57,7 +57,7 @@ def embeddings(
             continue
         elif tensor is result or tensor.shape[:1] in sizes:
             refused.append(replace(symbol, reason=_IN_PARTS) if len(picks) > 1 else symbol)
-        elif picks and tensor.dim():  # a head on some vertices, which must not be left out
+        elif picks and tensor.dim() > 1:  # a head on some vertices, which must not be left out
             refused.append(replace(symbol, reason=_IN_PARTS))
         elif symbol.is_of_rows and tensor.dim():  # and not a loss
             others.append(symbol)
