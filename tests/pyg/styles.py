@@ -150,7 +150,7 @@ def isinstance_and_signatures(m, x, e):
         takes_edges = "edge_index" in inspect.signature(layer.forward).parameters
         assert takes_edges == isinstance(layer, nn.MessagePassing) == ("Conv" in str(type(layer)))
         x = layer(x, e) if layer.__class__.__name__.endswith("Conv") else layer(x)
-    return cast(Tensor, x)
+    return torch.as_tensor(cast(Tensor, x))
 
 
 @style(conv0=lambda: convs()[0], conv1=lambda: convs()[0])

@@ -56,7 +56,7 @@ def _like_result(call: Call, *arguments: object) -> Rows:
 
 def _same(call: Call, input: Symbol, *args: object, **kwargs: object) -> Symbol:
     is_rounded = isinstance(input, Rows) and not call.result.is_floating_point()
-    if is_rounded and call.function.__name__ in CASTS:
+    if is_rounded and call.function.__name__ in (*CASTS, "as_tensor"):
         raise Unsupported("it rounds rows to integers; do that before you write the features")
     if isinstance(input, Index) and call.result.dtype not in (torch.int32, torch.int64):
         raise Unsupported(
@@ -470,7 +470,7 @@ def _whole_graph(call: Call, *args: Any, **kwargs: Any) -> Rows:
 
 _SELU_ALPHA, _SELU_SCALE = 1.6732632423543772, 1.0507009873554805
 _HANDLERS: dict[str, Callable[..., Any]] = {
-    " ".join(CASTS) + " contiguous clone detach cpu data requires_grad": _same,
+    " ".join(CASTS) + " contiguous clone detach cpu data requires_grad as_tensor": _same,
     "dropout dropout1d alpha_dropout feature_alpha_dropout": _dropout,
     "view reshape flatten unflatten squeeze unsqueeze transpose t T mT permute movedim expand "
     "repeat repeat_interleave tile narrow select split chunk tensor_split unbind": rearrange,
