@@ -1,5 +1,7 @@
 # An oracle in slices
 
+Since [the large rig](the-large-rig.md#the-oracle), a slice no longer holds its edges, and nothing is dealt before a check.
+
 **The problem.** The [large oracle](checking-at-scale.md) holds the whole graph: at 1,000 shares,
 77 GB of edges and 19 GB of features. Checking only a sample does not by itself make that smaller. A
 buyer's 24 listings are drawn by popularity, so a few of them have millions of followers, whose

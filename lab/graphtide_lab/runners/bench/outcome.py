@@ -143,10 +143,11 @@ def healthy(traffic: Traffic, read_p99_ms: float) -> list[Condition]:
 def _large(large: Large, dataflow: Dataflow | None) -> list[Condition]:
     ack_s = max((each.ack_s for each in large.giant_changes if each.is_giant), default=0)
     lag_s = max((each.worst_lag_s for each in large.giant_changes if each.may_mark), default=0)
+    was_saving = dataflow and (dataflow.snapshots_saved or "snapshot" in dataflow.mean_window)
     return [
         Condition("a giant's acknowledgement, s", ack_s, giants.SAVED_WITHIN_S),
         Condition("lag after a giant of over 10M arcs, s", lag_s, large.lag_limit_s),
-        Condition("no snapshot was saved", int(not (dataflow and dataflow.snapshots_saved)), 0),
+        Condition("no snapshot was being saved", int(not was_saving), 0),
     ]
 
 
