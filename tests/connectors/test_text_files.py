@@ -2,6 +2,7 @@
 
 import bz2
 import gzip
+import os
 from pathlib import Path
 
 import numpy as np
@@ -10,11 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from graphtide.connectors.files import open_input, refuse_mirrored
+from graphtide.connectors.files import open_input, refuse_mirrored, refuse_mirrored_pipe
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
-from graphtide.protocol.conventions import EDGES, UNDIRECTED
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.updates import Batch
 
 SCHEMA = Schema(2)
@@ -109,7 +109,7 @@ def test_a_parquet_file_of_no_bytes_is_refused(tmp_path: Path) -> None:
 
 
 def test_files_that_together_list_undirected_edges_both_ways_are_refused(tmp_path: Path) -> None:
-    schema = SCHEMA._replace(conventions=((EDGES, UNDIRECTED),))
+    schema = SCHEMA._replace(undirected_kinds=tuple(range(KINDS)))
     forth, back = tmp_path / "forth.jsonl", tmp_path / "back.csv"
     forth.write_bytes(LINES)
     back.write_text("2,1\n4,3\n")
@@ -117,5 +117,25 @@ def test_files_that_together_list_undirected_edges_both_ways_are_refused(tmp_pat
     refuse_mirrored([forth, back], SCHEMA)
     with pytest.raises(InvalidInput, match="listed both ways"):
         refuse_mirrored([forth, back], schema)
+    back.write_text("2,1\n4,3\n5,6\n")
+    with pytest.raises(InvalidInput, match="most edges are listed both ways"):
+        refuse_mirrored([forth, back], schema)
     back.write_text("op,src,dst\n0,2,1\n0,4,3\n")
     refuse_mirrored([forth, back], schema)
+
+
+def test_a_vertex_among_json_lines_does_not_hide_edges_both_ways(tmp_path: Path) -> None:
+    vertex = b'{"op": "set_features", "src": 1, "features": [1, 2]}\n'
+    (path := tmp_path / "graph.jsonl").write_bytes(vertex + b'{"src":1,"dst":2}\n{"src":2,"dst":1}')
+    with pytest.raises(InvalidInput, match="listed both ways"):
+        refuse_mirrored([path], SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
+
+
+def test_a_piped_list_is_checked_for_edges_both_ways_and_can_still_be_read() -> None:
+    reading, writing = os.pipe()
+    os.write(writing, b"1 2\n2 1\n")
+    os.close(writing)
+    with os.fdopen(reading), open_input(Path(f"/dev/fd/{reading}")) as source:
+        with pytest.raises(InvalidInput, match="listed both ways"):
+            refuse_mirrored_pipe(source, SCHEMA._replace(undirected_kinds=tuple(range(KINDS))))
+        assert source.peek(source.fill(10), SCHEMA).src.tolist() == [1, 2]

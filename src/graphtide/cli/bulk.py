@@ -15,6 +15,7 @@ from graphtide.cli import parsing
 from graphtide.cli.interrupts import interrupted_by
 from graphtide.protocol.access import Access
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role
 
 if TYPE_CHECKING:
@@ -150,7 +151,7 @@ def _ingest_files(
     rate: float | None,
 ) -> None:
     from graphtide.cli.display import progress_bar
-    from graphtide.connectors.files import bounded_memory, refuse_mirrored
+    from graphtide.connectors.files import bounded_memory
     from graphtide.connectors.ingest import Ingester, Tally
     from graphtide.log.registry import Registry
     from graphtide.metadata.description import read_description
@@ -162,9 +163,8 @@ def _ingest_files(
             schema = (await read_description(Registry(connection))).schema
             digests = (await read_topology(Registry(connection))).serving[0].layout.digests
             schema = schema._replace(conventions=merged(schema.conventions, digests))
-            await asyncio.to_thread(refuse_mirrored, files, schema, choices)
             ingester = Ingester(connection, schema, batch_rows, rate)
-            await _ingest_all(ingester, files, choices, writer, report)
+            await _ingest_all(ingester, schema, files, choices, writer, report)
             return ingester.tally
 
     with progress_bar("connecting", PLAIN_PROGRESS_S) as report, bounded_memory():
@@ -238,14 +238,16 @@ def _input_name(path: Path, writer: str | None) -> str | None:
 
 async def _ingest_all(
     ingester: "Ingester",
+    schema: Schema,
     files: list[Path],
     choices: ColumnChoices,
     writer: str | None,
     report: "Report",
 ) -> None:
     from graphtide.connectors.copies import refuse_copy
-    from graphtide.connectors.files import open_input
+    from graphtide.connectors.files import open_input, refuse_mirrored, refuse_mirrored_pipe
 
+    await asyncio.to_thread(refuse_mirrored, files, schema, choices)
     began_s = time.monotonic()
 
     def on_progress() -> None:
@@ -256,6 +258,8 @@ async def _ingest_all(
 
     for path in files:
         with open_input(path, choices) as source:
+            if not path.is_file():
+                await asyncio.to_thread(refuse_mirrored_pipe, source, schema)
             name = _input_name(path, writer)
             if name and writer is None:
                 await refuse_copy(ingester, path, name, choices)

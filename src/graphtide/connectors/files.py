@@ -128,21 +128,38 @@ def _is_json(head: bytes, path: Path) -> bool:
 def refuse_mirrored(
     paths: Iterable[Path], schema: Schema, choices: ColumnChoices = NO_CHOICES
 ) -> None:
-    """Raise `InvalidInput` if these files list every edge of an undirected relation both ways.
+    """Raise `InvalidInput` if these files together list an undirected relation both ways.
 
     `--graph` folds such a list. Here a row is applied before the next file is seen, and a later
-    run must give the same updates, so we only refuse. A pipe cannot be read twice, and passes.
+    run must give the same updates, so we only refuse.
     """
     balances: mirrors.Balances = {}
-    for path in filter(Path.is_file, paths if mirrors.undirected_relations(schema) else ()):
-        # A bad row is reported when its turn comes, after the rows before it.
+    for path in filter(Path.is_file, paths if schema.undirected_kinds else ()):
         with suppress(InvalidInput), open_input(path, choices) as source:
-            while not source.is_literal and (source.fill(_SCANNED_ROWS) or not source.is_ended):
-                if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
-                    batch = source.peek(rows, schema)
-                    source.drop(rows)
-                    if not source.is_literal:
-                        balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+            balances = mirrors.total(balances, _balances(source, schema))
+    _refuse_balanced(balances, schema)
+
+
+def refuse_mirrored_pipe(source: Input, schema: Schema) -> None:
+    """Likewise for a piped table, which we have kept. JSON lines are sent as they come."""
+    if schema.undirected_kinds and isinstance(source, _Table):
+        _refuse_balanced(_balances(_Table(source.name, source.file), schema), schema)
+
+
+def _balances(source: Input, schema: Schema) -> mirrors.Balances:
+    balances: mirrors.Balances = {}
+    with suppress(InvalidInput):  # a bad row is reported in its turn, after the rows before it
+        while not source.is_literal and (source.fill(_SCANNED_ROWS) or not source.is_ended):
+            if rows := min(source.fill(1), _SCANNED_ROWS, most_updates(schema)):
+                batch = source.peek(rows, schema)
+                source.drop(rows)
+                balances = mirrors.total(balances, mirrors.balances_of(batch, schema))
+    return {} if source.is_literal else balances
+
+
+def _refuse_balanced(balances: mirrors.Balances, schema: Schema) -> None:
+    if reason := mirrors.doubt_about(balances, schema):
+        raise InvalidInput(reason)
     for relation in mirrors.mirrored(balances):
         raise InvalidInput(
             f"all {mirrors.relation_name(relation, schema)} are listed both ways, but the model's "
@@ -238,7 +255,7 @@ def _naming(name: str) -> Iterator[None]:
 
 class _Table:
     def __init__(self, name: str, file: TableFile) -> None:
-        self.name = name
+        self.name, self.file = name, file
         self.is_ended = False
         self.is_literal = is_literal(file.columns)
         columns = file.columns.names
@@ -249,8 +266,6 @@ class _Table:
                 f"it has no column src or id, among {file.their_names}. "
                 "Say which is which, as in --column src=NAME --column dst=NAME"
             )
-        self._recorded = file.columns
-        self._total = file.rows
         self._unread = file.read(range(len(file.group_rows)))
         self._held = pa.table({})
         self._removed = 0
@@ -268,7 +283,7 @@ class _Table:
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         with _reading(self.name), _naming(self.name):
-            require_conventions(lasting(schema.conventions), self._recorded)
+            require_conventions(lasting(schema.conventions), self.file.columns)
             table = self._held[:rows]
             for column, cell in _partition(self.name).items():
                 if column.strip().lower() not in ("src", *our_names(table.column_names)):
@@ -285,7 +300,7 @@ class _Table:
 
     def _require_same_tables(self, schema: Schema) -> None:
         try:
-            require_conventions(of_tables(schema.conventions), self._recorded)
+            require_conventions(of_tables(schema.conventions), self.file.columns)
         except InvalidInput as error:
             raise InvalidInput(
                 "it was saved with other embedding tables than those of the model that serves. "
@@ -297,7 +312,7 @@ class _Table:
         self._removed += rows
 
     def fraction(self) -> float | None:
-        return self._removed / self._total if self._total else None
+        return self._removed / self.file.rows if self.file.rows else None
 
     def _typed_by_folder(self, updates: Updates, columns: list[str], schema: Schema) -> Updates:
         folder = _type_folder(self.name, schema)
@@ -318,7 +333,7 @@ class _JsonLines:
     def __init__(self, name: str, source: _Bytes, choices: ColumnChoices) -> None:
         self.name = name
         self.is_ended = False
-        self.is_literal = False  # until a line has an op
+        self.is_literal = False  # until an edge's line has an op, as every vertex's must
         self._source, self._choices = source, choices
         self._read_bytes = self._held_bytes = len(source.head)
         text_tables.refuse_unreadable(source.head)
@@ -340,7 +355,9 @@ class _JsonLines:
     def peek(self, rows: int, schema: Schema) -> Batch:
         filled = [row for row, line in enumerate(self._held[:rows]) if line.strip()]
         objects = [self._decode(row) for row in filled]
-        self.is_literal = self.is_literal or any(each.op is not msgspec.UNSET for each in objects)
+        self.is_literal |= any(
+            each.op is not msgspec.UNSET and OPS[each.op] <= Op.REMOVE_EDGE for each in objects
+        )
         with _naming(self.name):
             if partition := _partition(self.name):
                 _fill_in_partition(objects, partition, schema)

@@ -41,7 +41,7 @@ from graphtide.metadata.split_list import extend_split_list, read_split_list
 from graphtide.metadata.topology import Design, Topology, current_topology, model_name
 from graphtide.model.files import stand_in
 from graphtide.protocol.access import Access
-from graphtide.protocol.conventions import DIRECTED, EDGES, UNDIRECTED
+from graphtide.protocol.conventions import DIRECTED, EDGES
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow, token_fingerprint
@@ -269,7 +269,7 @@ def test_loaders_may_have_a_file_of_vertices_in_common_but_none_of_edges(cluster
 
 def test_a_list_with_every_edge_both_ways_is_loaded_once_and_reported(cluster, tmp_path):
     log, _, load = cluster
-    folder, schema = tmp_path / "graph", SCHEMA._replace(conventions=((EDGES, UNDIRECTED),))
+    folder, schema = tmp_path / "graph", SCHEMA._replace(undirected_kinds=tuple(range(256)))
     (folder / "edges").mkdir(parents=True)
     (folder / "edges/forth.txt").write_text("1 2\n1 2\n5 3\n")
     (folder / "edges/back.txt").write_text("2 1\n2 1\n3 5\n")

@@ -8,12 +8,13 @@ import pytest
 from graphtide.cluster.loading import mirrors
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.widths import Widths
-from graphtide.protocol.conventions import DIRECTED, EDGES, ONCE, SELF_LOOPS, TWICE, UNDIRECTED
-from graphtide.protocol.schema import EdgeType, Schema, VertexType
+from graphtide.protocol.conventions import EDGES, ONCE, SELF_LOOPS, TWICE, UNDIRECTED
+from graphtide.protocol.schema import KINDS, EdgeType, Schema, VertexType
 from graphtide.protocol.updates import Batch, Updates, check
 from tests.keys import PARTITIONER
 
 PLAIN = Schema(2, attribute_width=2, conventions=((EDGES, UNDIRECTED),))
+PLAIN = PLAIN._replace(undirected_kinds=tuple(range(KINDS)))
 Edge = tuple[int, int, int, list[float]]
 PAIR: list[Edge] = [(1, 2, 0, [1, 2]), (2, 1, 0, [1, 2])]
 
@@ -50,8 +51,30 @@ def test_every_edge_needs_its_exact_reverse(more: list[Edge], is_mirrored: bool)
     assert mirrored(PAIR + more) == [0] * is_mirrored
 
 
-def test_directed_edges_are_never_folded() -> None:
-    assert mirrored(PAIR, PLAIN._replace(conventions=((EDGES, DIRECTED),))) == []
+def test_messages_both_ways_do_not_make_a_pair_one_edge() -> None:
+    """As with a plain GraphSAGE's file, or an export without an example."""
+    assert mirrored(PAIR, PLAIN._replace(undirected_kinds=())) == []
+
+
+@pytest.mark.parametrize(
+    ("vertices", "reversed_rows", "is_refused"),
+    [
+        (10**6, 4999, True),
+        (10**6, 4000, True),
+        (10**6, 5000, False),
+        (10**6, 999, False),
+        (9, 0, False),
+    ],
+)
+def test_a_list_with_most_pairs_both_ways_is_refused(
+    vertices: int, reversed_rows: int, is_refused: bool
+) -> None:
+    random = np.random.default_rng(0)
+    forth = random.integers(vertices, size=(5000, 2))
+    rows = random.permutation(np.concatenate([forth, forth[:reversed_rows, ::-1]]))
+    parts = ([(src, dst, 0, [1.0, 2.0]) for src, dst in each] for each in np.array_split(rows, 7))
+    balances = mirrors.total(*(mirrors.balances_of(batch_of(each), PLAIN) for each in parts))
+    assert bool(mirrors.doubt_about(balances, PLAIN)) == is_refused
 
 
 @pytest.mark.parametrize(("loops", "kept"), [(ONCE, 4), (TWICE, 2)])
@@ -64,7 +87,7 @@ def test_folding_keeps_copies_and_counts_loops_as_the_model_does(loops: str, kep
 
 def test_each_type_is_judged_by_itself() -> None:
     types = [EdgeType("a", name, "a", 2, is_undirected=name != "z") for name in "xyz"]
-    schema = Schema(2, 1e4, 2, (VertexType("a", 2, 2),), tuple(types))
+    schema = Schema(2, 1e4, 2, (VertexType("a", 2, 2),), tuple(types), undirected_kinds=(0, 1))
     x, y, z = ([(src, dst, kind, row) for src, dst, _, row in PAIR] for kind in range(3))
     assert mirrored(x + y + y[:1] + z, schema) == [0]
     once = records(batch_of(x[:1] + y + z, schema), schema, [])

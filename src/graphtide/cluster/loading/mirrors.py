@@ -2,9 +2,10 @@
 
 The engine sends each undirected edge both ways itself, so such a list would count double. The rule
 is that of `export`: a relation is *mirrored* only if every edge has its reverse, as often and with
-the same kind and attributes. Otherwise a pair in both orders is two edges of a multigraph.
+the same kind and attributes. Where few pairs come in both orders, those are two edges of a
+multigraph. Where most do but not all, the list could mean either, and is refused.
 
-That is tested with a sum of hashes, which needs no memory and can be added up across loaders.
+Both are told from a summary of fixed size, which can be added up across loaders.
 """
 
 from collections.abc import Collection
@@ -23,40 +24,40 @@ from graphtide.protocol.type_names import joined_name, triple
 from graphtide.protocol.updates import Batch, Op, attribute_widths
 
 _MODULUS = 1 << 64
+_SAMPLED_PAIRS = 256
 
 
 class Balance(msgspec.Struct, frozen=True):
     """Of some edges of one relation, without its self loops."""
 
-    edges: int = 0
     sum: int = 0  # of a hash of each, which is negated for its reverse
+    # For the pairs with the lowest hashes: the rows with src < dst, less those with src > dst.
+    surpluses: dict[int, int] = {}
 
     def __add__(self, other: "Balance") -> "Balance":
-        return Balance(self.edges + other.edges, (self.sum + other.sum) % _MODULUS)
+        ours, theirs = self.surpluses, other.surpluses
+        sampled = sorted(ours.keys() | theirs.keys())[:_SAMPLED_PAIRS]
+        surpluses = {pair: ours.get(pair, 0) + theirs.get(pair, 0) for pair in sampled}
+        return Balance((self.sum + other.sum) % _MODULUS, surpluses)
 
 
 Balances = dict[int, Balance]  # by the number of the edges' type, which is 0 in a plain graph
 
 
-def undirected_relations(schema: Schema) -> list[int]:
-    """The stand-in has none: it says nothing of the graph, and takes each row for an edge."""
-    if schema.is_typed:
-        return [number for number, each in enumerate(schema.edge_types) if each.is_undirected]
-    return [0] if dict(schema.conventions).get(words.EDGES) == words.UNDIRECTED else []
-
-
 def balances_of(batch: Batch, schema: Schema) -> Balances:
-    """Of the additions to each undirected relation."""
+    """Of the additions to each undirected relation. All kinds of a plain graph are one relation."""
     found: Balances = {}
-    for relation in undirected_relations(schema):
+    for relation in schema.undirected_kinds[: None if schema.is_typed else 1]:
         is_counted = (batch.op == Op.ADD_EDGE) & (batch.src != batch.dst)
         if schema.is_typed:
             is_counted &= batch.kind == relation
         if is_counted.any():
             src, dst = batch.src[is_counted], batch.dst[is_counted]
-            hashes = _mixed(_mixed(np.minimum(src, dst)) + np.maximum(src, dst).view(np.uint64))
-            hashes = _mixed(hashes + _details(batch, schema)[is_counted])
-            found[relation] = Balance(len(src), int(np.where(src < dst, hashes, -hashes).sum()))
+            ends = _mixed(_mixed(np.minimum(src, dst)) + np.maximum(src, dst).view(np.uint64))
+            pairs, signs = ends + batch.kind[is_counted], np.where(src < dst, 1, -1)
+            hashes = _mixed(pairs + _attribute_hashes(batch, schema)[is_counted])
+            signed_sum = int((hashes * signs.view(np.uint64)).sum())
+            found[relation] = Balance(signed_sum, _surpluses(pairs, signs))
     return found
 
 
@@ -69,6 +70,20 @@ def total(*parts: Balances) -> Balances:
 
 def mirrored(balances: Balances) -> list[int]:
     return sorted(relation for relation, balance in balances.items() if balance.sum == 0)
+
+
+def doubt_about(balances: Balances, schema: Schema) -> str | None:
+    """Why a list is refused, if most pairs of a relation are listed both ways, but not all."""
+    for relation, balance in balances.items():
+        surpluses = list(balance.surpluses.values())
+        if balance.sum and 2 * surpluses.count(0) > len(surpluses):
+            return (
+                f"most {relation_name(relation, schema)} are listed both ways, but some lack a "
+                "reverse with the same attributes. The model's are undirected, so those in both "
+                "orders would count twice. List each pair once, or if each row is an edge of its "
+                "own, add a column op that says add_edge"
+            )
+    return None
 
 
 def relation_name(relation: int, schema: Schema) -> str:
@@ -103,17 +118,23 @@ def folded(segments: list[Routed], relations: Collection[int], schema: Schema) -
     return kept[::-1]
 
 
-def _details(batch: Batch, schema: Schema) -> NDArray[np.uint64]:
-    """A hash of each update's kind and attributes."""
-    details = batch.kind.astype(np.uint64)
-    if len(batch.attributes):
-        widths = attribute_widths(batch, schema)
-        ends = np.cumsum(widths)
-        columns = np.arange(ends[-1]) - np.repeat(ends - widths, widths)
-        bits = (batch.attributes + np.float32(0)).view(np.uint32).astype(np.int64)
-        sums = np.concatenate([np.zeros(1, np.uint64), _mixed(columns + 1 << 32 | bits).cumsum()])
-        details += sums[ends] - sums[ends - widths]
-    return details
+def _surpluses(pairs: NDArray[np.uint64], signs: Int64s) -> dict[int, int]:
+    ordered = np.sort(pairs)
+    sampled = ordered[np.append(True, ordered[1:] != ordered[:-1])][:_SAMPLED_PAIRS]
+    is_sampled = pairs <= sampled[-1]
+    surpluses = np.bincount(sampled.searchsorted(pairs[is_sampled]), signs[is_sampled])
+    return dict(zip(sampled.tolist(), map(int, surpluses), strict=True))
+
+
+def _attribute_hashes(batch: Batch, schema: Schema) -> NDArray[np.uint64]:
+    if not len(batch.attributes):
+        return np.zeros(len(batch.op), np.uint64)
+    widths = attribute_widths(batch, schema)
+    ends = np.cumsum(widths)
+    columns = np.arange(ends[-1]) - np.repeat(ends - widths, widths)
+    bits = (batch.attributes + np.float32(0)).view(np.uint32).astype(np.int64)
+    sums = np.concatenate([np.zeros(1, np.uint64), _mixed(columns + 1 << 32 | bits).cumsum()])
+    return np.asarray(sums[ends] - sums[ends - widths])
 
 
 def _mixed(numbers: Int64s | NDArray[np.uint64]) -> NDArray[Any]:
