@@ -9,15 +9,23 @@ from graphtide.cli.main import app
 from graphtide.cluster import fleet
 from graphtide.cluster.loading import loader
 from graphtide.node import tuning
+from graphtide.protocol.access import is_loopback
 from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.tokens import new_token
+from tests.log.rig import free_ports
+
+# A test of a guard must reach nobody even if the guard fails. So its ports are reserved and unused,
+# and its hosts are such as 127.2: Graphtide takes that for a name, and the system for 127.0.0.2.
+[PORT] = free_ports(1)
+NEAR = f"127.0.0.1:{PORT},127.0.0.2:{PORT},localhost:{PORT}"
+FAR = f"127.0.0.1:{PORT},127.2:{PORT},127.0.0.3:{PORT}"
 
 
 @pytest.fixture
 def config(tmp_path: Path) -> Path:
     path = tmp_path / "graphtide.toml"
-    settings = 'log = "a,b,c"\ntoken = "t"\ndir = "d"\nhost = "file"\nworkers = 9\nport = 1\n'
+    settings = f'log = "{FAR}"\ntoken = "t"\ndir = "d"\nhost = "127.4"\nworkers = 9\nport = 1\n'
     path.write_text(settings + "plaintext = true\n")
     return path
 
@@ -25,11 +33,12 @@ def config(tmp_path: Path) -> Path:
 def test_a_flag_beats_the_environment_which_beats_the_file(config, monkeypatch):
     started = []
     monkeypatch.setattr(fleet, "become_node", lambda *arguments: started.append(arguments))
-    environment = {"GRAPHTIDE_CONFIG": str(config), "GRAPHTIDE_HOST": "env", "GRAPHTIDE_PORT": "2"}
+    environment = {"GRAPHTIDE_CONFIG": str(config), "GRAPHTIDE_HOST": "127.5"}
+    environment["GRAPHTIDE_PORT"] = "2"
     CliRunner().invoke(app, ["node", "--port", "3"], env=environment, catch_exceptions=False)
     [(node, folder)] = started
-    assert (folder, node.host, node.port) == (Path("d"), "env", 3)
-    assert node.access.urls == ["nats://a", "nats://b", "nats://c"]
+    assert (folder, node.host, node.port) == (Path("d"), "127.5", 3)
+    assert node.access.urls == [f"nats://{each}" for each in FAR.split(",")]
 
 
 def test_nodes_of_different_roles_on_one_machine_get_different_names(config, monkeypatch):
@@ -92,7 +101,8 @@ def test_a_token_may_keep_the_newline_of_its_file(config, monkeypatch):
     assert started == [token]
 
 
-NEAR, FAR = "127.0.0.1,127.0.0.2,localhost", "127.0.0.1,b,127.0.0.3"
+def test_a_name_or_a_wildcard_is_not_loopback():
+    assert not any(map(is_loopback, ["b", "localhost.example", "0.0.0.0", "::", "192.0.2.1"]))
 
 
 @pytest.mark.parametrize(
@@ -100,12 +110,13 @@ NEAR, FAR = "127.0.0.1,127.0.0.2,localhost", "127.0.0.1,b,127.0.0.3"
     [
         f"node --dir d --log {FAR}",
         f"node --dir d --log {FAR} --role log",
-        f"node --dir d --log {NEAR} --host 0.0.0.0",
-        f"node --dir d --log {NEAR} --host app7 --role gateway",
+        f"node --dir d --log {NEAR} --host 127.4",
+        f"node --dir d --log {NEAR} --host 127.4 --role gateway",
         f"init --log {FAR}",
         f"load --part 0 --graph g --log {FAR}",
-        f"load --part 0 --graph g --log {NEAR} --host w17",
+        f"load --part 0 --graph g --log {NEAR} --host 127.4",
     ],
+    ids=["worker", "log", "own host", "gateway", "init", "load", "loader's host"],
 )
 def test_a_fleet_off_loopback_needs_tls_or_to_be_told_plainly(words, monkeypatch):
     started = []

@@ -14,7 +14,8 @@ from graphtide.gateway.config import Certificate
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.tls import is_encrypted
 
-EXPOSED = Options(workers=1, cores=1, placements={"worker-0": Placement("w17")})
+# Graphtide takes this host for a name, and the system for 127.0.0.2. So nothing leaves the machine.
+EXPOSED = Options(workers=1, cores=1, placements={"worker-0": Placement("127.2")})
 
 
 @pytest.fixture
@@ -34,7 +35,7 @@ def started(monkeypatch: pytest.MonkeyPatch) -> list[ClusterConfig]:
 
 @pytest.mark.parametrize("remedy", [Options(tls=True), Options(plaintext=True)])
 def test_a_new_cluster_is_refused_until_it_is_told_which(started, remedy, tmp_path: Path) -> None:
-    with pytest.raises(ClusterError, match=r"w17 is not a loopback.*--tls.*--plaintext"):
+    with pytest.raises(ClusterError, match=r"127\.2 is not a loopback.*--tls.*--plaintext"):
         local.up(tmp_path, EXPOSED)
     assert not started
     local.up(tmp_path, remedy)
