@@ -108,11 +108,11 @@ def test_a_clock_is_unproven_for_2_s_after_its_first_answer_and_after_a_silence(
 
 def test_the_doubt_lasts_until_the_read_indexes_from_before_have_run_out():
     lost = LostTime()
-    assert lost.judge(500.0, asked_s=10.0, heard_s=10.001) != STALE
-    assert lost.judge(500.01, asked_s=10.01, heard_s=15.0) != STALE  # asked before the pause
+    assert lost.judge(500.0, asked_s=10.0, heard_s=10.001) == UNPROVEN
+    assert lost.judge(500.01, asked_s=10.01, heard_s=15.0) == UNPROVEN  # asked before the pause
     assert lost.judge(500.02, asked_s=15.0, heard_s=15.01) == STALE
     assert lost.judge(502.01, asked_s=16.99, heard_s=17.0) == STALE
-    assert lost.judge(502.03, asked_s=17.01, heard_s=17.02) != STALE
+    assert lost.judge(502.03, asked_s=17.01, heard_s=17.02) == 0
 
 
 @pytest.mark.parametrize("rate", [0.99 / 1.01, 1, 1.01 / 0.99])

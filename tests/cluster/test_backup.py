@@ -21,6 +21,7 @@ from graphtide.log.registry import Registry
 from graphtide.log.writer import LogWriter
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.metadata.topology import Design, Layout, change_topology
+from graphtide.model.files import stand_in
 from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import token_fingerprint
@@ -50,7 +51,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
     async def scenario(log, storage):
         registry, writer = Registry(log), LogWriter(log)
         await found_cluster(log, schema, layout.workers)
-        await registry.put("models.no-model", b"a model")
+        await registry.put("models.no-model", stand_in())
         split_ids = await extend_split_list(registry, ids[:4])
         snapshots = Snapshots(
             registry, layout, open_storage(registry, storage, cluster.token), PARTITIONER
@@ -90,7 +91,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
     assert {ids[0], ids[1]} <= {end for edge in written.edges for end in edge[:2]}
 
 
-@pytest.mark.parametrize("step", ["_keep", "image"], ids=["while copying", "while converting"])
+@pytest.mark.parametrize("step", ["_keep", "_convert"], ids=["while copying", "while converting"])
 def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatch, step):
     schema, ids = Schema(3), np.arange(50)
     batch = check(Updates(0, ids, ids + 100), schema)
@@ -113,23 +114,23 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
             await change_topology(registry, lambda _: shrunk)
 
     def pause_after_partition_1(attempt, partition, *others):
-        result = original(attempt, partition, *others)
+        original(attempt, partition, *others)
         if partition == 1:
             asyncio.run(shrink())
             eventually(lambda: not any(stores.files(store, 2) for store in range(3)))
-            if step == "image":
+            if step == "_convert":
                 raise Outdated("a vertex is no longer split")
-        return result
 
     async def main():
         async with cluster.connected() as log:
             await save(Registry(log), Layout(0, 3))
             await found_cluster(log, schema, 3)
-            await Registry(log).put("models.no-model", b"a model")
+            await Registry(log).put("models.no-model", stand_in())
             await back_up(log, cluster.token, tmp_path / "backup", 20, lambda _: None)
 
-    original = getattr(capture.Capture, step)
-    monkeypatch.setattr(capture.Capture, step, pause_after_partition_1)
+    owner = capture.Capture if step == "_keep" else backup
+    original = getattr(owner, step)
+    monkeypatch.setattr(owner, step, pause_after_partition_1)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         asyncio.run(main())
     assert sorted(pq.read_table(tmp_path / "backup/edges")["src"].to_pylist()) == ids.tolist()
@@ -139,7 +140,7 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
 async def found_with_an_empty_snapshot(log, stores, token):
     registry, schema = Registry(log), Schema(3)
     await found_cluster(log, schema)
-    await registry.put("models.no-model", b"a model")
+    await registry.put("models.no-model", stand_in())
     storage = open_storage(registry, stores.storage, token)
     snapshots = Snapshots(registry, Layout(0, 1), storage, PARTITIONER)
     await snapshots.save_first(0, take_image(Partition(schema, 1, 0, PARTITIONER), 0))
@@ -148,7 +149,7 @@ async def found_with_an_empty_snapshot(log, stores, token):
 def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatch):
     async def roll_out_first(log):
         registry, design = Registry(log), Design(1, 1, "next-model", 4)
-        await registry.put("models.next-model", b"the next model")
+        await registry.put("models.next-model", stand_in(seed=1))
         topology = await change_topology(registry, lambda old: old.heading_for(design))
         if joining := topology.in_state("joining"):
             await change_topology(registry, lambda old: old.handed_over(joining))
@@ -162,7 +163,7 @@ def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatc
     monkeypatch.setattr(capture, "current_state", roll_out_first)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:
         assert asyncio.run(main()).model == "next-model"
-    assert (tmp_path / "backup" / backup.MODEL).read_bytes() == b"the next model"
+    assert (tmp_path / "backup" / backup.MODEL).read_bytes() == stand_in(seed=1)
 
 
 def test_a_backup_gives_up_on_a_log_that_dies_after_the_snapshots_are_copied(tmp_path, monkeypatch):

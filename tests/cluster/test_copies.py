@@ -49,6 +49,10 @@ def test_a_copy_takes_no_write_that_is_meant_for_the_original(tmp_path):
                 with graphtide.connect(copy) as client:
                     assert client.cluster_identity != stayed.cluster_identity
                 eventually(lambda: inherited and not any(map(Path.exists, inherited)))
+                local.down(original)
+                assert local.status(original).amiss
+                with pytest.raises(graphtide.OutcomeUnknown):
+                    stayed.remove_vertices([1], timeout=1)
 
 
 @pytest.fixture
