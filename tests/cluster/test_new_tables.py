@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -16,6 +17,7 @@ from graphtide import InvalidInput, Updates
 from graphtide.cluster import backup
 from graphtide.cluster.bootstrap import checked_model
 from graphtide.cluster.graph_files import write_batch
+from graphtide.cluster.inventory import SAVED_LIST, list_files
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.new_tables import NewTables, TableRows
 from graphtide.cluster.replacement import Wish
@@ -30,6 +32,13 @@ from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import TYPE_SHIFT, Schema, VertexType
 from graphtide.protocol.updates import Op, check
 from graphtide_lab.checkers.oracle import Oracle
+from tests.cluster.loading.test_loading import (  # noqa: F401
+    cluster,
+    contents,
+    loaders,
+    snapshots,
+    write_backup,
+)
 from tests.cluster.test_commands import DST, FEATURES, IDS, SRC, refusal, start, succeed
 from tests.cluster.waiting import eventually
 
@@ -97,6 +106,45 @@ def test_a_file_that_says_nothing_is_not_vouched_for_by_its_neighbour(tmp_path):
     (old.graph / "vertices/0.parquet").rename(new.graph / "vertices/old.parquet")
     with pytest.raises(InvalidInput, match="takes the tables as those with the digest"):
         checked_model(new.model, new.graph, None)
+
+
+def test_a_rollout_takes_a_saved_graph_only_with_all_its_vertices(tmp_path):
+    new, folder = train(tmp_path, 2), tmp_path / "saved"
+    schema = load_model(new.model.read_bytes()).schema
+    for name, ids in enumerate(np.array_split(IDS, 2)):
+        updates = Updates(2, ids, features=np.ones((len(ids), 16), np.float32))
+        write_batch(folder, str(name), check(updates, schema), schema, "id")
+    write_batch(folder, "2", check(Updates(0, SRC, DST), schema), schema, "id")
+    listed = list_files(folder, "id", may_change=True)
+    (folder / SAVED_LIST).write_bytes(msgspec.json.encode(listed))
+    (folder / "edges/2.parquet").unlink()
+    TableRows(folder, schema, ())
+    for name, reason in ("vertices/1.parquet", "lacks 1 of its"), (SAVED_LIST, "json is missing"):
+        (folder / name).unlink()
+        with pytest.raises(InvalidInput, match=reason):
+            TableRows(folder, schema, ())
+        TableRows(folder, schema, (), is_checked=False)
+
+
+def test_a_backups_model_vouches_for_the_rows_that_other_loaders_have(cluster, tmp_path):  # noqa: F811
+    """The files of a backup of `7adf3aaf` record no tables."""
+
+    def restore(schema, *folders):
+        description = replace(load.description, schema=schema)
+        with loaders(load, list(folders)):
+            load._replace(description=description).from_loaders(len(folders), timeout_s=300)
+
+    (log, _, load), model = cluster, train(tmp_path, 1).model.read_bytes()
+    expected = write_backup(first := tmp_path / "first", model)
+    (second := tmp_path / "second").mkdir()
+    (first / "vertices").rename(second / "vertices")
+    schema = load_model(model).schema
+    with pytest.raises(InvalidInput, match="must keep their metadata"):
+        restore(schema, second)
+    with pytest.raises(InvalidInput, match="takes the tables as none"):
+        restore(load.description.schema, first, second)
+    restore(schema, first, second)
+    assert contents(snapshots(log, load)) == expected
 
 
 def test_only_the_tables_columns_of_the_types_that_have_one_are_replaced(tmp_path):
@@ -184,6 +232,7 @@ class TestOneCluster:
         assert f"vertex {IDS[-1]} has a row of the old" in refusal(*rollout, *partial.options)
         ingest = "ingest", "--dir", root / "cluster", new.graph / "vertices/0.parquet"
         assert "other embedding tables" in refusal(*ingest)
+        succeed(start("backup", "--dir", root / "cluster", root / "earlier backup"))
         assert history.write_and_check() == old.name
 
     def test_a_row_that_is_written_meanwhile_withdraws_the_new_model(
@@ -230,3 +279,6 @@ class TestOneCluster:
         ingest = "ingest", "--dir", folder
         assert "other embedding tables" in refusal(*ingest, old.graph / "vertices/0.parquet")
         succeed(start(*ingest, new.graph / "vertices/0.parquet"))
+        earlier = root / "earlier backup/vertices/00000.parquet"
+        assert "other embedding tables" in refusal(*ingest, earlier)
+        succeed(start(*ingest, saved / "vertices/00000.parquet"))

@@ -13,6 +13,9 @@ from graphtide.metadata.description import (
     upgrade_format,
 )
 from graphtide.metadata.storage import Stores
+from graphtide.metadata.topology import Design, Topology, change_topology, store_model
+from graphtide.model.files import read_program, save_program, stand_in
+from graphtide.protocol.schema import Schema
 from tests.log.helpers import record
 from tests.log.rig import LogCluster
 from tests.protocol.schemas import TYPED
@@ -33,4 +36,24 @@ def test_undirected_edges_are_found_in_either_order_only_after_what_format_7_wro
             assert positions[-1] <= schema.undirected_after < later
 
     with LogCluster(tmp_path) as cluster:
+        asyncio.run(scenario(cluster))
+
+
+def test_the_tables_are_those_of_the_model_that_format_7_last_rolled_out(tmp_path):
+    first, last = ((("tables", f"those with the digest {n:016}"),) for n in (1, 2))
+    model = save_program(msgspec.structs.replace(read_program(stand_in()), conventions=last))
+
+    async def scenario(cluster):
+        async with asyncio.timeout(60), cluster.connected() as log:
+            registry = Registry(log)
+            design = Design(1, 1, await store_model(registry, model), 16)
+            loaded = Topology().with_load_begun().with_first_replicas(Design(1, 1, "first", 16), 0)
+            joined = loaded.with_successors(design)
+            await change_topology(registry, lambda _: joined.handed_over(joined.newest))
+            old = Description(schema=Schema(16, conventions=first), storage=Stores(), format=7)
+            await registry.put(DESCRIPTION_KEY, msgspec.json.encode(old))
+            await upgrade_format(registry)
+            assert (await read_description(registry)).schema.conventions == last
+
+    with LogCluster(tmp_path, sequencers=False) as cluster:
         asyncio.run(scenario(cluster))

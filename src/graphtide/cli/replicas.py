@@ -42,6 +42,7 @@ def resize(
 def rollout(
     model: Annotated[Path, typer.Option(help="A safetensors model that takes the same features.")],
     graph: Graph = None,
+    unchecked: shared.Unchecked = False,
     folder: shared.AnyFolder = None,
     workers: Workers = None,
     cores: Cores = None,
@@ -57,7 +58,7 @@ def rollout(
         raise typer.BadParameter(
             "--new-tables is gone: give the new tables' rows as --graph FOLDER"
         )
-    _replace(folder, log, token, workers, cores, replicas, model, timeout, graph)
+    _replace(folder, log, token, workers, cores, replicas, model, timeout, graph, unchecked)
 
 
 def _replace(
@@ -70,6 +71,7 @@ def _replace(
     model: Path | None,
     timeout_s: float,
     graph: Path | None = None,
+    unchecked: bool = False,
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.cluster.bootstrap import Patience
@@ -79,7 +81,8 @@ def _replace(
 
     if cores and folder is None:
         raise typer.BadParameter("on separate machines, give --cores to each `graphtide node`")
-    wish = Wish(workers, replicas, read_model_file(model) if model else None, cores, graph)
+    content = read_model_file(model) if model else None
+    wish = Wish(workers, replicas, content, cores, graph, is_checked=not unchecked)
     access = shared.access(folder, None, None) if folder else shared.as_admin(log, token)
     asyncio.run(_require_up(access))
     with progress_bar() as report:

@@ -31,12 +31,11 @@ from graphtide.metadata.topology import (
     read_model,
     read_topology,
 )
-from graphtide.model.checking import schema_of
-from graphtide.model.files import as_accepted, read_program, stand_in
-from graphtide.protocol.conventions import Conventions, lasting
+from graphtide.model.files import stand_in, stored_conventions
+from graphtide.protocol.conventions import Conventions, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
+from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import token_fingerprint
 from graphtide.protocol.updates import Batch, Op
 
@@ -90,9 +89,7 @@ def is_backup(folder: Path) -> bool:
 def conventions_of(folder: Path) -> Conventions:
     """If it is a backup, those of the model that it was serving. Older backups record no others."""
     model = trained_model_in(folder)
-    if model is None:
-        return ()
-    return schema_of(read_program(as_accepted(model)), DEFAULT_FEATURE_LIMIT).conventions
+    return () if model is None else stored_conventions(model)
 
 
 def trained_model_in(folder: Path) -> bytes | None:
@@ -144,6 +141,7 @@ async def _attempt_patiently(
             replica = (await read_topology(Registry(log))).serving[0]
             description = await read_description(Registry(log))
             (draft / MODEL).write_bytes(await read_model(Registry(log), replica.model))
+        schema = await asyncio.to_thread(_schema_of_files, description.schema, draft)
         with capturing(log, description, replica.layout, draft, patience_s) as capture:
             try:
                 position, listed = await capture.copy(
@@ -154,7 +152,7 @@ async def _attempt_patiently(
                 await _require_same_model(log, replica, patience_s)
                 for partition in range(replica.workers):
                     await asyncio.to_thread(
-                        _convert, capture, partition, position, listed, draft, list_id
+                        _convert, capture, partition, position, listed, schema, draft, list_id
                     )
                     done = (partition + 1) / replica.workers
                     progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * done)
@@ -191,11 +189,22 @@ async def _require_same_model(log: Log, replica: Replica, patience_s: float) -> 
         raise Replaced("another model has been rolled out")
 
 
+def _schema_of_files(schema: Schema, draft: Path) -> Schema:
+    """They name their model's tables, so that `ingest` gives their rows to no other model."""
+    of_model = stored_conventions((draft / MODEL).read_bytes())
+    return schema._replace(conventions=with_tables_of(schema.conventions, of_model))
+
+
 def _convert(
-    capture: Capture, partition: int, position: int, listed: SplitList, draft: Path, list_id: str
+    capture: Capture,
+    partition: int,
+    position: int,
+    listed: SplitList,
+    schema: Schema,
+    draft: Path,
+    list_id: str,
 ) -> None:
-    image, schema = capture.image(partition, position, listed), capture.description.schema
-    schema = schema._replace(conventions=lasting(schema.conventions))
+    image = capture.image(partition, position, listed)
     for batch in (_vertices(image), _edges(image, Ranks(listed.ids), Widths.of(schema))):
         write_batch(draft, f"{partition:05}", batch, schema, list_id)
 

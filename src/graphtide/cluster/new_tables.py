@@ -18,10 +18,12 @@ from pathlib import Path
 from typing import NoReturn
 
 import numpy as np
+from msgspec.structs import replace
 
 from graphtide.cluster import backup
 from graphtide.cluster.capture import OVERTAKEN, Capture, capturing
-from graphtide.cluster.graph_files import find_pieces, read_piece
+from graphtide.cluster.graph_files import Piece, find_pieces, read_piece
+from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
 from graphtide.cluster.table_files import feature_width, require_own_rows, tables_by_type
 from graphtide.dataflow.exchange.routing import Routed
@@ -56,7 +58,9 @@ class TableRows:
     `held` says which tables the graph has now.
     """
 
-    def __init__(self, folder: Path, model: Schema, held: Conventions) -> None:
+    def __init__(
+        self, folder: Path, model: Schema, held: Conventions, *, is_checked: bool = True
+    ) -> None:
         self._folder, self._schema, self._widths = folder, model, Widths.of(model)
         self._first_columns = {
             type: feature_width(model, type) - sum(widths)
@@ -72,6 +76,8 @@ class TableRows:
         ]
         if len({each.type for each in self._pieces}) < len(self._first_columns):
             raise InvalidInput(f"{folder} lacks the vertices of a type that has a table")
+        if is_checked:
+            _require_all_vertices(folder, pieces)
 
     def batches(self) -> Iterator[Batch]:
         for piece in self._pieces:
@@ -118,6 +124,17 @@ class TableRows:
         if not self._schema.is_typed:
             return f"vertex {id}"
         return f"{self._schema.vertex_types[id >> TYPE_SHIFT].name} {id & MAX_TYPED_ID}"
+
+
+def _require_all_vertices(folder: Path, pieces: list[Piece]) -> None:
+    """Of a backup or a saved graph. Or a new vertex in a file that is missing would get no row."""
+    paths = dict.fromkeys(each.path for each in pieces if each.table == "vertices")
+    found, lists = take_inventory(folder, paths, with_digests=backup.is_backup(folder)), []
+    if (listed := backup.files_listed_in(folder)) and listed.files:
+        files = {name: each for name, each in listed.files.items() if name.startswith("vertices/")}
+        lists.append(replace(listed, files=files))
+    if reason := discrepancy(lists, found):
+        raise InvalidInput(reason)
 
 
 class NewTables:

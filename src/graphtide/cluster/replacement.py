@@ -73,6 +73,7 @@ class Wish(NamedTuple):
     model: bytes | None = None
     cores: int | None = None
     graph: Path | None = None  # a folder with the rows of the model's embedding tables
+    is_checked: bool = True  # whether that must have all its vertices, if it lists its files
 
 
 class Nodes(Protocol):
@@ -216,7 +217,9 @@ class _Replacement:
         elif design.workers != serving.workers:
             raise InvalidInput("--graph cannot go with another --workers: resize before or after")
         else:
-            rows = await asyncio.to_thread(TableRows, wish.graph, model.schema, held)
+            rows = await asyncio.to_thread(
+                TableRows, wish.graph, model.schema, held, is_checked=wish.is_checked
+            )
             self._tables = NewTables(self._log, self._token, description, rows)
             # Its number differs from that of any tables that are joining, so those are withdrawn.
             digests = of_tables(model.schema.conventions)

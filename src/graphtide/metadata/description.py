@@ -16,7 +16,8 @@ from graphtide.log.connection import RETRY_PAUSE_S, Log
 from graphtide.log.cuts import last_position
 from graphtide.log.registry import Entry, Registry, binding_by, change_record
 from graphtide.metadata.storage import StorageConfig
-from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
+from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology, current_topology, read_model
+from graphtide.protocol.conventions import Conventions, of_tables, with_tables_of
 from graphtide.protocol.errors import AnotherCluster
 from graphtide.protocol.formats import (
     LOG_FORMAT,
@@ -32,6 +33,7 @@ DESCRIPTION_KEY = "description"
 
 _READS_OF_AN_OLDER_FORMAT = 12
 _WITH_UNDIRECTED_KINDS = 8  # the first format
+_WITH_TABLES_IN_LAYOUTS = 8  # likewise
 _POLL_S = 0.1
 
 logger = logging.getLogger(__name__)
@@ -175,6 +177,8 @@ async def upgrade_format(registry: Registry) -> None:
     if old.format < _WITH_UNDIRECTED_KINDS and (kinds := undirected_kinds(schema.edge_types, ())):
         position = await last_position(registry.log)
         schema = schema._replace(undirected_kinds=kinds, undirected_after=position)
+    if old.format < _WITH_TABLES_IN_LAYOUTS and of_tables(schema.conventions):
+        schema = schema._replace(conventions=await _as_served(registry, schema.conventions))
 
     def upgraded(found: Description | None) -> Description | None:
         if found is None or found.format == LOG_FORMAT:  # another sequencer came first
@@ -182,6 +186,17 @@ async def upgrade_format(registry: Registry) -> None:
         return msgspec.structs.replace(found, format=LOG_FORMAT, schema=schema)
 
     await change_record(registry, DESCRIPTION_KEY, _as_description, upgraded)
+
+
+async def _as_served(registry: Registry, loaded: Conventions) -> Conventions:
+    """Earlier releases rolled out other tables, and went on naming those that were loaded."""
+    from graphtide.model.files import stored_conventions  # which no later start needs
+
+    serving = (await current_topology(registry)).serving
+    if not serving or serving[0].number == 0:
+        return loaded
+    model = await read_model(registry, serving[0].model)
+    return with_tables_of(loaded, await asyncio.to_thread(stored_conventions, model))
 
 
 async def change_identity(registry: Registry, identity: str) -> Description:

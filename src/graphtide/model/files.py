@@ -15,13 +15,14 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
-from graphtide.model.checking import shapes_of
+from graphtide.model.checking import schema_of, shapes_of
 from graphtide.model.lowering import lower
 from graphtide.model.mending import mended
 from graphtide.model.program import Program
 from graphtide.model.steps import Aggregate, Aggregator, Chain, Relu, Step, program_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float64s
+from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
 
@@ -58,6 +59,11 @@ def as_accepted(data: bytes) -> bytes:
     if description["architecture"] == "sage":
         description = {key: description[key] for key in _Sage.__struct_fields__}
     return safetensors.numpy.save(safetensors.numpy.load(data), {_ENTRY: json.dumps(description)})
+
+
+def stored_conventions(data: bytes) -> Conventions:
+    """Those of a file that a cluster has stored."""
+    return schema_of(read_program(as_accepted(data)), DEFAULT_FEATURE_LIMIT).conventions
 
 
 def save_program(program: Program) -> bytes:

@@ -61,6 +61,11 @@ def of_tables(record: Conventions) -> Conventions:
     return tuple(each for each in record if each not in lasting(record) and each[1] != X_ITSELF)
 
 
+def with_tables_of(record: Conventions, model: Conventions) -> Conventions:
+    """A graph's record, once its rows are those of this model's tables."""
+    return merged(lasting(record), of_tables(model))
+
+
 def table_widths(record: Conventions, type: object) -> list[int]:
     """Of a type's trained tables, which are the last columns of its features."""
     if topic(TABLES, type) not in dict(of_tables(record)):

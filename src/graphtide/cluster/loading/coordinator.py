@@ -30,7 +30,7 @@ from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Loaded
 from graphtide.metadata.split_list import extend_split_list
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.conventions import merged
+from graphtide.protocol.conventions import merged, of_tables
 from graphtide.protocol.errors import ClusterError
 
 _TICK_S = 0.05
@@ -66,6 +66,7 @@ class Standing:
                 self._note_files(bulletin)
                 if self.has_routed():
                     self._refuse_mixed_lists()
+                    self._refuse_foreign_rows()
         if self.failure:
             self._told.add(bulletin.part)
         sources = self.sources if bulletin.awaits_sources else None
@@ -143,6 +144,13 @@ class Standing:
                 "In the former, keep only the rows with src <= dst"
             )
             self.failure = self.failure or Failure(reason, is_invalid_input=True)
+
+    def _refuse_foreign_rows(self) -> None:
+        """A backup's model vouches for the rows of its tables, whichever loaders have them."""
+        bulletins = self._bulletins.values()
+        if not any(each.is_backup and of_tables(each.conventions) for each in bulletins):
+            for reason in filter(None, (each.foreign_rows for each in bulletins)):
+                self.failure = self.failure or Failure(reason, is_invalid_input=True)
 
     def _note_files(self, bulletin: Bulletin) -> None:
         """A backup may be divided among the loaders, so only all together can have it whole."""

@@ -62,7 +62,8 @@ from graphtide.metadata.topology import TOPOLOGY_KEY, as_topology
 from graphtide.node.tuning import return_freed_memory
 from graphtide.protocol.access import Access
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.conventions import merged, require_agreement
+from graphtide.protocol.compatibility import require_same_tables
+from graphtide.protocol.conventions import merged, of_tables, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
@@ -77,6 +78,7 @@ _MOST_THREADS = 16  # each holds a slice's records
 _MOST_NAMES = 10  # of files that are reported as not loaded
 _ROUTING_FRACTION = 0.3  # of the progress bar
 _FETCHING_FRACTION = 0.35  # sorting and saving get the rest
+_OWN_MODEL = f"It is a backup: give its {backup.MODEL} as --model"
 
 
 class Part(NamedTuple):
@@ -260,19 +262,28 @@ class _Loader:
 
     def _heed_backup(self, folder: Path, orders: Orders) -> None:
         """Whoever runs `init` need not see the graph, and so cannot know that it is a backup."""
-        remedy = f"It is a backup: give its {backup.MODEL} as --model"
         if not orders.is_model_chosen and backup.trained_model_in(folder):
-            raise InvalidInput(f"the graph would be served by the untrained stand-in. {remedy}")
-        self._bulletin.conventions = backup.conventions_of(folder)
-        require_agreement(orders.description.schema.conventions, self._bulletin.conventions, remedy)
+            raise InvalidInput(f"the graph would be served by the untrained stand-in. {_OWN_MODEL}")
+        self._bulletin.conventions = of_backup = backup.conventions_of(folder)
+        require_agreement(orders.description.schema.conventions, of_backup, _OWN_MODEL)
         self._bulletin.is_backup = backup.is_backup(folder)
         if self._part.number == 0 or not self._part.is_shared:
             self._writers = read_writers(folder)
         self._bulletin.used_tokens = backup.used_tokens(folder, self._token)
 
     def _require_own_rows(self, pieces: list[Piece], orders: Orders) -> None:
-        if orders.is_model_chosen:
-            require_own_rows(orders.description.schema, pieces, self._bulletin.conventions)
+        """Another loader may have a backup's model for its files, so the coordinator judges."""
+        schema, of_backup = orders.description.schema, self._bulletin.conventions
+        if not orders.is_model_chosen:
+            return
+        if of_tables(of_backup):
+            require_same_tables(schema.conventions, of_backup, _OWN_MODEL)
+        try:
+            require_own_rows(schema, pieces, of_backup)
+        except InvalidInput as error:
+            if self._bulletin.is_backup:
+                raise
+            self._bulletin.foreign_rows = str(error)
 
     def _spill(self, folder: Path, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
         self._bulletin.conventions = merged(self._bulletin.conventions, conventions_of(pieces))
