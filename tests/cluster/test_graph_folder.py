@@ -63,6 +63,7 @@ def test_what_could_change_the_graph_is_refused(tmp_path: Path, name: str, reaso
 
 def test_markers_are_passed_over_and_other_data_is_reported(tmp_path: Path) -> None:
     markers = ["_SUCCESS", "_metadata", ".a.parquet.crc", "._a.parquet", "README", "a.parquet.md5"]
+    markers += ["make.py", "export.sql", "notes.txt", "_schema.json"]
     beside = ["model.safetensors", "README.txt", "labels.csv", "stream/0.parquet", "logs/a.log"]
     lay_out(tmp_path, *WHOLE, *(f"edges/{each}" for each in markers), *beside)
     assert loaded(tmp_path) == list(WHOLE)
@@ -84,6 +85,13 @@ def test_tables_may_be_text_with_columns_of_their_own(tmp_path: Path) -> None:
     (tmp_path / "columns.toml").write_text(f"[nodes]\n{choices}")
     with pytest.raises(InvalidInput, match=r"\[nodes\] is not one of vertices, edges"):
         loaded(tmp_path)
+
+
+def test_parts_with_only_a_header_are_not_copies_of_each_other(tmp_path: Path) -> None:
+    (tmp_path / "edges").mkdir()
+    for number, text in enumerate(["src,dst\n", "src,dst\n1,2\n", "src,dst\n", "src,dst"]):
+        (tmp_path / f"edges/part-{number}.csv").write_text(text)
+    assert loaded(tmp_path) == ["edges/part-1.csv"]
 
 
 def test_any_data_is_refused_where_a_table_is_missing(tmp_path: Path) -> None:

@@ -15,6 +15,7 @@ from graphtide.protocol.arrow import updates_from_table
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Update, updates_from_objects
+from graphtide.protocol.parquet import ParquetFile, watched_columns
 from graphtide.protocol.schema import Schema
 
 SCHEMA = Schema(2)
@@ -44,6 +45,12 @@ MARKERS: dict[str, list[Any]] = {  # a row that exists, and one that must not be
     "is_active": [1.0, 0.0],
     "dbt_valid_to": [None, NOON],
     "_sign": [1, -1],
+    "Sign": [1, -1],
+    "__rowMarker__": [0, 2],
+    "operation": ["I", "D"],
+    "dms_action": ["I", "D"],
+    "event_type": ["follow.created", "follow.deleted"],
+    "unfollowed_at": [None, NOON],
     "source_metadata": [{"is_deleted": False, "lsn": 1}, {"is_deleted": True, "lsn": 2}],
     "_meta": [{"op": "c"}, {"op": "d"}],
     "never_heard_of": ["insert", " DELETE "],
@@ -57,6 +64,14 @@ ORDINARY: dict[str, list[Any]] = {
     "grade": ["A", "D"],
     "action": ["click", "view"],
     "status": [200, -1],
+    "Status": ["inactive", "updated"],
+    "state": ["-", "archived"],
+    "event_type": ["cart", "remove_from_cart"],
+    "operation": ["transfer", "withdrawal"],
+    "method": ["GET", "DELETE"],
+    "mode": ["D", "U"],
+    "current": [1.5, 0.0],
+    "deletions": [0, 12],
     "flag": [True, False],
     "operator": ["ann", "bob"],
     "delivered": [True, False],
@@ -114,6 +129,19 @@ def test_a_marked_row_is_refused_and_its_column_named(read: Any, tmp_path: Path)
 @WAYS
 def test_ordinary_columns_stop_nothing(read: Any, tmp_path: Path) -> None:
     assert read(edges(**ORDINARY), tmp_path).tolist() == [1, 2]
+
+
+def test_a_files_long_or_varied_text_is_not_read(tmp_path: Path) -> None:
+    keys = [f"{each:036}" for each in range(1000)]
+    table = pa.table({"src": range(1000), "key": keys, "what": ["add", "delete"] * 500})
+    pq.write_table(table, tmp_path / "0.parquet", use_dictionary=False)
+    assert watched_columns(ParquetFile(pa.OSFile(str(tmp_path / "0.parquet"))), ["src"]) == ["what"]
+
+
+def test_a_marker_within_a_struct_is_read_across_row_groups(tmp_path: Path) -> None:
+    pq.write_table(edges(meta=[{"op": "c"}, {"op": "d"}]), tmp_path / "0.parquet", row_group_size=1)
+    with open_input(tmp_path / "0.parquet") as source, pytest.raises(InvalidInput, match="is 'd'"):
+        source.peek(source.fill(10), SCHEMA)
 
 
 def test_an_updated_vertex_is_set_and_a_deleted_one_is_refused() -> None:

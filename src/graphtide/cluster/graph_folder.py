@@ -34,9 +34,10 @@ _LOGS = {  # that tell a table's live files from its dead ones
 _UNFINISHED = re.compile(r"_temporary/|\.(hive|spark)-staging.*|.*\.inprogress.*|.*\._COPYING_")
 _NO_ROWS = re.compile(
     r"_SUCCESS|_(common_)?metadata|_(started|committed)_\w+|.*_\$folder\$"
-    r"|(README|LICEN[CS]E)(\.\w+)?|.*\.(md|crc|md5|sha\d*)|(MD5|SHA\d+)SUMS"
+    r"|(README|LICEN[CS]E|NOTES?|CHANGELOG|requirements)(\.\w+)?|_?schema\.\w+|(MD5|SHA\d+)SUMS"
+    r"|.*\.(md|rst|pdf|png|py|ipynb|r|sh|sql|log|crc|md5|sha\d*|swp)|\.~lock\..*|~\$.*"
     r"|\._.*|\.DS_Store|\.(git)?keep|\.git(ignore|attributes)|Thumbs\.db|desktop\.ini"
-    r"|\.ipynb_checkpoints/",
+    r"|\.ipynb_checkpoints/|__pycache__/",
     re.I,
 )
 _TRANSACTION = re.compile(r"(?:^_started_|^_committed_|-tid-)(\d+)")  # of Databricks

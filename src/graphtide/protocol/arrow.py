@@ -44,6 +44,10 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
     table = with_our_names(as_table(given, NOTICED_COLUMNS))
     op, names = ops(table), table.column_names
     is_edge, has_features = op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
+    if len(table) and not {"op", "dst", "features"}.intersection(names):
+        raise InvalidInput(
+            f"edges need a column named dst, and vertices one column named features, among {names}"
+        )
     unused = [at for at, name in enumerate(names) if name not in COLUMNS]
     refuse_marked_rows(table.select(unused), op == Op.ADD_EDGE, has_features)
     if "type" in names:  # an edge has no use for it, and Maxwell's says "delete"

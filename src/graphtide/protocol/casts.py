@@ -3,6 +3,8 @@
 No cast changes a value. So floats are never ids: they may have been rounded already.
 """
 
+import re
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -70,9 +72,9 @@ def as_integers(name: str, column: pa.Array, needed: Bools) -> pa.Array:
     if not pc.all(pc.ascii_is_decimal(text), min_count=0).as_py() or _longest(text) > 19:
         if (row := _first_mismatch(text, _INTEGER)) is not None:
             cell = text[row].as_py()
-            advice = (
-                advice_on_strings(name) if any(map(str.isalpha, cell.replace("E+", ""))) else ""
-            )
+            advice = advice_on_strings(name) if any(map(str.isalpha, cell)) else ""
+            if advice and re.match(_NUMBER, cell):  # a spreadsheet's E+ has lost digits for good
+                advice = ". With NumPy, save it with fmt='%d'" * ("e+" in cell)
             raise InvalidRow(row, f"{name} must hold integers from 0, not {cell[:40]!r}{advice}")
         text = pc.replace_substring_regex(text, r"\.0+$", "")
     return text.cast(pa.uint64())

@@ -32,29 +32,36 @@ _DELETED = (
     r"([-_ .]?(row|edge|node|vertex|record)s?)?|clear_edges|tombstoned?|retract(ed)?"
     r"|update[-_ ]?(preimage|before)|-[du]"
 )
+_UNLINKED = r"un(follow|friend|link|subscribe|like)(e?d)?"
 _DELETED_BRIEFLY = (
-    rf"{_DELETED}|.*(delet|remov).*|[d-]|-1|del|rem|rm|drop(ped)?|truncate|inactive|archived"
-    r"|(destroy|discard|trash)(ed)?|(eras|purg)ed?|un(follow|friend|link|subscribe)(e?d)?"
+    rf"{_DELETED}|.*(delet|removed|removal).*|.*remove([-_ .]?[a-z]+)?|d|-1|del|rem|rm|drop"
+    rf"|truncated?|invalidate|(destroy|discard|trash)(ed)?|(eras|purg)ed?|{_UNLINKED}"
 )
 
 # Names, as lower-case words joined by underscores.
 _FILLER = r"(is|was|has|row|record|edge|sys|meta|metadata|cdc|soft|flag|flg|ind|yn|at|on|ts|date)"
-_COUNTS = re.compile(r"(.*_)?(n|num|number|count|total|rate|can|may|allow|allows|\w+able)(_.*)?")
+_COUNTS = re.compile(
+    r"(.*_)?(n|num|number|count|total|rate|lines|days|deletions|can|may|allows?|\w{2,}able)(_.*)?"
+)
 _DELETION = re.compile(
     r".*(delet|remov|tombston|retract|discarded|destroyed|purged|erased|trashed|archived).*"
-    rf"|({_FILLER}_)*(del|inactive|deactivated)(_{_FILLER})*|dbt_valid_to"
+    rf"|({_FILLER}_)*(del|inactive|deactivated|revoked|unfollowed|unlinked)(_{_FILLER})*"
+    r"|dbt_valid_to"
 )
-_EXISTENCE = re.compile(rf"(({_FILLER}|fivetran)_?)*(active|current|alive|exists)(_{_FILLER})*")
+_EXISTENCE = re.compile(  # `current` alone is in amperes
+    rf"(?!current$)(({_FILLER}|fivetran)_?)*(active|current|alive|exists)(_{_FILLER})*"
+)
 _OPERATION = re.compile(
-    r"(.*_)?((op|oper|operation|dml|cdc)(_?(type|code|kind|flag|name))?"
+    r"(.*_)?((op|oper|operation|dml|cdc|iud)(_?(type|code|kind|flag|name))?|row_marker"
     r"|(change|mutation)_?(type|code|kind|op)|(row|value)_?kind|(metadata|cdc)_action|mz_diff)"
 )
-_EVENT = re.compile(
-    rf"(({_FILLER}|action|event|change|type|kind|status|state|mode|verb|method|code|name)_?)+"
-)
+_BUSINESS = re.compile(r"operation(_?(type|kind|name))?")  # such as a bank's "transfer"
+_EVENT = re.compile(r"(.*_)?(action|event|change|verb|command)(_?(type|kind|code|name|flag))?")
+_STATE = re.compile(rf"({_FILLER}_?)*(type|kind|status|state|flag)(_?(code|flag))?")
 _FREE_TEXT = re.compile(
     r"(.*_)?(note|comment|remark|text|title|description|message|body|content|query|word|term|tag"
-    r"|review|subject|summary|caption|author|user|username|name|url|email)s?"
+    r"|review|subject|summary|caption|author|user|username|name|url|email|memo|reason|detail"
+    r"|token|lemma|keyword|search|city|method)s?"
 )
 _MAX_NAME_LENGTH = 64  # of the end of a name that is looked at, which bounds the patterns' time
 
@@ -65,6 +72,7 @@ class Rule(NamedTuple):
     pattern: str  # of a whole cell as text, in any letter case, with spaces around it
     allows: bool  # only the cells that match, or else only those that do not
     is_for_text: bool = False  # so a column of any other type need not be read
+    is_for_words: bool = False  # so a column of long text need not be read either
 
     @property
     def anchored(self) -> str:
@@ -83,17 +91,24 @@ def rule_for(name: str, is_edge: bool = True) -> Rule | None:
         return Rule(f"{_NOTHING}|{_NO}|{_NEVER}", allows=True)
     if _EXISTENCE.fullmatch(words):
         return Rule(_NO, allows=False)
+    changed = _DELETED_BRIEFLY + f"|{_UPDATED}" * is_edge
+    if _BUSINESS.fullmatch(words) and not is_a_tools:
+        return Rule(rf"{changed}|[^iacru+\s]|[-\d.]+", allows=False)
     if _OPERATION.fullmatch(words):
-        also = "|1" if words == "mz_diff" else ""
+        also = {"mz_diff": "|1", "row_marker": "|0"}.get(words, "")
         also += "" if is_edge else f"|{_UPDATED}|set_features"
         return Rule(f"{_NOTHING}|{_INSERTED}{also}", allows=True)
-    if is_a_tools and words in ("sign", "diff"):
-        return Rule(r"-\d+", allows=False)
-    if _EVENT.fullmatch(words) and words != "name":
-        return Rule(_DELETED_BRIEFLY + f"|{_UPDATED}" * is_edge, allows=False, is_for_text=True)
+    if words == "sign" or (is_a_tools and words == "diff"):  # as ClickHouse retracts a row
+        return Rule(r"-\d+" if is_a_tools else "-1", allows=False)
+    if _EVENT.fullmatch(words):
+        return Rule(f"{changed}|-", allows=False, is_for_text=True)
+    if _STATE.fullmatch(
+        words
+    ):  # an order's status may be "updated", but Maxwell's type is "update"
+        return Rule(_DELETED_BRIEFLY + "|update" * is_edge, allows=False, is_for_text=True)
     if _FREE_TEXT.fullmatch(words):
         return None
-    return Rule(_DELETED + "|d" * is_a_tools, allows=False, is_for_text=True)
+    return Rule(_DELETED + "|d" * is_a_tools, allows=False, is_for_text=True, is_for_words=True)
 
 
 def complaint(name: str, cell: str) -> str:

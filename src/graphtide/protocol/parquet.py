@@ -23,7 +23,9 @@ MAX_GROWTH_BYTES = 4 << 30  # of a process, while it reads
 _BUFFER_BYTES = 1 << 20
 _MAX_READ_ROWS = 1 << 16
 _VALUE_BYTES = 8
-_MAX_MARKER_BYTES = 1024  # of a row, with its share of the headers. More than that is free text
+_MAX_MARKER_BYTES = 32  # of a row, on average. More than that is a key or free text
+_MAX_CODED_BYTES = 2  # of a row, on average, in a column of so few values that it is read as codes
+_HEADER_BYTES = 1024  # of a column in a row group, beside its rows
 # The end of one file's footer, the footer's length, and the start of the next file.
 _JOINT = re.compile(rb"\0...[\0-\3]" + MAGIC + MAGIC, re.DOTALL)
 _JOINT_BYTES = 13
@@ -39,9 +41,12 @@ class ParquetFile(pq.ParquetFile):  # type: ignore[misc]
         super().__init__(file, buffer_size=_BUFFER_BYTES, **checked, **options)
         self._file = file
 
+    def with_dictionaries(self, paths: list[str]) -> "ParquetFile":
+        return ParquetFile(self._file, metadata=self.metadata, read_dictionary=paths)
+
     def longest_bytes(self, row_group: int, path: str) -> int:
         """Of a column of strings. No value that is taken from its dictionary can be longer."""
-        coded = ParquetFile(self._file, metadata=self.metadata, read_dictionary=[path])
+        coded = self.with_dictionaries([path])
         first = next(coded.iter_batches(1, [row_group], [path], use_threads=False), None)
         if first is None:
             return 0
@@ -73,14 +78,14 @@ def capped_growth(size_bytes: int = MAX_GROWTH_BYTES) -> Iterator[None]:
 
 def watched_columns(parquet: ParquetFile, used: list[str]) -> list[str]:
     """Those others that could mark a row as deleted, and so must be read too."""
-
-    def is_free_text(name: str) -> bool:
-        rule, first = rule_for(name), range(min(1, parquet.num_row_groups))
-        is_long = any(_row_bytes(parquet, each, [name]) > _MAX_MARKER_BYTES for each in first)
-        return is_long and bool(rule and rule.is_for_text)
-
     names = watched_names(each for each in parquet.schema_arrow if each.name not in used)
-    return [name for name in dict.fromkeys(names) if not is_free_text(name)]
+    short = _text_within(parquet, _MAX_MARKER_BYTES, range(parquet.num_row_groups))
+    long = {path for path, is_short in short.items() if not any(is_short)}
+    return [
+        name
+        for name in dict.fromkeys(names)
+        if not (name in long and (rule := rule_for(name)) and rule.is_for_words)
+    ]
 
 
 def read_rows(
@@ -93,11 +98,26 @@ def read_rows(
         raise InvalidInput(f"one of its rows would take more than {MAX_READ_BYTES:,} bytes")
     rows = min(_MAX_READ_ROWS, MAX_READ_BYTES // max(1, row_bytes))
     due = sum(group.num_rows for group in groups)
-    for batch in parquet.iter_batches(rows, row_groups, columns, use_threads=False):
+    few = _text_within(parquet, _MAX_CODED_BYTES, row_groups)
+    flat = set(columns) & set(parquet.schema_arrow.names)  # Arrow cannot do it within a struct
+    coded = parquet.with_dictionaries([name for name in flat if all(few.get(name, [False]))])
+    for batch in coded.iter_batches(rows, row_groups, columns, use_threads=False):
         due -= len(batch)
         yield batch
     if due:  # the footer has no checksum
         raise InvalidInput("it is damaged: its footer and its pages differ in the number of rows")
+
+
+def _text_within(
+    parquet: ParquetFile, row_bytes: int, row_groups: Sequence[int]
+) -> dict[str, list[bool]]:
+    """For each column of strings and each row group, whether it is stored in so little room."""
+    found: dict[str, list[bool]] = {}
+    for group in map(parquet.metadata.row_group, row_groups):
+        for chunk in (each for each in _chunks(group) if each.physical_type == "BYTE_ARRAY"):
+            is_within = chunk.total_uncompressed_size <= _HEADER_BYTES + row_bytes * group.num_rows
+            found.setdefault(chunk.path_in_schema, []).append(is_within)
+    return found
 
 
 def _row_bytes(parquet: ParquetFile, number: int, columns: list[str]) -> int:

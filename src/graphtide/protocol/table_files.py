@@ -111,7 +111,7 @@ class TextTable(TableFile):
                 )
             choices = choices._replace(sources={"src": ["1"], "dst": ["2"]})
         self._drops_empty_rows = not choices.counts_rows  # which spreadsheets write as ,,,
-        self.group_rows = [1 + path.stat().st_size // _TEXT_ROW_BYTES]
+        self.group_rows = [self._layout.has_rows * (1 + path.stat().st_size // _TEXT_ROW_BYTES)]
         self._found = pa.schema((name, pa.string()) for name in names)
         super().__init__(self._found, choices, None)
 

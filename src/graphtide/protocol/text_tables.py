@@ -6,8 +6,10 @@ contradict it: the cells that are used are cast like any other text.
 
 import codecs
 import csv
+import io
 import re
 from collections.abc import Collection, Iterator
+from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +25,7 @@ _UNREADABLE = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE): "it is UTF-16: save it as UTF-8",
     (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"): "it is a zip file or a workbook: unpack it, or save CSV",
     (b"\xfd7zX",): "it is compressed with xz: use gzip, zstd, bzip2 or lz4",
+    (b"ARROW1", b"\xff\xff\xff\xff"): "it is in Arrow's own format: save it as Parquet",
     (b"%%MatrixMarket",): "it is a Matrix Market file: remove its comments and its line of sizes",
 }
 _HEAD_BYTES = 1 << 20  # in which the header must be
@@ -43,6 +46,7 @@ class Layout(NamedTuple):
     separator: str
     skipped_lines: int
     has_header: bool
+    has_rows: bool = True
 
 
 def open_bytes(path: Path) -> pa.NativeFile:
@@ -75,7 +79,8 @@ def layout_of(path: Path, expected: Collection[str]) -> Layout:
     for number in plain[:_MOST_TITLES]:
         cells, separator = _split(lines[number])
         if _is_header(cells, expected) and (separator != _SPACES or _fits(cells, lines, number)):
-            return Layout(cells, separator, number + 1, has_header=True)
+            has_rows = number < plain[-1] or len(head) == _HEAD_BYTES
+            return Layout(cells, separator, number + 1, has_header=True, has_rows=has_rows)
         if (
             len(cells) > 1
             and _NUMBER.fullmatch(cells[0])
@@ -98,6 +103,10 @@ def read_text(path: Path, layout: Layout, columns: list[str]) -> Iterator[pa.Tab
     is_spaced = layout.separator == _SPACES
     names = ["line"] if is_spaced else [str(each) for each in range(len(layout.names))]
     wanted = list(map(layout.names.index, columns))
+    if not layout.has_rows:
+        return
+    if not is_spaced:
+        _refuse_stray_quotes(path, layout)
     with open_bytes(path) as file:
         batches = pyarrow.csv.open_csv(
             file,
@@ -126,6 +135,24 @@ def read_text(path: Path, layout: Layout, columns: list[str]) -> Iterator[pa.Tab
             else:
                 cells = batch.columns
             yield pa.Table.from_arrays(cells, columns)
+
+
+def _refuse_stray_quotes(path: Path, layout: Layout) -> None:
+    """Arrow takes all that follows a quote for one cell, rows and all, even if it is not closed."""
+    csv.field_size_limit(max(csv.field_size_limit(), _BLOCK_BYTES))
+    with io.TextIOWrapper(open_bytes(path), "latin-1", newline="") as file:
+        lines = islice(file, layout.skipped_lines, None)
+        for line in lines:
+            if '"' in line and line.count('"') % 2:
+                rows = csv.reader(chain([line], lines), delimiter=layout.separator, strict=True)
+                try:
+                    next(rows)
+                except csv.Error:
+                    if rows.line_num > 1:
+                        raise InvalidInput(
+                            f"the line {line.strip()[:60]!r} opens a quote that no cell closes, "
+                            "which would hide the rows after it. Remove it, or quote the cell"
+                        ) from None
 
 
 def _split(line: str) -> tuple[list[str], str]:

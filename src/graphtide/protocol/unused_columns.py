@@ -55,10 +55,17 @@ def _is_watched(name: str, found: pa.DataType) -> bool:
 
 
 def _breaks(rule: Rule, column: pa.ChunkedArray) -> Bools:
-    def in_chunk(cells: pa.Array) -> pa.Array:
-        if isinstance(cells, pa.DictionaryArray):
-            return in_chunk(cells.dictionary).take(cells.indices)
+    def matching(cells: pa.Array) -> pa.Array:
         return pc.match_substring_regex(_as_text(cells), rule.anchored)
+
+    def in_chunk(cells: pa.Array) -> pa.Array:
+        if cells.null_count == len(cells):
+            return pa.nulls(len(cells), pa.bool_())
+        if cells.type == pa.bool_():  # matching two cells is quicker than matching all
+            cells = cells.dictionary_encode()
+        if isinstance(cells, pa.DictionaryArray):
+            return matching(cells.dictionary).take(cells.indices)
+        return matching(cells)
 
     matches = pa.chunked_array(map(in_chunk, column.chunks), pa.bool_())
     return np.asarray(pc.not_equal(matches, rule.allows).fill_null(False))
