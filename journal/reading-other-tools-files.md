@@ -34,7 +34,17 @@ if it is named like a table, or if a table is absent, and is otherwise named in 
 | **Fold only if the whole relation is symmetric** | Chosen for `--graph`. It is the rule that `export` applies to its example. |
 
 Symmetry is a sum of 64-bit hashes, negated for the reverse order, so loaders add theirs up with no further pass or memory. Builders then drop the records with `src > dst`.
-Our own files are never folded, so a backup restores exactly. A list that is symmetric but for one row is loaded as it is, as `export` would call it directed.
+Our own files are never folded, so a backup restores exactly.
+
+At first a list that was symmetric but for one row was loaded as it was, which doubled all its other pairs. A filter, a lost row or a weight that was rounded in two ways is enough for that.
+
+| option for such a list | verdict |
+|---|---|
+| Keep the larger of the two directions' counts for each pair | Likely what is meant, but a guess, and it needs a threshold below which pairs are two edges. |
+| Refuse if most *rows* have a reverse | A dense multigraph, with hundreds of copies of each pair, has that by chance. |
+| **Refuse if most *pairs* come equally often in both orders** | Chosen. Independent directions are seldom equal. Attributes are left out of the pair, so that rounding is noticed. |
+
+The share is taken from the 256 pairs with the lowest hashes. Such samples merge exactly, so the verdict does not depend on how the rows are divided.
 
 ## Text
 
@@ -54,4 +64,15 @@ Reading and checking 2 million random edges on one core, in ns of CPU time for e
 | CSV | 181, 182, 193 |
 | an edge list with spaces | 247, 274, 280 |
 
+That made a wide table much slower than before, when no unused column was read. So Parquet's columns of few values are now matched through their dictionaries, and text of over 32 bytes a row
+is not read unless it is named like a marker. Dropping the watch on other names would have been quicker still, but would add the deletes of a column that its writer had named freely.
+For a million edges, in ns for each, as the best of three runs on a busy machine:
+
+| unused columns | before any was watched | at first | now |
+|---|---|---|---|
+| five of four words each | 51 | 354 | 130 |
+| `status`, `is_deleted` and `deleted_at` | 62 | 246 | 93 |
+| three of four words, two keys and a payload of 200 bytes | 35 | 708 | 70 |
+
+A table in memory still costs about 50 ns for each cell of watched text. The run with CSV above was made before [the pass for stray quotes](bugs/stray_quote_hides_rows.md).
 Unused columns of numbers or times are still not read. One text file is read by one loader.

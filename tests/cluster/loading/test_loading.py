@@ -288,6 +288,16 @@ def test_a_list_with_every_edge_both_ways_is_loaded_once_and_reported(cluster, t
         asyncio.run(report.require_graph(load.access, folder))
 
 
+def test_a_list_with_most_edges_both_ways_is_refused(cluster, tmp_path):
+    _, _, load = cluster
+    folder, schema = tmp_path / "graph", SCHEMA._replace(undirected_kinds=tuple(range(256)))
+    (folder / "edges").mkdir(parents=True)
+    (folder / "edges/0.txt").write_text("1 2\n2 1\n3 5\n5 3\n7 8\n")
+    wanted = msgspec.structs.replace(load.description, schema=schema)
+    with pytest.raises(InvalidInput, match="most edges are listed both ways"):
+        load._replace(description=wanted).from_folder(folder, tmp_path)
+
+
 def test_loaders_share_a_graph_in_s3(cluster, tmp_path, monkeypatch):
     log, _, load = cluster
     expected = write_graph(tmp_path / "graph", seed=4)

@@ -117,12 +117,15 @@ class Standing:
         rows = sum(each.rows for each in self._bulletins.values())
         self.sources = Sources(addresses, split_ids.tobytes(), rows, self._mirrored())
 
-    def _mirrored(self) -> list[int]:
+    def _balances(self) -> mirrors.Balances:
         """An older backup's files do not say that they are ours."""
         bulletins = self._bulletins.values()
         if any(each.is_backup for each in bulletins):
-            return []
-        return mirrors.mirrored(mirrors.total(*(each.balances for each in bulletins)))
+            return {}
+        return mirrors.total(*(each.balances for each in bulletins))
+
+    def _mirrored(self) -> list[int]:
+        return mirrors.mirrored(self._balances())
 
     def _loaded(self) -> Loaded:
         bulletins, schema = self._bulletins.values(), self._orders.description.schema
@@ -136,9 +139,12 @@ class Standing:
 
     def _refuse_mixed_lists(self) -> None:
         """Records do not say which file they came from, so a relation is folded whole or not."""
+        schema = self._orders.description.schema
+        if reason := mirrors.doubt_about(self._balances(), schema):
+            self.failure = self.failure or Failure(reason, is_invalid_input=True)
         literal = set[int]().union(*(each.literal_relations for each in self._bulletins.values()))
         for relation in literal.intersection(self._mirrored()):
-            name = mirrors.relation_name(relation, self._orders.description.schema)
+            name = mirrors.relation_name(relation, schema)
             reason = (
                 f"some files in {name} list every edge both ways, and others list each once. "
                 "In the former, keep only the rows with src <= dst"
