@@ -14,14 +14,16 @@ import pytest
 from numpy.lib import _arraysetops_impl as set_operations
 
 from graphtide.dataflow.worker import Tuning
-from graphtide.graph import blocks, index
-from graphtide.graph.lists import Arcs
+from graphtide.graph import cells, index
+from graphtide.graph.arcs import Arcs
+from graphtide.graph.entries import TAG_BITS, Arc
 from graphtide.graph.partition import Partition
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.kernels.compiling import uncompiled
 from graphtide.log.registry import Entry
 from graphtide.node.worker.vertex_cuts import keep_listing
 from graphtide_lab.runners.simulator.trial import Setup, Trial
+from tests.graph.layout import leaf_lengths
 
 IDS = np.random.default_rng(0).integers(2**62, size=500)
 FLOOD = 1500
@@ -35,25 +37,22 @@ def probes_in_index(graph, ids):
     """Add the ids. Returns how many cells it takes to find one, on average."""
     graph.add_vertices(ids)
     table = graph.index.table
-    cells = np.flatnonzero(table[:-1, 0])
-    first = first_cells_in_index(table, ~table[cells, 0])
-    return 1 + ((cells - first) % (len(table) - 1)).mean()
+    used = np.flatnonzero(table[:-1, 0])
+    first = first_cells_in_index(table, ~table[used, 0])
+    return 1 + ((used - first) % (len(table) - 1)).mean()
 
 
 def probes_in_list(graph, numbers):
-    """Give a hub these neighbours. Returns how many cells it takes to find one, on average."""
+    """Give a hub these neighbours. Returns how many cells are searched to find one, on average."""
     graph.add_vertices(np.zeros(1, np.int64))
-    graph.lists.change(Arcs(0 * numbers + 1, numbers << blocks.TAG_BITS, 0 * numbers + 1))
-    lists, head = graph.lists.blocks, int(graph.lists.heads[1])
-    table = lists.pool[head >> blocks.START_SHIFT :][: 1 << uncompiled(blocks.order_of)(head)]
-    cells = np.flatnonzero(table)
-    first = first_cells(lists, head, table[cells] >> blocks.COPY_BITS)
-    return 1 + ((cells - first) % len(table)).mean()
+    graph.lists.change(Arcs(0 * numbers + 1, numbers << TAG_BITS, 0 * numbers + 1))
+    lengths = leaf_lengths(graph.lists.adjacency, graph.lists.heads[1])
+    return lengths @ lengths / lengths.sum()
 
 
 @numba.njit
-def first_cells(lists, head, keys):
-    return np.array([blocks.first_cell(lists, head, key) for key in keys])
+def hashes_in_list(lists, keys):
+    return np.array([cells.hash_of(lists, Arc(key, 0)) for key in keys])
 
 
 def test_ids_that_collide_in_one_index_do_not_in_the_next():
@@ -66,11 +65,10 @@ def test_ids_that_collide_in_one_index_do_not_in_the_next():
 
 def test_neighbours_that_collide_in_one_workers_lists_do_not_in_the_next():
     known, candidates = Partition(1), np.arange(1, 1 << 22)
-    head = 11 << blocks.ORDER_SHIFT  # of the table that they will fill
-    first = first_cells(known.lists.blocks, head, candidates << blocks.TAG_BITS)
-    numbers = candidates[first == 0][:FLOOD]
-    assert probes_in_list(known, numbers) > FLOOD / 4
-    assert probes_in_list(Partition(1), numbers) < 6
+    hashes = hashes_in_list(known.lists.adjacency, candidates << TAG_BITS)
+    numbers = candidates[hashes % 1024 == 0][:FLOOD]
+    assert probes_in_list(known, numbers) == FLOOD
+    assert probes_in_list(Partition(1), numbers) < 100  # an average leaf has up to 64
 
 
 @pytest.mark.parametrize("shift", [0, 10, 20, 32, 51])

@@ -55,12 +55,6 @@ def test_one_worker_uses_all_the_cores_of_its_machine():
     assert 1 < plan(shares(100), Machine(8, 64)).busy_cores <= 8 * planning.MOST_BUSY
 
 
-def test_no_amount_of_memory_lets_a_worker_hold_more_arcs_than_its_pool():
-    machine = Machine(96, 768, network_mb_s=10_000)
-    assert plan(shares(50, load=0.1), machine).workers == 1
-    assert plan(shares(100, load=0.1), machine).workers == 4
-
-
 def test_a_lone_worker_receives_nothing_and_still_pays_for_its_updates():
     calm, busy = (
         planning.estimate(shares(8)._replace(updates_per_second=n), 1, SMALL) for n in (1e5, 1e6)

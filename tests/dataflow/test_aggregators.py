@@ -12,7 +12,7 @@ from graphtide.dataflow.operators import aggregators
 from graphtide.dataflow.operators.aggregators import TotalsTable
 from graphtide.dataflow.operators.aggregators.extrema import LOST
 from graphtide.dataflow.operators.aggregators.messages import RUN, Inbox, Message
-from graphtide.graph.blocks import COPY_BITS
+from graphtide.graph.entries import COPY_BITS
 from graphtide.kernels.lanes import aligned_zeros
 from graphtide.model.aggregation import LIMB, AggregationPlan, fit_together
 from graphtide.model.program import Aggregate, Attend, Features, Program, Relation, Select, Source

@@ -11,7 +11,7 @@ from graphtide.dataflow.serving import dump as dump_module
 from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
 from graphtide.graph import snapshots
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.old_rows import OldRows
 from graphtide.graph.records import TAG_MASK
 from tests.dataflow.test_state import ALWAYS_DELTAS, audit, marketplace, write

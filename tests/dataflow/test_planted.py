@@ -23,11 +23,13 @@ from graphtide.dataflow.serving import reader
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph import unsplit
-from graphtide.graph.blocks import MAX_LENGTH, NUMBER_SHIFT, START_SHIFT, order_of
+from graphtide.graph.arcs import NO_ARCS
+from graphtide.graph.cells import count_segments
 from graphtide.graph.changes import Changes
+from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, Index
-from graphtide.graph.lists import NO_ARCS, Lists
+from graphtide.graph.lists import Lists
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.kernels.compiling import uncompiled
@@ -35,6 +37,7 @@ from graphtide.kernels.threads import Pool
 from graphtide_lab.runners.simulator import replica
 from graphtide_lab.runners.simulator.trial import Trial, Violation
 from tests.dataflow.test_simulated import DELTAS_ONLY, shrink_pieces
+from tests.graph import layout
 
 SEEDS = range(10)
 DELTAS = replace(DELTAS_ONLY, batches=20, has_flood=True)
@@ -42,7 +45,7 @@ SCANS = replace(DELTAS, tuning=Tuning(2, 0.0))
 SPLIT = replace(DELTAS, tuning=Tuning(2, 1e9, giant_length=16))
 STREAMED = replace(DELTAS, vertices=200, tuning=Tuning(4, 1e9), has_flood=False)
 STREAMED_AND_SPLIT = replace(STREAMED, tuning=Tuning(4, 1e9, giant_length=16))
-# Only among many numbers do keys collide, and get pushed out of their segments.
+# Only among many numbers do hubs have many leaves.
 CROWDED = replace(DELTAS, workers=1, vertices=600, batches=40, has_flood=False)
 SWEPT = replace(DELTAS, vertices=600)  # some of which come after the ids that a sweep releases
 UNSPLIT = replace(SPLIT, batches=60, crashes=4, windows_per_batch=3, unsplits=True, has_flood=False)
@@ -105,10 +108,10 @@ def forget_what_came_before_a_top_up(apply, graph, records, features, changes, *
 
 def remove_from_a_published_list_in_place(change, lists, arcs):
     change(lists, arcs)
-    blocks, heads = lists.blocks, lists._published.array[arcs.vertices[arcs.copies < 0]]
-    heads = heads[(heads != 0) & (uncompiled(order_of)(heads) <= blocks.short_order)]
-    starts = heads >> START_SHIFT
-    blocks.pool[starts] = blocks.pool[starts + (heads & MAX_LENGTH) - 1]
+    for head in lists.published_heads[arcs.vertices[arcs.copies < 0]].tolist():
+        if head > 0:
+            cells = layout.cells_of(lists.adjacency, head)
+            cells[0] = cells[-1]
 
 
 def overwrite_without_an_undo_log(publish, rows):
@@ -134,16 +137,14 @@ def never_raise_a_bound(apply, hubs, *arguments):
     np.minimum(before, hubs.bounds.array, out=hubs.bounds.array)
 
 
-def bound_a_segment_without_its_displaced_entries(rescan, hubs, inputs, slots):
+def bound_a_segment_without_its_second_leaf(rescan, hubs, inputs, slots):
     rescan(hubs, inputs, slots)
-    blocks, rows = inputs.blocks, inputs.versions.rows
-    order = blocks.short_order - 1
-    for head in blocks.heads[hubs.graph.hubs.vertices.array[slots]].tolist():
-        start, cells = head >> START_SHIFT, 1 << uncompiled(order_of)(head)
-        segments = blocks.pool[start : start + cells].reshape(-1, 1 << order, 1)
-        offered = np.where(segments, rows[segments[:, :, 0] >> NUMBER_SHIFT], -np.inf)
-        bounds = offered.max(axis=1).clip(inputs.weights.aggregation.identity)
-        hubs.bounds.array[start >> order :][: len(segments)] = bounds
+    lists, rows, identity = inputs.lists, inputs.versions.rows, inputs.weights.aggregation.identity
+    for head in lists.heads[hubs.graph.hubs.vertices.array[slots]].tolist():
+        leaves = layout.blocks_of(lists, head)[: uncompiled(count_segments)(head)]
+        for row, leaf in enumerate(leaves, (head >> 34 & 2**29 - 1) * 4):
+            offered = rows[layout.entries_of(lists, leaf) >> NUMBER_SHIFT]
+            hubs.bounds.array[row] = offered.max(axis=0, initial=identity)
     return slots
 
 
@@ -266,7 +267,7 @@ def test_the_trials_pass_without_a_bug(setup):
         (Rows, "write", overwrite_one_row_without_an_undo_log, SCANS),
         (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
         (HubAggregates, "apply", never_raise_a_bound, DELTAS),
-        (HubAggregates, "rescan", bound_a_segment_without_its_displaced_entries, CROWDED),
+        (HubAggregates, "rescan", bound_a_segment_without_its_second_leaf, CROWDED),
         (Reader, "publish", keep_the_memo_of_the_last_edition, DELTAS),
         (Reader, "publish", keep_the_memo_when_editions_wrap_around, DELTAS),
         (Partition, "_cut", leave_a_split_vertex_its_edges, SPLIT),

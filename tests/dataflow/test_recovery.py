@@ -151,7 +151,7 @@ def trust_the_aggregators(monkeypatch):
     def apply_within_bounds(hubs, inputs, state, *arcs):
         """Only a scan makes room for a hub. The bug is to give wrong answers, not to overrun."""
         hubs._table.extend_to(len(hubs.graph.hubs.vertices.array))
-        hubs.bounds.extend_to(len(inputs.blocks.pool))
+        hubs.bounds.extend_to(len(inputs.lists.directories))
         return apply(
             hubs, inputs, state._replace(totals=hubs.totals, bounds=hubs.bounds.array), *arcs
         )

@@ -13,6 +13,7 @@ from graphtide.dataflow.recovery import introduce_to_newcomers
 from graphtide.dataflow.reserve import reserve_for
 from graphtide.dataflow.worker import Worker
 from graphtide.graph import features, lists
+from graphtide.graph.arcs import NO_ARCS
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.model.files import load_model, save_program, stand_in
@@ -30,8 +31,8 @@ MODEL = load_model(stand_in())
 ARCS = 400_000
 
 
-def batch(op, src, dst=None, rows=None):
-    return check(Updates(np.full(len(src), op), src, dst, features=rows), Schema(16))
+def batch(op, src, dst=None, rows=None, kind=None):
+    return check(Updates(np.full(len(src), op), src, dst, kind, rows), Schema(16))
 
 
 def giant(graph):
@@ -50,7 +51,7 @@ def remove_vertex_0(graph):
 
 SLICED = {
     "rebuilding links": (1, linked_hubs, lambda graph: graph.hubs.rebuild()),
-    "promoting all": (1, linked_hubs, lambda graph: graph.hubs.update(lists.NO_ARCS)),
+    "promoting all": (1, linked_hubs, lambda graph: graph.hubs.update(NO_ARCS)),
     "removing a giant": (1, giant, remove_vertex_0),
     "splitting a giant": (2, giant, lambda graph: graph.split(np.array([0]), Changes())),
     "introducing": (2, linked_hubs, lambda graph: introduce_to_newcomers(graph, Changes(), [1])),
@@ -107,7 +108,7 @@ class Lone:
 
     @property
     def pool_bytes(self):
-        return 8 * self.worker.graph.lists.cells
+        return self.worker.graph.lists.size_bytes
 
 
 def ring(vertices, hops):
@@ -126,25 +127,29 @@ def test_the_undo_log_is_reserved_for_every_row_until_it_has_been_used():
     assert before - reserve_for(lone.worker).state_bytes >= 0.98 * hidden.array.nbytes
 
 
-@pytest.mark.parametrize(("count", "hops"), [(10_000, 16), (500, 200)], ids=["short lists", "hubs"])
-def test_removals_grow_the_pool_by_no_more_than_is_reserved(count, hops):
+@pytest.mark.parametrize(
+    ("count", "hops", "least"), [(10_000, 16, 0.5), (500, 200, 0)], ids=["short lists", "hubs"]
+)
+def test_removals_grow_the_pool_by_no_more_than_is_reserved(count, hops, least):
     lone, edges = Lone(), ring(count, np.arange(1, hops + 1))
     lone.write(Op.ADD_EDGE, *edges)
     lone.restart()  # which leaves no free block
     rows_bytes = sum(layer.rows.undo_bytes(count) for layer in lone.worker.layers)
     before, reserved = lone.pool_bytes, reserve_for(lone.worker).state_bytes - rows_bytes
     lone.write(Op.REMOVE_EDGE, *edges)
-    slack_bytes = before / 10  # the ends of arenas
-    assert reserved / 2 - slack_bytes <= lone.pool_bytes - before <= reserved + slack_bytes
+    assert least * reserved <= lone.pool_bytes - before <= reserved
 
 
-@pytest.mark.parametrize("hops", [128, 192], ids=["short lists", "hubs"])
-def test_lists_that_are_full_are_known_to_double_with_their_next_edge(hops):
+@pytest.mark.parametrize(("hops", "least"), [(64, 0.5), (128, 0.5), (192, 0)])
+def test_lists_are_known_to_move_and_widen_with_their_next_edge(hops, least):
     lone = Lone()
     lone.write(Op.ADD_EDGE, *ring(500, np.arange(1, hops + 1)))
     before, (ends, sizes) = lone.pool_bytes, reserve_for(lone.worker).doublings
-    lone.write(Op.ADD_EDGE, np.arange(250), np.arange(250, 500))
-    assert before / 2 < lone.pool_bytes - before <= sizes[ends <= 500].sum()
+    lone.write(Op.ADD_EDGE, np.arange(250), np.arange(250, 500), kind=9)
+    by_end = np.sort(
+        (sizes[ends > 0] / ends[ends > 0]).repeat(ends[ends > 0].clip(max=500).astype(int))
+    )
+    assert least * before < lone.pool_bytes - before <= by_end[-500:].sum()
 
 
 def with_many_relations():
@@ -170,7 +175,7 @@ def test_the_price_of_an_end_covers_the_hubs_that_it_makes():
     lone, capacity = Lone(model), Capacity("w", model, workers=1, cores=1)
     lone.write(Op.ADD_EDGE, [0], [1])
     capacity.note(1, Memory(0, 1 << 30, ""), reserve_for(lone.worker), 0, {})
-    edges = ring(100, np.arange(1, 2 + 2 ** (lone.worker.graph.lists.blocks.short_order - 1)))
+    edges = ring(100, np.arange(1, 2 + 2 ** (lone.worker.graph.lists.short_order - 1)))
     lone.write(Op.ADD_EDGE, *edges)
     totals = [column for layer in lone.worker.layers for column in layer.hubs.totals]
     of_an_edge = sum(column.nbytes for column in totals) / len(edges[0])

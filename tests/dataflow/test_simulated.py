@@ -16,7 +16,7 @@ from graphtide.dataflow.serving import reader
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import index as index_module
 from graphtide.graph import lists, snapshots
-from graphtide.graph.lists import Arcs
+from graphtide.graph.arcs import Arcs
 from graphtide.graph.vertex_cut import Outdated
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation, run_trial
 

@@ -84,7 +84,7 @@ def test_millions_of_cycles_leave_the_state_of_a_fresh_load():
         write(worn, Op.ADD_EDGE, src % 3, dst)
         write(worn, Op.SET_FEATURES, ids, 0, random.uniform(-1e-6, 1e-6, (len(ids), 16)))
         write(worn, Op.REMOVE_EDGE, src % 3, dst)
-        pool_sizes.append(sum(len(w.graph.lists.blocks.pool) for w in worn.workers))
+        pool_sizes.append(sum(w.graph.lists.size_bytes for w in worn.workers))
     write(worn, Op.SET_FEATURES, ids, 0, original)
     assert total(worn, "deltas") > 4_000_000
     assert read(worn, ids).tobytes() == read(fresh, ids).tobytes()

@@ -7,12 +7,11 @@ import pytest
 
 from graphtide.cluster.loading.assembly import assemble
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph import blocks, features
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph import features
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.widths import Widths
-from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.lanes import LANES
 from graphtide.model.program import Program
 from graphtide.protocol.errors import InvalidInput
@@ -24,6 +23,7 @@ from graphtide.snapshots import codec
 from graphtide_lab.checkers.program_oracle import Multigraph
 from graphtide_lab.runners.simulator.schemas import fit_to_schema
 from graphtide_lab.runners.simulator.trial import churn
+from tests.graph import layout
 
 VERTEX_TYPES = (VertexType("user", 2, 1), VertexType("film", 40, 1), VertexType("tag", 0, 1))
 EDGE_TYPES = (
@@ -132,18 +132,15 @@ def test_a_loaded_image_has_them_too(schema):
     assert contents([take_image(graph, 0)], schema) == expected(oracle)
 
 
-def test_copies_of_one_edge_with_distinct_attributes_spread_over_a_hash_table():
+def test_copies_of_one_edge_with_distinct_attributes_spread_over_the_leaves():
     graph, times = partition(TIMED), np.arange(20_000) / 2
     write(
         graph, TIMED, Op.ADD_EDGE, np.ones(len(times), int), np.full(len(times), 2), 0, None, times
     )
     head = graph.lists.heads[graph.index.find(np.array([1]))[0]]
-    cells = graph.lists.blocks.pool[uncompiled(blocks.start_of)(head) :][
-        : 1 << uncompiled(blocks.order_of)(head)
-    ]
-    longest_run = np.diff(np.flatnonzero(cells == 0)).max()
-    assert np.count_nonzero(cells) == len(times)
-    assert longest_run < 1000  # about 60 at this load, and all 20,000 if only keys were hashed
+    lengths = layout.leaf_lengths(graph.lists.adjacency, head)
+    assert lengths.sum() == len(times)
+    assert lengths.max() < 20  # all 20,000 if only keys were hashed
 
 
 def test_memory_follows_the_size_of_the_graph_and_not_its_history():
@@ -155,7 +152,7 @@ def test_memory_follows_the_size_of_the_graph_and_not_its_history():
         publish(graph)
         write(graph, TYPED, Op.REMOVE_VERTEX, ids, type="film")
         publish(graph)
-        sizes.append((graph.lists.cells, len(graph.raw_features._tables[1].rows.array)))
+        sizes.append((graph.lists.size_bytes, len(graph.raw_features._tables[1].rows.array)))
     assert sizes[-1] == sizes[9]
     assert sizes[-1][1] == 501
 
@@ -166,10 +163,7 @@ def test_readers_keep_the_attributes_that_were_published():
     published, _ = publish(graph)
     write(graph, TIMED, [1, 0, 0], [1, 1, 1], [2, 4, 5], attributes=[5.0, 8.0, 9.0])
     head = published.heads[graph.index.find(np.array([1]))[0]]
-    rows = published.attributes[uncompiled(blocks.start_of)(head) :][
-        : uncompiled(blocks.length_of)(head)
-    ]
-    assert rows.ravel().tolist() == [5, 6, 7]
+    assert layout.attributes_of(published, head).ravel().tolist() == [5, 6, 7]
 
 
 def test_a_number_that_goes_to_another_type_has_its_blank_even_in_rows_that_have_moved():

@@ -5,14 +5,15 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import snapshots
-from graphtide.graph.blocks import COPY_BITS, NUMBER_SHIFT, START_SHIFT
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
 from graphtide.graph.hubs import OWNED
 from graphtide.graph.index import NUMBER
 from graphtide.graph.partition import Partition
+from graphtide.graph.records import LOOP_SHIFT, with_attributes
 from graphtide.graph.snapshots import take_image
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
+from tests.graph import layout
 from tests.graph.test_attributes import (
     TIMED,
     batches_for,
@@ -27,14 +28,19 @@ def churned(schema):
     graph = partition(schema, 2)
     for batch in batches_for(schema, 0):
         graph.apply(*route(batch, 2, widths=graph.widths)[0])
+    own = graph.ids[graph.owned()[0]]
+    loop = np.array([[own, own, 1 << LOOP_SHIFT | side] for side in (0, 1)])  # has a wide cell
+    graph.apply(with_attributes(loop, graph.widths.attributes), graph.widths.zeros())
     return graph
 
 
-def first_entry(graph, flag):
-    """The cell of one in the list of an owned vertex, or with 0 in that of a mirror."""
+def first_cell(graph, flag, is_wide=False):
+    """The words of one in the list of an owned vertex, or with 0 in that of a mirror."""
+    lists = graph.lists.adjacency
     heads = graph.lists.heads[graph.flags & OWNED == flag]
-    start = heads.max() >> START_SHIFT
-    return start + np.flatnonzero(graph.lists.blocks.pool[start:])[0]
+    blocks = [block for head in heads for block in layout.blocks_of(lists, head) if block]
+    block = next(each for each in blocks if layout.is_wide(each) == is_wide)
+    return layout.cells_of(lists, block)[0]
 
 
 def feature(graph):
@@ -49,14 +55,12 @@ def feature(graph):
 
 FAULTS = {  # an array, and the bit of its first element
     "feature": lambda graph: (feature(graph).view(np.int32), 0),
-    "copies": lambda graph: (graph.lists.blocks.pool[first_entry(graph, OWNED) :], 7),
-    "side": lambda graph: (graph.lists.blocks.pool[first_entry(graph, OWNED) :], COPY_BITS),
-    "neighbour": lambda graph: (graph.lists.blocks.pool[first_entry(graph, OWNED) :], NUMBER_SHIFT),
-    "mirror": lambda graph: (graph.lists.blocks.pool[first_entry(graph, 0) :], NUMBER_SHIFT),
-    "attribute": lambda graph: (
-        graph.lists.blocks.attributes[first_entry(graph, OWNED)].view(np.int32),
-        0,
-    ),
+    "copies": lambda graph: (first_cell(graph, OWNED, is_wide=True), 7),
+    "side": lambda graph: (first_cell(graph, OWNED), 0),
+    "neighbour": lambda graph: (first_cell(graph, OWNED), 3),
+    "wide neighbour": lambda graph: (first_cell(graph, OWNED, is_wide=True)[1:], 0),
+    "mirror": lambda graph: (first_cell(graph, 0), 3),
+    "attribute": lambda graph: (first_cell(graph, OWNED)[1:], 0),
     "id": lambda graph: (graph.ids[1:], 20),
     "index": lambda graph: (graph.index.table[graph.index.table[:-1, NUMBER].argmax(), NUMBER:], 0),
     "owner": lambda graph: (graph.flags[graph.owned()[0] :], 0),

@@ -23,7 +23,7 @@ from graphtide.cluster.ray.placement import WorkerPool
 from graphtide.connectors import ingest
 from graphtide.connectors.postgres.memo import Memo
 from graphtide.connectors.streams import OffsetBookmark
-from graphtide.graph import blocks
+from graphtide.graph import entries
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log import cuts, health, messages, registry
@@ -269,7 +269,7 @@ def _snapshots() -> Format:
     stored = {
         "sample": [content[:6] + content[8:]],  # all but the format's number
         "typed-sample": [b"".join(codec.encode(typed))[8:]],
-        "entry": [f"{blocks.TAG_BITS} bits of tag, {blocks.COPY_BITS} of copies"],
+        "entry": [f"{entries.TAG_BITS} bits of tag, {entries.COPY_BITS} of copies"],
     }
     return Format("snapshot", codec.SNAPSHOT_FORMAT, codec._OLDEST_FORMAT, stored, {})
 

@@ -17,7 +17,7 @@ from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
 from graphtide.cluster.graph_files import TABLES, write_batch
 from graphtide.cluster.inventory import BACKUP_LIST, FileList, list_files, new_list_id, read_list
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import Ranks, SplitList
 from graphtide.graph.widths import Widths

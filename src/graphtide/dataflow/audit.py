@@ -16,8 +16,8 @@ from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport
-from graphtide.graph.blocks import MAX_COPIES
 from graphtide.graph.columns import distinct
+from graphtide.graph.entries import MAX_COPIES
 from graphtide.graph.hubs import HUB, OWNED, SPLIT
 from graphtide.graph.partition import Partition
 from graphtide.kernels.compiling import kernel

@@ -16,7 +16,7 @@ class Counters:
     deltas: int = 0  # one arc's effect on one aggregator
     arcs_scanned: int = 0
     segments_repaired: int = 0  # parts of hubs' lists that were read to find a lost maximum
-    cells_searched: int = 0  # of those segments, empty ones included
+    cells_searched: int = 0  # of those segments
     outputs: int = 0
     dense_passes: int = 0
     rebuilds: int = 0  # windows that sent every row

@@ -11,9 +11,9 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from graphtide.dataflow.exchange.routing import Routed, split_at
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.arcs import select_attributes
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
-from graphtide.graph.lists import select_attributes
 from graphtide.graph.records import (
     OP_SHIFT,
     TAG_MASK,

@@ -16,8 +16,8 @@ from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.tables import Broadcast, Table, scatter
 from graphtide.dataflow.ports import Garbled
-from graphtide.graph.blocks import MAX_COPIES
 from graphtide.graph.changes import Changes
+from graphtide.graph.entries import MAX_COPIES
 from graphtide.graph.hubs import SPLIT
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK, attributes_of

@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from graphtide.graph.arcs import NO_ARCS, Arcs
 from graphtide.graph.columns import distinct
-from graphtide.graph.lists import NO_ARCS, Arcs
 from graphtide.protocol.arrays import Int64s
 
 WORKER_BITS = 16

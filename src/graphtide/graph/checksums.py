@@ -14,18 +14,20 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.graph.blocks import (
-    MAX_COPIES,
-    Arc,
-    Blocks,
+from graphtide.graph.arcs import Entries
+from graphtide.graph.cells import (
+    Adjacency,
     arc_at,
+    block_at,
+    count_blocks,
+    entry_at,
+    identity_bits,
+    length_of,
     prefetch_list,
-    probe_key,
-    start_of,
-    stop_of,
 )
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, Arc
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.lanes import address_of, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int64s
 
@@ -71,14 +73,21 @@ class Checksums:
         arguments = (self.sums, numbers, bits, places.astype(np.int64, copy=False), sign)
         self._pool.share(len(numbers), _ROWS_AT_ONCE, _note_rows, *arguments)
 
-    def note_lists(self, blocks: Blocks, numbers: Int64s, sign: int) -> None:
+    def note_lists(self, lists: Adjacency, numbers: Int64s, sign: int) -> None:
         """All arcs in these lists."""
-        arguments = (self.sums, blocks, numbers, sign)
+        arguments = (self.sums, lists, numbers, sign)
         self._pool.share(len(numbers), _LISTS_AT_ONCE, _note_lists, *arguments)
 
-    def note_copies(self, copied: Blocks, numbers: Int64s, lengths: Int64s, sign: int) -> None:
-        """The same, where the lists' entries follow each other in the pool of `copied`."""
-        arguments = (self.sums, copied, numbers, np.append(0, lengths.cumsum()), sign)
+    def note_copies(self, lists: Adjacency, numbers: Int64s, copies: Entries, sign: int) -> None:
+        """The same, from copies of these lists."""
+        arguments = (
+            self.sums,
+            lists,
+            numbers,
+            np.append(0, copies.lengths.cumsum()),
+            *copies[1:],
+            sign,
+        )
         self._pool.share(len(numbers), _LISTS_AT_ONCE, _note_copies, *arguments)
 
 
@@ -97,43 +106,49 @@ def _add(sums: Sums, thread: int, number: int, term: np.uint64, times: int) -> N
 
 
 @inline
-def _term_of(blocks: Blocks, arc: Arc) -> np.uint64:
+def _term_of(lists: Adjacency, arc: Arc) -> np.uint64:
     """Odd, so that no number of copies comes to nothing."""
-    return _mix(_mix(np.uint64(probe_key(blocks, arc)))) | np.uint64(1)
+    return _mix(_mix(identity_bits(lists, arc))) | np.uint64(1)
 
 
 @inline
-def note_arc(sums: Sums, thread: int, blocks: Blocks, number: int, arc: Arc, copies: int) -> None:
+def note_arc(sums: Sums, thread: int, lists: Adjacency, number: int, arc: Arc, copies: int) -> None:
     """So many copies have come to a list, or if negative have gone."""
-    _add(sums, thread, number, _term_of(blocks, arc), copies)
-
-
-@inline
-def _total_of(blocks: Blocks, start: int, stop: int) -> np.uint64:
-    total = np.uint64(0)
-    for at in range(start, stop):
-        copies = np.uint64(blocks.pool[at] & MAX_COPIES)  # a hole has none
-        total += _term_of(blocks, arc_at(blocks, at)) * copies
-    return total
+    _add(sums, thread, number, _term_of(lists, arc), copies)
 
 
 @kernel
-def _note_lists(work: Work, sums: Sums, blocks: Blocks, numbers: Int64s, sign: int) -> None:
+def _note_lists(work: Work, sums: Sums, lists: Adjacency, numbers: Int64s, sign: int) -> None:
     for some in claims(work):
         for i in some:
-            prefetch_list(blocks, blocks.heads[numbers[min(i + _AHEAD, some.stop - 1)]], 64)
-            head = blocks.heads[numbers[i]]
-            total = _total_of(blocks, start_of(head), stop_of(blocks, head))
+            prefetch_list(lists, lists.heads[numbers[min(i + _AHEAD, some.stop - 1)]], 64)
+            head, total = lists.heads[numbers[i]], np.uint64(0)
+            for index in range(count_blocks(lists, head)):
+                block = block_at(lists, head, index)
+                for cell in range(length_of(block)):
+                    copies = np.uint64(entry_at(lists, block, cell) & MAX_COPIES)
+                    total += _term_of(lists, arc_at(lists, block, cell)) * copies
             _add(sums, work.thread, numbers[i], total, sign)
 
 
 @kernel
 def _note_copies(
-    work: Work, sums: Sums, copied: Blocks, numbers: Int64s, starts: Int64s, sign: int
+    work: Work,
+    sums: Sums,
+    lists: Adjacency,
+    numbers: Int64s,
+    starts: Int64s,
+    entries: Int64s,
+    attributes: Float32s,
+    sign: int,
 ) -> None:
     for some in claims(work):
         for i in some:
-            _add(sums, work.thread, numbers[i], _total_of(copied, starts[i], starts[i + 1]), sign)
+            total = np.uint64(0)
+            for at in range(starts[i], starts[i + 1]):
+                arc = Arc(entries[at] >> COPY_BITS, address_of(attributes, at))
+                total += _term_of(lists, arc) * np.uint64(entries[at] & MAX_COPIES)
+            _add(sums, work.thread, numbers[i], total, sign)
 
 
 @kernel

@@ -12,23 +12,19 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from graphtide.graph.blocks import (
-    NUMBER_SHIFT,
-    TAG_BITS,
-    Blocks,
-    copy_attributes,
-    start_of,
-    stop_of,
-)
+from graphtide.graph.arcs import Arcs, Filter
+from graphtide.graph.cells import Adjacency, block_at, count_blocks, entry_at, length_of
 from graphtide.graph.columns import Column, distinct, places_in
-from graphtide.graph.lists import Arcs, Filter, Lists
+from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, copy_attributes
+from graphtide.graph.lists import Lists
 from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.lanes import address_of
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 OWNED, HUB, SPLIT = 1, 2, 4  # a vertex's flags
 
-_LINKS_ORDER = 5
+_LINKS_ORDER = 7
 _ARCS_AT_ONCE = 1 << 14
 _HUBS_AT_ONCE = 64
 
@@ -91,8 +87,8 @@ class Hubs:
 
     def _survey(self, hubs: Int64s) -> Iterator[Arcs]:
         """Flag these hubs' neighbours as sources. Returns the arcs into them from other hubs."""
-        blocks, sources = self._lists.blocks, self.sources.array
-        self._pool.share(len(hubs), _HUBS_AT_ONCE, _flag_neighbours, blocks, hubs, sources)
+        lists, sources = self._lists.adjacency, self.sources.array
+        self._pool.share(len(hubs), _HUBS_AT_ONCE, _flag_neighbours, lists, hubs, sources)
         return self._lists.arcs_in_slices(hubs, Filter(self._flags.array, HUB, HUB))
 
     def _link(self, arcs: Arcs) -> None:
@@ -151,12 +147,14 @@ def _note_sources(work: Work, flags: Bytes, keys: Int64s, sources: Bools, are_hu
 
 
 @kernel
-def _flag_neighbours(work: Work, blocks: Blocks, hubs: Int64s, sources: Bools) -> None:
+def _flag_neighbours(work: Work, lists: Adjacency, hubs: Int64s, sources: Bools) -> None:
     for some in claims(work):
         for i in some:
-            head = blocks.heads[hubs[i]]
-            for at in range(start_of(head), stop_of(blocks, head)):
-                _flag(sources, blocks.pool[np.uint64(at)] >> NUMBER_SHIFT)
+            head = lists.heads[hubs[i]]
+            for index in range(count_blocks(lists, head)):
+                block = block_at(lists, head, index)
+                for cell in range(length_of(block)):
+                    _flag(sources, entry_at(lists, block, cell) >> NUMBER_SHIFT)
 
 
 @inline
@@ -184,7 +182,7 @@ def _copy_into_hubs(
             while at < starts[block + 1]:
                 found.vertices[at], found.keys[at] = arcs.vertices[i], arcs.keys[i]
                 found.copies[at] = arcs.copies[i]
-                copy_attributes(arcs.attributes, i, found.attributes, at)
+                copy_attributes(address_of(arcs.attributes, i), found.attributes, at)
                 at += _is_into_hub(flags, arcs, i)
                 i += 1
             for at in range(starts[block], starts[block + 1]):

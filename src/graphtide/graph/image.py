@@ -4,7 +4,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphtide.graph.lists import NO_ATTRIBUTES
+from graphtide.graph.arcs import NO_ATTRIBUTES
 from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -18,7 +18,7 @@ class Image(NamedTuple):
     features: Float32s  # of each in turn, as in `graphtide.graph.widths`
     lengths: Int64s  # [vertices], how many of `entries` belong to each
     neighbour_ids: Int64s  # [neighbours], which `entries` refer to by index
-    entries: Int64s  # [sum of lengths], packed as in `graphtide.graph.blocks`
+    entries: Int64s  # [sum of lengths], packed as in `graphtide.graph.entries`
     # The split list as it was known, packed. Edges that it assigns elsewhere may be missing.
     split_ids: Int64s = np.zeros(0, np.int64)
     attributes: Float32s = NO_ATTRIBUTES  # [entries, width]

@@ -18,14 +18,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.graph.blocks import TAG_BITS
+from graphtide.graph.arcs import EITHER_SIDE, Arcs, Filter
 from graphtide.graph.changes import WORKER_BITS, Changes
 from graphtide.graph.columns import Column, distinct, places_in
+from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import HUB, OWNED, SPLIT, Hubs
 from graphtide.graph.index import FREE, Index, look_up
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS, MAX_VERTICES
-from graphtide.graph.lists import EITHER_SIDE, Arcs, Filter, Lists
+from graphtide.graph.lists import Lists
 from graphtide.graph.records import (
     DETAIL,
     NEIGHBOUR,
@@ -207,13 +208,11 @@ class Partition:
         return of_hubs + sum(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, in_short_lists))
 
     def fullness(self) -> dict[str, float]:
-        """The fraction that is used of each limit that no amount of memory would lift.
-
-        The pool of lists has a limit too, which needs a reserve: see `graphtide.dataflow.reserve`.
-        """
+        """The fraction that is used of each limit that no amount of memory would lift."""
         hubs = self.hubs.vertices.array
         return {
             "vertices": len(self.index) / MAX_VERTICES,
+            "arcs": max(self.lists.fullness, self.hubs.links.fullness),
             "neighbours": int(self.lists.lengths(hubs).max()) / MAX_NEIGHBOURS,
             "degree": int(self.hubs.degrees.array[self.hubs.owned].max(initial=0)) / MAX_DEGREE,
         }

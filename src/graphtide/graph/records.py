@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.blocks import TAG_BITS
+from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.index import Index
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Bools, Float32s, Int64s

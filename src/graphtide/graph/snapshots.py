@@ -6,43 +6,33 @@ Then the graph and the image are each compared with the checksums, since a fault
 spread with the image. An image names only the neighbours that it has arcs from, so it does not have
 the id of a removed vertex, though that may keep its number for a while.
 
-An image has only the lists of owned vertices. Restoring gives every list its final size before its
-first entry, so none is ever moved. The mirrors' lists are the reverse of the owned ones.
+An image has only the lists of owned vertices. The mirrors' lists are the reverse of those.
 """
 
 from collections.abc import Generator, Iterator
 from dataclasses import replace
-from itertools import pairwise
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.graph.blocks import (
-    COPY_BITS,
-    MAX_COPIES,
-    MAX_LENGTH,
-    NUMBER_SHIFT,
-    TAG_BITS,
-    Arc,
-    Blocks,
-    put,
-)
+from graphtide.graph.arcs import Arcs, Entries, Filter, empty_attributes, select_attributes
+from graphtide.graph.cells import MAX_LENGTH
 from graphtide.graph.changes import Changes
-from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled, Sums, note_arc
+from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
 from graphtide.graph.columns import distinct, places_in
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS
 from graphtide.graph.hubs import OWNED, SPLIT
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE
-from graphtide.graph.lists import Arcs, Entries, Filter, empty_attributes, select_attributes
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch
-from graphtide.kernels.threads import Pool, Work, claims, fetch_add
-from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
+from graphtide.kernels.threads import Pool, Work, claims
+from graphtide.protocol.arrays import Bools, Bytes, Int64s
 from graphtide.protocol.formats import UnknownFormat
 
 _ENTRIES_AT_ONCE = 1 << 18  # for each thread
@@ -50,7 +40,7 @@ _CELLS_IN_A_SLICE = 1 << 20  # of 8 bytes, for each thread: a few milliseconds
 _WORDS_FOR_A_VERTEX = 8  # two in an image, and the rest while it is copied
 _CELLS_FOR_A_LOOK_UP = 32  # of an id: so many take about as long to copy
 _CELLS_FOR_A_NAME = 4  # likewise, of the id that an entry's number stands for
-_LISTS_AT_ONCE = 256
+_ARCS_AT_ONCE = 1 << 14
 _AHEAD = 32
 
 
@@ -105,7 +95,7 @@ class ImageCopy:
         cells = _CELLS_IN_A_SLICE * graph.pool.cores
         vertices, entries = (
             1 + cells // max(1, graph.width),
-            -(-8 * cells // graph.lists.cell_bytes),
+            -(-8 * cells // graph.lists.entry_bytes),
         )
         while at < len(self._vertices):
             stop = min(at + vertices, self._ends.searchsorted(self._ends[at] + entries))
@@ -154,8 +144,7 @@ class ImageCopy:
                 yield None
 
     def _note_entries(self, vertices: Int64s, lists: Entries, sign: int) -> None:
-        copied = self._graph.lists.blocks._replace(pool=lists.entries, attributes=lists.attributes)
-        self._checksums.note_copies(copied, vertices, lists.lengths, sign)
+        self._checksums.note_copies(self._graph.lists.adjacency, vertices, lists, sign)
 
     def _copy_before_change(self, vertices: Int64s) -> None:
         places, are_owned = places_in(self._vertices, distinct(vertices))
@@ -168,7 +157,7 @@ class ImageCopy:
         is_live = graph.lists.lengths(vertices) > 0
         is_live[~is_live] = graph.raw_features.are_set(vertices[~is_live])
         vertices = vertices[is_live]
-        self._checksums.note_lists(graph.lists.blocks, vertices, 1)
+        self._checksums.note_lists(graph.lists.adjacency, vertices, 1)
         graph.lists.gather(vertices, into=self._write(vertices, graph.lists.lengths(vertices)))
         self._is_left[places] = False
 
@@ -188,7 +177,7 @@ class ImageCopy:
 def _check_in_slices(graph: Partition, cells: int) -> Iterator[None]:
     """Mirrors' lists too, since they say which arcs the removal of a vertex takes."""
     count = len(graph.ids)
-    of_each = _CELLS_FOR_A_LOOK_UP + graph.width + graph.lists.cells // count
+    of_each = _CELLS_FOR_A_LOOK_UP + graph.width + graph.lists.size_bytes // 4 // count
     size = NUMBERS_IN_A_RUN * (1 + cells // of_each // NUMBERS_IN_A_RUN)
     for first in range(0, count, size):
         _require_intact(graph.is_intact(slice(first, min(first + size, len(graph.ids)))))
@@ -205,10 +194,11 @@ def image_bytes(graph: Partition) -> int:
     of_owned = (
         4 * graph.widths.unit * graph.feature_rows + 8 * _WORDS_FOR_A_VERTEX * graph.owned_count
     )
-    entries = min(graph.lists.copies, graph.lists.cells)  # one entry may count many copies
+    cells = graph.lists.size_bytes // graph.lists.cell_bytes
+    entries = min(graph.lists.copies, cells)  # one entry may count many copies
     # An owned vertex's arc has its reverse in a mirror's list, unless its other end is owned too.
     entries = entries * graph.workers // (2 * graph.workers - 1)
-    return of_owned + 8 * len(graph.ids) + graph.lists.cell_bytes * entries
+    return of_owned + 8 * len(graph.ids) + graph.lists.entry_bytes * entries
 
 
 def take_image(graph: Partition, position: int) -> Image:
@@ -310,25 +300,14 @@ def _number(graph: Partition, ids: Int64s) -> Int64s:
 
 
 def _fill_lists(graph: Partition, image: Image, vertices: Int64s, number_of: Int64s) -> None:
-    lists, pool, starts = graph.lists, graph.pool, np.append(0, image.lengths.cumsum())
-    lengths = np.zeros(len(graph.ids), np.int64)
-    lengths[vertices] = image.lengths
-    lists.reserve(lengths)
-    filling = (vertices, starts, image.entries, image.attributes, number_of, lists.blocks)
-    sums = lists.checksums.sums
-    lists.copies = sum(pool.share(len(vertices), _LISTS_AT_ONCE, _fill, *filling, sums))
-    if graph.workers == 1:
-        return
-    lengths[:], source = 0, (image.entries, number_of, graph.flags)
-    pool.share(len(image.entries), _ENTRIES_AT_ONCE, _count_reversed, *source, lengths)
-    lists.reserve(lengths)
-    marks = np.arange(0, len(image.entries), _ENTRIES_AT_ONCE * pool.cores)
-    for first, stop in pairwise([*np.unique(starts.searchsorted(marks)), len(vertices)]):
-        attributes = image.attributes[starts[first] : starts[stop]]
-        arcs = Arcs.empty(starts[stop] - starts[first], 0)._replace(attributes=attributes)
-        some = (vertices[first:stop], starts[first : stop + 1])
-        pool.share(int(stop - first), _LISTS_AT_ONCE, _reverse, *some, *source, arcs)
-        lists.change(arcs)
+    size = max(1, _ENTRIES_AT_ONCE * graph.pool.cores // graph.lists.arc_size)
+    source = (vertices, np.append(0, image.lengths.cumsum()), image.entries, number_of, graph.flags)
+    for first in range(0, len(image.entries), size):
+        count = min(size, len(image.entries) - first)
+        arcs = Arcs.empty(count, 0)._replace(attributes=image.attributes[first : first + size])
+        for into_mirrors in (False, True)[: 1 + (graph.workers > 1)]:
+            graph.pool.share(count, _ARCS_AT_ONCE, _as_arcs, *source, first, into_mirrors, arcs)
+            graph.lists.change(arcs)
 
 
 @kernel
@@ -342,64 +321,35 @@ def _are_arcs(work: Work, entries: Int64s, is_named: Bools) -> bool:
 
 
 @kernel
-def _fill(
-    work: Work,
-    vertices: Int64s,
-    starts: Int64s,
-    entries: Int64s,
-    attributes: Float32s,
-    number_of: Int64s,
-    blocks: Blocks,
-    sums: Sums,
-) -> int:
-    copies = 0
-    for some in claims(work):
-        for i in some:
-            head = blocks.heads[vertices[i]]
-            for at in range(starts[i], starts[i + 1]):
-                prefetch(number_of, entries[min(at + _AHEAD, len(entries) - 1)] >> NUMBER_SHIFT)
-                entry = entries[np.uint64(at)]
-                key = number_of[entry >> NUMBER_SHIFT] << TAG_BITS | entry >> COPY_BITS & TAG_MASK
-                arc = Arc(key, attributes, at)
-                head = put(blocks, head, arc, entry & MAX_COPIES)
-                note_arc(sums, work.thread, blocks, vertices[i], arc, entry & MAX_COPIES)
-                copies += entry & MAX_COPIES
-            blocks.heads[vertices[i]] = head
-    return copies
-
-
-@kernel
-def _count_reversed(
-    work: Work, entries: Int64s, number_of: Int64s, flags: Bytes, lengths: Int64s
-) -> None:
-    for some in claims(work):
-        for at in some:
-            prefetch(number_of, entries[min(at + 2 * _AHEAD, some.stop - 1)] >> NUMBER_SHIFT)
-            ahead = number_of[entries[min(at + _AHEAD, some.stop - 1)] >> NUMBER_SHIFT]
-            prefetch(lengths, ahead)
-            prefetch(flags, ahead)
-            neighbour = number_of[entries[at] >> NUMBER_SHIFT]
-            if not flags[neighbour] & OWNED:
-                fetch_add(lengths, neighbour, 1)
-
-
-@kernel
-def _reverse(
+def _as_arcs(
     work: Work,
     vertices: Int64s,
     starts: Int64s,
     entries: Int64s,
     number_of: Int64s,
     flags: Bytes,
+    first: int,
+    into_mirrors: bool,
     arcs: Arcs,
 ) -> None:
+    """The entries from `first` on: as they are, or reversed for the neighbours that are mirrors."""
     for some in claims(work):
+        owner = np.searchsorted(starts, first + some.start, side="right") - 1
         for i in some:
-            for at in range(starts[i], starts[i + 1]):
-                prefetch(number_of, entries[min(at + _AHEAD, len(entries) - 1)] >> NUMBER_SHIFT)
-                entry, place = entries[at], at - starts[0]
-                neighbour = number_of[entry >> NUMBER_SHIFT]
-                is_mirror = flags[neighbour] & OWNED == 0
-                arcs.vertices[place] = neighbour * is_mirror
-                arcs.keys[place] = vertices[i] << TAG_BITS | (entry >> COPY_BITS & TAG_MASK) ^ 1
-                arcs.copies[place] = (entry & MAX_COPIES) * is_mirror
+            while starts[owner + 1] <= first + i:
+                owner += 1
+            prefetch(number_of, entries[min(first + i + _AHEAD, len(entries) - 1)] >> NUMBER_SHIFT)
+            entry = entries[first + i]
+            vertex, neighbour = vertices[owner], number_of[entry >> NUMBER_SHIFT]
+            tag, copies = entry >> COPY_BITS & TAG_MASK, entry & MAX_COPIES
+            if into_mirrors:
+                vertex, neighbour, tag = (
+                    neighbour * (flags[neighbour] & OWNED == 0),
+                    vertex,
+                    tag ^ 1,
+                )
+            arcs.vertices[i], arcs.keys[i], arcs.copies[i] = (
+                vertex,
+                neighbour << TAG_BITS | tag,
+                copies,
+            )

@@ -9,8 +9,8 @@ from typing import Any
 
 import numpy as np
 
+from graphtide.graph.arcs import NO_ATTRIBUTES
 from graphtide.graph.image import Image
-from graphtide.graph.lists import NO_ATTRIBUTES
 from graphtide.protocol.formats import UnknownFormat, require_format
 from graphtide.protocol.schema import MAX_VERTEX_TYPES
 

@@ -29,7 +29,7 @@ from graphtide.cluster.loading.messages import Failure
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK

@@ -10,8 +10,8 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.reserve import Doublings, PoolReserve, Reserve
-from graphtide.graph import lists, partition
+from graphtide.dataflow.reserve import Doublings, Reserve
+from graphtide.graph import cells, partition
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import image_bytes, take_image
 from graphtide.model.files import load_model, stand_in
@@ -169,22 +169,8 @@ def test_a_partition_says_how_near_it_is_to_each_hard_limit(monkeypatch):
     )
     replica.run_until_quiet()
     used = replica.workers[0].graph.fullness()
-    assert (used["vertices"], used["degree"]) == (1001 / 2000, 1.0)
-    assert 0.5 <= used["neighbours"] < 1.0
-    assert 3000 < replica.workers[0].graph.lists.cells < 20_000
-
-
-def test_the_pool_of_lists_keeps_room_for_every_table_that_admitted_edges_could_double(capacity):
-    def room_at(used, ends_to_double):
-        doublings = Doublings(np.full(5, float(ends_to_double)), np.full(5, 2.0**27))
-        pool = PoolReserve(int(used * lists.MAX_POOL_CELLS), doublings, 32)
-        return noted(capacity, 100, reserve=reserve_of()._replace(pool=pool))
-
-    assert room_at(0.5, 1).additions > 100_000
-    assert room_at(0.72, 1000).additions == 3680  # each doubling is a sixteenth of the pool
-    assert room_at(0.72, 1).additions == 3
-    full = room_at(0.95, 1000)
-    assert (full.additions, full.reason) == (0, "w is at 95% of its limit on arcs")
+    assert (used["vertices"], used["degree"], used["neighbours"]) == (1001 / 2000, 1.0, 1.0)
+    assert 3 * 8 < used["arcs"] * cells.MAX_DIRECTORY_CELLS < 3 * 200
 
 
 def test_removing_many_vertices_takes_little_more_memory_than_a_list_of_their_arcs():

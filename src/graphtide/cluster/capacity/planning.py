@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from graphtide.cluster.capacity import prices
 from graphtide.cluster.capacity.work import Demand, work_by_layer
-from graphtide.graph.limits import PLANNED_ARCS
 from graphtide.protocol.errors import InvalidInput
 
 WINDOW_S = 0.5  # a write waits for two windows, and some take twice as long as the others
@@ -38,7 +37,6 @@ class Estimate(NamedTuple):
     reserve_gib: float
     received_mb_s: float
     exchanging: float  # the share of the time that windows take for their rows. At 1 the lag grows
-    arcs: float
 
 
 def estimate(demand: Demand, workers: int, machine: Machine) -> Estimate:
@@ -53,8 +51,7 @@ def estimate(demand: Demand, workers: int, machine: Machine) -> Estimate:
     busy = max(cores, prices.LEAST_CORES) / machine.speed
     byte_s = 1 / (machine.network_mb_s * 1e6) + prices.WINDOW_SECONDS / machine.speed
     reserve = prices.reserved_bytes(*layers[0])
-    of_memory, of_network = (memory / _GIB, reserve / _GIB), (received / 1e6, received * byte_s)
-    return Estimate(workers, busy, *of_memory, *of_network, works[0].arcs)
+    return Estimate(workers, busy, memory / _GIB, reserve / _GIB, received / 1e6, received * byte_s)
 
 
 def plan(demand: Demand, machine: Machine) -> Estimate:
@@ -65,8 +62,7 @@ def plan(demand: Demand, machine: Machine) -> Estimate:
         needed_gib = max(
             each.memory_gib / MOST_MEMORY, (each.memory_gib + each.reserve_gib) / MOST_COUNTED
         )
-        has_room = needed_gib <= machine.memory_gib and each.arcs <= PLANNED_ARCS
-        if has_time and keeps_fresh and has_room:
+        if has_time and keeps_fresh and needed_gib <= machine.memory_gib:
             return each
     raise InvalidInput(f"not even {MOST_WORKERS:,} workers on such machines would keep up")
 

@@ -16,12 +16,12 @@ from numpy.typing import NDArray
 
 from graphtide.cluster.loading.spill import joined
 from graphtide.dataflow.exchange.routing import Routed
-from graphtide.graph.blocks import COPY_BITS, MAX_COPIES, TAG_BITS
+from graphtide.graph.arcs import NO_ATTRIBUTES, Entries
 from graphtide.graph.columns import last_places
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE, Index
 from graphtide.graph.limits import require_room
-from graphtide.graph.lists import NO_ATTRIBUTES, Entries
 from graphtide.graph.records import ATTRIBUTES, TAG_MASK, attributes_of, ops_of
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Float32s, Int32s, Int64s

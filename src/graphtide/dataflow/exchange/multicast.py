@@ -24,8 +24,16 @@ from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.packing import Packed, deal, largest_bytes, pack, parse, unpack
 from graphtide.dataflow.exchange.rounds import Addressed, Channel, Job, Round
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
-from graphtide.graph.blocks import NUMBER_SHIFT, Blocks, length_of, prefetch_list, start_of, stop_of
+from graphtide.graph.cells import (
+    Adjacency,
+    block_at,
+    count_blocks,
+    entry_at,
+    length_of,
+    prefetch_list,
+)
 from graphtide.graph.changes import WORKER_BITS
+from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.hubs import OWNED, SPLIT
 from graphtide.graph.limits import MAX_VERTICES
 from graphtide.graph.partition import Partition, Vertices
@@ -147,7 +155,7 @@ class Multicast:
         are_all_whole = lacking is None or self._rows.array.dtype == np.float64
         pairs = _NO_PAIRS if lacking is None else lacking
         found = (pairs, are_all_whole, audiences, are_whole)
-        _address(graph.lists.blocks, graph.vertices, self._places, order, *found)
+        _address(graph.lists.adjacency, graph.vertices, self._places, order, *found)
         rows, addressed = self._rows.versions, (order.vertices, are_whole, audiences)
         packed = pack(graph, rows, self._step, *addressed, self._width)
         return self._deal(packed, to_carriers=self._grid.has_carriers)
@@ -224,7 +232,7 @@ class _RowChannel:
 
 @kernel
 def _address(
-    blocks: Blocks,
+    lists: Adjacency,
     vertices: Vertices,
     places: _Places,
     order: Order,
@@ -235,7 +243,7 @@ def _address(
 ) -> None:
     """Set who gets each row, and whether it goes whole."""
     audiences[:] = 0
-    _find_audiences(blocks, vertices, places, order, audiences)
+    _find_audiences(lists, vertices, places, order, audiences)
     if len(lacking):
         _leave_out(lacking, places, order, audiences)
     for i in range(len(are_whole)):
@@ -244,16 +252,16 @@ def _address(
 
 @inline
 def _find_audiences(
-    blocks: Blocks, vertices: Vertices, places: _Places, order: Order, audiences: Int32s
+    lists: Adjacency, vertices: Vertices, places: _Places, order: Order, audiences: Int32s
 ) -> None:
     for i in range(len(order.vertices)):
-        prefetch(blocks.heads, order.vertices[min(i + 2 * _AHEAD, len(order.vertices) - 1)])
+        prefetch(lists.heads, order.vertices[min(i + 2 * _AHEAD, len(order.vertices) - 1)])
         longest = _ARCS_FOR_EVERYONE * len(places.bits)
-        ahead = blocks.heads[order.vertices[min(i + _AHEAD, len(order.vertices) - 1)]]
+        ahead = lists.heads[order.vertices[min(i + _AHEAD, len(order.vertices) - 1)]]
         if length_of(ahead) <= longest:
-            prefetch_list(blocks, ahead, 64)
+            prefetch_list(lists, ahead, 64)
         vertex, worker = order.vertices[i], order.workers[i]
-        head, flags = blocks.heads[vertex], vertices.flags[vertex]
+        head, flags = lists.heads[vertex], vertices.flags[vertex]
         if not flags & OWNED:
             continue
         if worker != _AUDIENCE:
@@ -262,11 +270,13 @@ def _find_audiences(
             for group in range(len(audiences)):
                 audiences[group, i] = places.everyone[group]
         else:
-            for at in range(start_of(head), stop_of(blocks, head)):
-                entry = blocks.pool[np.uint64(at)]
-                master = vertices.masters[np.uint64(entry >> NUMBER_SHIFT)]
-                bit = places.bits[master] * (entry != 0)  # a branch would be mispredicted
-                audiences[np.uint64(places.groups[master]), np.uint64(i)] |= bit
+            for index in range(count_blocks(lists, head)):
+                block = block_at(lists, head, index)
+                for cell in range(length_of(block)):
+                    master = vertices.masters[
+                        np.uint64(entry_at(lists, block, cell) >> NUMBER_SHIFT)
+                    ]
+                    audiences[np.uint64(places.groups[master]), np.uint64(i)] |= places.bits[master]
 
 
 @inline

@@ -14,21 +14,26 @@ from graphtide.dataflow.operators.aggregators import DEGREE, Totals, relation_of
 from graphtide.dataflow.operators.aggregators.bounds import bound_of, raise_bound
 from graphtide.dataflow.operators.aggregators.messages import absent, bytes_read, message_from
 from graphtide.dataflow.operators.scan import Inputs
-from graphtide.graph.blocks import (
+from graphtide.graph.arcs import Arcs, Filter, arc_of, is_wanted
+from graphtide.graph.cells import (
+    Adjacency,
+    attributes_at,
+    block_at,
+    count_blocks,
+    entry_at,
+    is_hashed,
+    length_of,
+    prefetch_list,
+)
+from graphtide.graph.entries import (
     COPY_BITS,
     MAX_COPIES,
     NUMBER_SHIFT,
     TAG_BITS,
     Arc,
-    Blocks,
     copy_attributes,
-    is_hashed,
-    prefetch_list,
-    start_of,
-    stop_of,
 )
 from graphtide.graph.hubs import HUB, OWNED
-from graphtide.graph.lists import Arcs, Filter, arc_of, is_wanted
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.rows import published_address
 from graphtide.kernels.compiling import inline, kernel
@@ -50,8 +55,8 @@ _OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse ar
 class Neighbours(NamedTuple):
     """Where a vertex's neighbours are found."""
 
-    blocks: Blocks
-    links: Blocks  # by slot: those of a hub that are hubs
+    lists: Adjacency
+    links: Adjacency  # by slot: those of a hub that are hubs
     flags: Bytes
     slots: Int32s
     sources: Bools
@@ -69,18 +74,17 @@ class HubState(NamedTuple):
 
 
 @inline
-def _hub_candidates(graph: Neighbours, vertex: int) -> tuple[Blocks, range]:
-    """Lists, and cells of their pool that include all of the vertex's neighbours that are hubs."""
-    blocks, head = graph.blocks, graph.blocks.heads[vertex]
+def _hub_candidates(graph: Neighbours, vertex: int) -> tuple[Adjacency, int]:
+    """Lists, and the head of one that includes all of the vertex's neighbours that are hubs."""
     if graph.flags[vertex] & HUB:
-        blocks, head = graph.links, graph.links.heads[graph.slots[vertex]]
-    return blocks, range(start_of(head), stop_of(blocks, head))
+        return graph.links, graph.links.heads[graph.slots[vertex]]
+    return graph.lists, graph.lists.heads[vertex]
 
 
 @inline
-def _prefetch_lists(blocks: Blocks, vertices: Int64s, i: int, stop: int) -> None:
-    prefetch(blocks.heads, vertices[min(i + 2 * _AHEAD, stop - 1)])
-    prefetch_list(blocks, blocks.heads[vertices[min(i + _AHEAD, stop - 1)]], 64)
+def _prefetch_lists(lists: Adjacency, vertices: Int64s, i: int, stop: int) -> None:
+    prefetch(lists.heads, vertices[min(i + 2 * _AHEAD, stop - 1)])
+    prefetch_list(lists, lists.heads[vertices[min(i + _AHEAD, stop - 1)]], 64)
 
 
 @inline
@@ -92,6 +96,23 @@ def _keep_sources(graph: Neighbours, changed: Int64s, some: range, kept: Int64s)
         kept[np.uint64(stop)] = changed[i]
         stop += graph.sources[np.uint64(changed[i])]
     return range(some.start, stop)
+
+
+@inline
+def _list_pushes(
+    lists: Adjacency, block: int, sender: int, targets: Filter, pushes: Arcs, room: range
+) -> int:
+    """Reverse a block's arcs from targets, into these places. Returns the first that is left."""
+    at = room.start
+    for cell in range(length_of(block)):
+        if at == room.stop:
+            break
+        entry = entry_at(lists, block, cell)
+        pushes.vertices[at], pushes.copies[at] = entry >> NUMBER_SHIFT, entry & MAX_COPIES
+        pushes.keys[at] = sender << TAG_BITS | (entry ^ _OTHER_SIDE) >> COPY_BITS & TAG_MASK
+        copy_attributes(attributes_at(lists, block, cell), pushes.attributes, at)
+        at += is_wanted(targets, entry)
+    return at
 
 
 @kernel
@@ -111,26 +132,22 @@ def find_pushes(
     for claimed in claims(work):
         some, found = _keep_sources(graph, changed, claimed, kept), 0
         for i in some:
-            _prefetch_lists(graph.blocks, kept, i, some.stop)
+            _prefetch_lists(graph.lists, kept, i, some.stop)
             prefetch(graph.flags, kept[min(i + _AHEAD, some.stop - 1)])
-            blocks, cells = _hub_candidates(graph, kept[i])
-            for cell in cells:
-                found += is_wanted(targets, blocks.pool[np.uint64(cell)])
+            lists, head = _hub_candidates(graph, kept[i])
+            for index in range(count_blocks(lists, head)):
+                block = block_at(lists, head, index)
+                for cell in range(length_of(block)):
+                    found += is_wanted(targets, entry_at(lists, block, cell))
         at = fetch_add(count, 0, found)
         stop = at + found
         if stop > len(pushes.copies):
             return
         for i in some:
-            blocks, cells = _hub_candidates(graph, kept[i])
-            for cell in cells:
-                if at == stop:
-                    break
-                entry = blocks.pool[np.uint64(cell)]
-                pushes.vertices[at], pushes.copies[at] = entry >> NUMBER_SHIFT, entry & MAX_COPIES
-                tag = (entry ^ _OTHER_SIDE) >> COPY_BITS & TAG_MASK
-                pushes.keys[at] = kept[i] << TAG_BITS | tag
-                copy_attributes(blocks.attributes, cell, pushes.attributes, at)
-                at += is_wanted(targets, entry)
+            lists, head = _hub_candidates(graph, kept[i])
+            for index in range(count_blocks(lists, head)):
+                block = block_at(lists, head, index)
+                at = _list_pushes(lists, block, kept[i], targets, pushes, range(at, stop))
         for at in range(stop - found, stop):
             pushes.vertices[at] = graph.slots[pushes.vertices[at]]
 
@@ -151,12 +168,12 @@ def _prefetch_delta(inputs: Inputs, state: HubState, slot: int, arc: Arc) -> Non
     for line in range(0, bytes_read(aggregation), CACHE_LINE_BYTES):
         prefetch_at(old.row + line)
     aggregators.prefetch_totals(aggregation, state.totals, slot)
-    prefetch_row(state.bounds, bound_of(inputs.blocks, state.heads[slot], arc))
+    prefetch_row(state.bounds, bound_of(inputs.lists, state.heads[slot], arc))
 
 
 @inline
 def _apply(inputs: Inputs, state: HubState, arcs: Arcs, i: int, is_push: bool) -> None:
-    aggregation, blocks, versions = inputs.weights.aggregation, inputs.blocks, inputs.versions
+    aggregation, lists, versions = inputs.weights.aggregation, inputs.lists, inputs.versions
     slot, copies = arcs.vertices[i], arcs.copies[i]
     sender, tag = arcs.keys[i] >> TAG_BITS, arcs.keys[i] & TAG_MASK
     attributes = address_of(arcs.attributes, i)
@@ -172,8 +189,8 @@ def _apply(inputs: Inputs, state: HubState, arcs: Arcs, i: int, is_push: bool) -
     own = address_of(versions.rows, state.vertices[slot])
     if aggregators.change(aggregation, state.totals, slot, own, old, new, copies):
         state.lost[slot] = True
-    if new.row and aggregation.extremes and is_hashed(blocks, state.heads[slot]):
-        bound = bound_of(blocks, state.heads[slot], arc_of(arcs, i))
+    if new.row and aggregation.extremes and is_hashed(state.heads[slot]):
+        bound = bound_of(lists, state.heads[slot], arc_of(arcs, i))
         raise_bound(aggregation, state.bounds, bound, new)
 
 
@@ -210,17 +227,19 @@ def mark_dirty(
     dirty: Bools,
 ) -> None:
     """Flag the owned vertices, other than hubs and `touched` ones, that a changed row reaches."""
-    blocks, flags = graph.blocks, graph.flags
+    lists, flags = graph.lists, graph.flags
     for some in claims(work):
         for i in some:
-            _prefetch_lists(blocks, changed, i, some.stop)
-            vertex, head = changed[i], blocks.heads[changed[i]]
+            _prefetch_lists(lists, changed, i, some.stop)
+            vertex, head = changed[i], lists.heads[changed[i]]
             if flags[vertex] == OWNED and not touched[vertex]:
                 dirty[vertex] = True
-            for at in range(start_of(head), stop_of(blocks, head) if aggregation.row_width else 0):
-                entry = blocks.pool[np.uint64(at)]
-                target = np.uint64(entry >> NUMBER_SHIFT)
-                is_reached = relation_of(aggregation, entry ^ _OTHER_SIDE) >= 0
-                # Looking first leaves the cache line shared, when another thread has set the flag.
-                if is_reached & (flags[target] == OWNED) & ~(touched[target] | dirty[target]):
-                    dirty[target] = True
+            for index in range(count_blocks(lists, head) if aggregation.row_width else 0):
+                block = block_at(lists, head, index)
+                for cell in range(length_of(block)):
+                    entry = entry_at(lists, block, cell)
+                    target = np.uint64(entry >> NUMBER_SHIFT)
+                    is_reached = relation_of(aggregation, entry ^ _OTHER_SIDE) >= 0
+                    # Looking first leaves the line shared, when another thread has set the flag.
+                    if is_reached & (flags[target] == OWNED) & ~(touched[target] | dirty[target]):
+                        dirty[target] = True

@@ -18,12 +18,12 @@ import numpy as np
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.operators import deltas, segments
 from graphtide.dataflow.operators.aggregators import Totals, TotalsTable, extrema
-from graphtide.dataflow.operators.aggregators.bounds import Senders, repair, segment_order
+from graphtide.dataflow.operators.aggregators.bounds import Senders, repair
 from graphtide.dataflow.operators.scan import Inputs
-from graphtide.graph.blocks import MAX_LENGTH
+from graphtide.graph.arcs import NO_ARCS, Arcs, Filter
+from graphtide.graph.cells import length_of
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column
-from graphtide.graph.lists import NO_ARCS, Arcs, Filter
 from graphtide.graph.partition import Partition
 from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import PerThread, Task
@@ -51,7 +51,7 @@ def neighbours_in(graph: Partition) -> deltas.Neighbours:
     """The graph as the kernels that follow changes see it."""
     hubs = graph.hubs
     by_vertex = (graph.flags, hubs.slots.array, hubs.sources.array)
-    return deltas.Neighbours(graph.lists.blocks, hubs.links.blocks, *by_vertex)
+    return deltas.Neighbours(graph.lists.adjacency, hubs.links.adjacency, *by_vertex)
 
 
 class HubAggregates:
@@ -87,10 +87,9 @@ class HubAggregates:
         if len(slots):
             graph, spare = self.graph, len(self.graph.hubs.vertices.array)
             vertices = graph.hubs.vertices.array[slots]
-            pieces = segments.cut_into_pieces(inputs.blocks, vertices, slots, spare)
+            pieces = segments.cut_into_pieces(inputs.lists, vertices, slots, spare)
             self._table.extend_to(spare + len(pieces.into) - len(slots))
-            order = uncompiled(segment_order)(inputs.blocks)
-            self.bounds.extend_to((len(inputs.blocks.pool) >> order) + 1)
+            self.bounds.extend_to(len(inputs.lists.directories) // 2 + 1)
             arguments = (inputs, pieces, self._scratch, self.totals, self.bounds.array)
             graph.pool.share(len(pieces.into), _PIECES_AT_ONCE, segments.scan_pieces, *arguments)
             segments.join_pieces(inputs.weights.aggregation, pieces, self.totals)
@@ -110,11 +109,11 @@ class HubAggregates:
 
     def repair(self, inputs: Inputs, slots: Int64s, heads: Int64s) -> None:
         """Find the lost maxima of these hubs, whose lists are hashed."""
-        senders = Senders(inputs.weights.aggregation, inputs.blocks, inputs.versions.rows)
+        senders = Senders(inputs.weights.aggregation, inputs.lists, inputs.versions.rows)
         repairing = (senders, heads, slots, self.totals.maxima, self.bounds.array)
-        searched = sum(self.graph.pool.share(len(slots), _REPAIRS_AT_ONCE, repair, *repairing))
-        self._counters.segments_repaired += searched
-        self._counters.cells_searched += searched << uncompiled(segment_order)(inputs.blocks)
+        for read in self.graph.pool.share(len(slots), _REPAIRS_AT_ONCE, repair, *repairing):
+            self._counters.segments_repaired += read[0]
+            self._counters.cells_searched += read[1]
 
 
 class HubUpdate:
@@ -138,7 +137,7 @@ class HubUpdate:
         self._early_cost = _EARLY_ALLOWANCE if graph.pool.cores > 1 else 1.0
         self._early_rows = EARLY_ROWS * graph.pool.cores
         self._heads = graph.lists.heads.take(graph.hubs.vertices.array)
-        lengths = self._heads[slots] & MAX_LENGTH
+        lengths = uncompiled(length_of)(self._heads[slots])
         self._entries = int(lengths.sum())
         self._counts = np.zeros(len(self._heads), np.int64)  # of deltas, by slot
         self._limits = np.full(len(self._heads), -1.0)  # beyond which the hub is scanned

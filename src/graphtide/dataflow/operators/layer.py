@@ -30,10 +30,10 @@ from graphtide.dataflow.operators.aggregators import DEGREE, Totals
 from graphtide.dataflow.operators.hubs import HubAggregates, HubUpdate, neighbours_in
 from graphtide.dataflow.operators.partials import Partials
 from graphtide.dataflow.recovery import Trust
+from graphtide.graph.arcs import Filter
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column, Flags, distinct
 from graphtide.graph.hubs import HUB, OWNED, SPLIT
-from graphtide.graph.lists import Filter
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.kernels.threads import PerThread, Work
@@ -68,7 +68,7 @@ class Layer:
         self._weights, self._graph, self._upstream = weights, graph, upstream
         self._grid, self._counters = grid, counters
         self._scratch = PerThread(
-            scan.empty_scratch(weights, graph.lists.blocks.short_order, self._output_type)
+            scan.empty_scratch(weights, graph.lists.short_order, self._output_type)
             for _ in range(graph.pool.cores)
         )
         aggregation = weights.aggregation
@@ -88,7 +88,7 @@ class Layer:
     @property
     def inputs(self) -> scan.Inputs:
         """What outputs are computed from, as it is now."""
-        return scan.Inputs(self._weights, self._graph.lists.blocks, self.rows.versions)
+        return scan.Inputs(self._weights, self._graph.lists.adjacency, self.rows.versions)
 
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""

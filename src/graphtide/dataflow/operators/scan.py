@@ -1,7 +1,7 @@
 """Computing rows from scratch, from the lists and rows that a worker holds.
 
 A scan costs one cache miss for each arc. So the entries of a whole group of vertices are first
-copied to one buffer, without holes, where their rows can be prefetched far ahead.
+copied to one buffer, where their rows can be prefetched far ahead.
 
 A vertex that is not a hub keeps no aggregates. Its list is short, and a delta would lose one of its
 maxima about every other time, so it is scanned whenever any of its inputs has changed.
@@ -22,26 +22,24 @@ from graphtide.dataflow.operators.aggregators.messages import (
     prefetch_rows,
     tag_of,
 )
-from graphtide.graph.blocks import (
-    MAX_COPIES,
-    NUMBER_SHIFT,
-    Blocks,
+from graphtide.graph.cells import (
+    Adjacency,
+    attributes_at,
+    entry_at,
     length_of,
-    prefetch_list,
-    start_of,
+    prefetch_block,
 )
+from graphtide.graph.entries import MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.hubs import OWNED
 from graphtide.graph.rows import Versions, has_undo, published_address, write_row
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
-    CACHE_LINE_BYTES,
     LANES,
     address_of,
     aligned_zeros,
     convert,
     load_at,
     prefetch,
-    prefetch_at,
     prefetch_row,
     store,
 )
@@ -58,7 +56,7 @@ class Inputs(NamedTuple):
     """What a layer's outputs are computed from."""
 
     weights: Weights
-    blocks: Blocks
+    lists: Adjacency
     versions: Versions
 
 
@@ -92,17 +90,22 @@ def empty_scratch(
 
 @inline
 def collect(
-    aggregation: Aggregation, blocks: Blocks, cells: range, scratch: Scratch, member: int
+    aggregation: Aggregation,
+    lists: Adjacency,
+    block: int,
+    cells: range,
+    scratch: Scratch,
+    member: int,
 ) -> int:
-    """Append a member's entries to the buffer, relation by relation. Returns all their copies."""
+    """Append some cells of a block to the buffer, relation by relation. Returns their copies."""
     inbox, degree = scratch.inbox, 0
     for relation in range(aggregation.relations):
         span = member * aggregation.relations + relation
         filled, count, degree = scratch.ends[span], 0, 0
-        for at in cells:
-            entry = inbox.entries[np.uint64(filled)] = blocks.pool[np.uint64(at)]
+        for cell in cells:
+            entry = inbox.entries[np.uint64(filled)] = entry_at(lists, block, cell)
             if aggregation.functions is not None:
-                inbox.attributes[np.uint64(filled)] = address_of(blocks.attributes, at)
+                inbox.attributes[np.uint64(filled)] = attributes_at(lists, block, cell)
             copies = entry & MAX_COPIES if relation_of(aggregation, entry) == relation else 0
             filled += copies != 0
             count += copies
@@ -138,11 +141,9 @@ def _prefetch_first(aggregation: Aggregation, scratch: Scratch, span: range) -> 
 
 
 @inline
-def _prefetch_attributes(blocks: Blocks, head: int) -> None:
-    first = address_of(blocks.attributes, start_of(head))
-    size = length_of(head) * blocks.attributes.shape[1] * blocks.attributes.itemsize
-    for line in range(first & -CACHE_LINE_BYTES, first + size, CACHE_LINE_BYTES):
-        prefetch_at(line)
+def _short_list(lists: Adjacency, vertex: int) -> int:
+    """Its block. A hub's head, which no caller should pass, must not be taken for an address."""
+    return max(0, lists.heads[vertex])
 
 
 @inline
@@ -204,19 +205,16 @@ def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bo
     Their types are in `scratch.group`.
     With `as_published`, other threads may be writing the rows: see `graphtide.graph.rows`.
     """
-    weights, blocks, versions = inputs
+    weights, lists, versions = inputs
     aggregation, vertices = weights.aggregation, scratch.vertices[:count]
     for vertex in vertices:
-        prefetch(blocks.heads, vertex)
+        prefetch(lists.heads, vertex)
         prefetch_row(versions.rows, vertex)
     for vertex in vertices:
-        prefetch_list(blocks, blocks.heads[vertex], 1 << blocks.short_order)
-        if aggregation.functions is not None:
-            _prefetch_attributes(blocks, blocks.heads[vertex])
+        prefetch_block(lists, _short_list(lists, vertex), 1 << lists.short_order)
     for member in range(count):
-        head = blocks.heads[vertices[member]]
-        cells = range(start_of(head), start_of(head) + length_of(head))
-        collect(aggregation, blocks, cells, scratch, member)
+        block = _short_list(lists, vertices[member])
+        collect(aggregation, lists, block, range(length_of(block)), scratch, member)
     span = entries_of(aggregation, scratch, range(count))
     if as_published and has_undo(versions):
         _locate_published(aggregation, versions, scratch, span)

@@ -102,9 +102,7 @@ def fold(
     for some in claims(work):
         look_up(view.table, ids[some.start : some.stop], vertices[some.start : some.stop])
         for i in some:
-            if vertices[i] >= len(
-                view.inputs.blocks.heads
-            ):  # numbered after the view was published
+            if vertices[i] >= len(view.inputs.lists.heads):  # numbered since it was published
                 vertices[i] = 0
             prefetch(view.slots, vertices[i])
             prefetch(memo.stamps, vertices[i] & len(memo.stamps) - 1)

@@ -19,7 +19,6 @@ import numpy as np
 
 from graphtide.dataflow.reserve import Doublings, Reserve, reserve_for
 from graphtide.dataflow.worker import Budget
-from graphtide.graph.lists import MAX_POOL_CELLS
 from graphtide.log.feed import LogFeed, most_held_bytes
 from graphtide.log.messages import Room
 from graphtide.model.weights import Model
@@ -27,13 +26,13 @@ from graphtide.node import tuning
 from graphtide.node.memory import Memory, MemoryGauge, resident_heap_bytes
 from graphtide.node.worker.assignments.ownership import StartOver
 from graphtide.node.worker.driver import Driver
-from graphtide.node.worker.status import ARCS, MEMORY, describe_fullness, is_near, refusing_at
+from graphtide.node.worker.status import MEMORY, describe_fullness, is_near, refusing_at
 from graphtide.node.worker.view import ServedView
 
 SHORTEST_INTERVAL_S, LONGEST_INTERVAL_S = 0.25, 1.0  # between measurements
 MEASURING_SHARE = 0.01  # of a core
 
-_ENDS_IN_A_LIMIT = 50_000_000  # no limit of `Partition.fullness` takes fewer ends of edges
+_ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fewer ends of edges
 _BOOKKEEPING_BYTES = 500  # for one end: indexes, lists, the window's records, and their reserve
 _COPIES_OF_A_ROW = 4  # the owner's, a mirror, and one of each to undo or in transit
 _UNDO_BYTES = 8  # for a row that changes, besides its old value
@@ -84,26 +83,23 @@ class WindowSize(NamedTuple):
 
 
 class Prices:
-    """The most that further ends of edges can take: first they make the dearest tables double.
+    """The most that further ends of edges can take: first they make the dearest tables double."""
 
-    It is in bytes or in cells, as the doublings are.
-    """
-
-    def __init__(self, doublings: Doublings, per_end: float) -> None:
+    def __init__(self, doublings: Doublings, bytes_per_end: float) -> None:
         ends, sizes = doublings
-        dear = np.flatnonzero(sizes > per_end * ends)
+        dear = np.flatnonzero(sizes > bytes_per_end * ends)
         dear = dear[np.argsort(ends[dear] / sizes[dear])]
         self._ends = np.append(0, ends[dear].cumsum())
-        self._sizes = np.append(0, sizes[dear].cumsum())
-        self._per_end = per_end
+        self._size_bytes = np.append(0, sizes[dear].cumsum())
+        self._bytes_per_end = bytes_per_end
 
-    def cost_of(self, ends: float) -> float:
-        beyond = max(0, ends - self._ends[-1]) * self._per_end
-        return float(np.interp(ends, self._ends, self._sizes) + beyond)
+    def bytes_for(self, ends: float) -> float:
+        beyond_bytes = max(0, ends - self._ends[-1]) * self._bytes_per_end
+        return float(np.interp(ends, self._ends, self._size_bytes) + beyond_bytes)
 
-    def ends_for(self, size: float) -> float:
-        beyond = max(0, size - self._sizes[-1]) / self._per_end
-        return float(np.interp(size, self._sizes, self._ends) + beyond)
+    def ends_for(self, size_bytes: float) -> float:
+        beyond = max(0, size_bytes - self._size_bytes[-1]) / self._bytes_per_end
+        return float(np.interp(size_bytes, self._size_bytes, self._ends) + beyond)
 
 
 class Capacity:
@@ -148,15 +144,12 @@ class Capacity:
         )
         prices = Prices(reserve.doublings, self._bytes_per_end + reserve.of_hubs_per_end)
         # With the next addition, so that a table that has no room to double makes the worker full.
-        at = (peak_bytes + prices.cost_of(self._ends_per_addition)) / limit_bytes
-        pool, of_pool = reserve.pool, Prices(reserve.pool.doublings, max(1, reserve.pool.per_end))
-        of_arcs = (pool.cells + of_pool.cost_of(self._ends_per_addition)) / MAX_POOL_CELLS
-        self.fullness = {MEMORY: at, ARCS: of_arcs, **hard}
+        at = (peak_bytes + prices.bytes_for(self._ends_per_addition)) / limit_bytes
+        self.fullness = {MEMORY: at, **hard}
         self._note_replay(position, at)
         has_surplus = scratch_bytes > heap_bytes + _WORTH_TRIMMING * limit_bytes
         self.should_trim = has_surplus and is_near(MEMORY, at)
         ends = {name: (refusing_at(name) - at) * _ENDS_IN_A_LIMIT for name, at in hard.items()}
-        ends[ARCS] = of_pool.ends_for(refusing_at(ARCS) * MAX_POOL_CELLS - pool.cells)
         spare_bytes = refusing_at(MEMORY) * limit_bytes - peak_bytes
         ends[MEMORY] = prices.ends_for(spare_bytes)
         self._spare_ends = int(spare_bytes / self._bytes_per_end)

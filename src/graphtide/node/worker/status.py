@@ -27,7 +27,7 @@ STATUS_SUBJECT = "workers.status"
 MOST_NAMED = 8
 WARNING_AHEAD = 0.1  # of a limit: how far before `refusing_at` it begins
 SETTLING_S = 3.0  # in which a worker that has caught up gives back the memory that this took
-MEMORY, ARCS = "memory", "arcs"  # the other limits are those of `Partition.fullness`
+MEMORY = "memory"  # the other limits are those of `Partition.fullness`
 
 
 @dataclass
@@ -88,8 +88,8 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
 
 
 def refusing_at(limit: str) -> float:
-    """The fullness at which the graph stops growing. Memory and arcs include a reserve."""
-    return 0.95 if limit in (MEMORY, ARCS) else 0.8
+    """The fullness at which the graph stops growing. That of memory includes a reserve."""
+    return 0.95 if limit == MEMORY else 0.8
 
 
 def is_near(limit: str, fraction: float) -> bool:

@@ -19,7 +19,7 @@ def plant(applications: int) -> None:
 
     from graphtide.dataflow import worker
     from graphtide.dataflow.operators.hubs import HubAggregates
-    from graphtide.graph.lists import Arcs
+    from graphtide.graph.arcs import Arcs
 
     apply, calls = HubAggregates.apply, itertools.count()
 

@@ -37,8 +37,8 @@ from graphtide.dataflow.operators.aggregators.messages import (
     prefetch_rows,
     tag_of,
 )
-from graphtide.graph.blocks import COPY_BITS
 from graphtide.graph.columns import Column
+from graphtide.graph.entries import COPY_BITS
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import LANES, address_of, on_stack, prefetch_row, splat, store
 from graphtide.model.aggregation import Aggregation, Functions

@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide.graph.blocks import COPY_BITS, NUMBER_SHIFT, Blocks
+from graphtide.graph.cells import Adjacency, attributes_at, entry_at
+from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
@@ -60,9 +61,11 @@ def message_from(aggregation: Aggregation, sender: int, attributes: int, tag: in
 
 
 @inline
-def message_in(aggregation: Aggregation, blocks: Blocks, rows: Floats, cell: int) -> Message:
-    """That of the entry in a cell of the pool."""
-    entry, attributes = blocks.pool[cell], address_of(blocks.attributes, cell)
+def message_in(
+    aggregation: Aggregation, lists: Adjacency, rows: Floats, block: int, cell: int
+) -> Message:
+    """That of a cell of a block."""
+    entry, attributes = entry_at(lists, block, cell), attributes_at(lists, block, cell)
     sender = address_of(rows, entry >> NUMBER_SHIFT)
     return message_from(aggregation, sender, attributes, entry >> COPY_BITS & TAG_MASK)
 
