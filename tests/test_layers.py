@@ -29,6 +29,10 @@ LAYERS = [
     "protocol",
 ]
 WITHOUT_IO = ["dataflow", "graph", "model", "kernels"]
+STORAGE_MODULES = {"blocks", "directories", "hubs", "lists", "pages"}
+STORAGE_FIELDS = (
+    r"(?<!graphtide\.)graph\.(?:lists|hubs|index|raw_features)\b|\.(?:words|directories)\["
+)
 IO_MODULES = {"asyncio", "nats", "obstore", "socket", "subprocess", "time", "uvloop"}
 
 
@@ -88,3 +92,19 @@ def test_the_product_never_imports_the_lab() -> None:
 @pytest.mark.parametrize("layer", WITHOUT_IO)
 def test_the_core_has_no_sockets_or_clocks(layer: str) -> None:
     assert [where for where, parts in imports(layer) if parts[0] in IO_MODULES] == []
+
+
+@pytest.mark.parametrize("layer", LAYERS[: LAYERS.index("graph")])
+def test_only_the_graph_knows_how_it_is_stored(layer: str) -> None:
+    """Others go through `graphtide.graph.views`, and the functions of `graphtide.graph.cells`."""
+    imported = [
+        where
+        for where, parts in imports(layer)
+        if parts[:2] == ["graphtide", "graph"] and parts[2] in STORAGE_MODULES
+    ]
+    reached = [
+        f"{path.relative_to(PACKAGE)}: {found}"
+        for path in (PACKAGE / layer).rglob("*.py")
+        for found in re.findall(STORAGE_FIELDS, path.read_text())
+    ]
+    assert imported + reached == []

@@ -7,8 +7,8 @@ from graphtide import Op, Updates
 from graphtide.dataflow.audit import _stripe
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Offer
 from graphtide.dataflow.worker import Tuning
-from graphtide.graph.hubs import HUB, OWNED
 from graphtide.graph.partition import Partition
+from graphtide.graph.views import HUB, OWNED
 from graphtide.model.files import load_model, stand_in
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check

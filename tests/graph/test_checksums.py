@@ -6,11 +6,11 @@ import pytest
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import snapshots
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
-from graphtide.graph.hubs import OWNED
 from graphtide.graph.index import NUMBER
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT, with_attributes
 from graphtide.graph.snapshots import take_image
+from graphtide.graph.views import OWNED
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
 from tests.graph import layout

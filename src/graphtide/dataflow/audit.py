@@ -17,9 +17,9 @@ from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport
 from graphtide.graph.columns import distinct
-from graphtide.graph.entries import MAX_COPIES
-from graphtide.graph.hubs import HUB, OWNED, SPLIT
 from graphtide.graph.partition import Partition
+from graphtide.graph.queries import degrees_of
+from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.threads import Work, claims, fetch_add
 from graphtide.protocol.arrays import Bytes, Float32s, Floats, Int64s
@@ -39,15 +39,15 @@ class StripeAudit:
         layers: Sequence[Layer],
         read: Callable[[Int64s], Float32s],
     ) -> None:
-        self._graph, self._layers, hubs = graph, layers, graph.hubs
+        self._graph, self._layers, hubs = graph, layers, graph.hub_slots
         stripe = _stripe(graph, mark)
         is_owned = graph.flags[stripe] & OWNED != 0
         self._vertices = vertices = stripe[is_owned]
-        self._parts = np.sort(hubs.slots.array[stripe[~is_owned]]).astype(np.int64)
+        self._parts = np.sort(hubs.slots[stripe[~is_owned]]).astype(np.int64)
         digest = _digest(graph, vertices[graph.are_live(vertices)], read)
         owned = np.append(vertices[graph.flags[vertices] & HUB != 0], graph.split_owned)
-        owned = distinct(hubs.slots.array[owned].astype(np.int64))
-        graph.raw_features.encode_again(vertices)
+        owned = distinct(hubs.slots[owned].astype(np.int64))
+        graph.encode_again(vertices)
         wrong = int(np.count_nonzero(graph.features.changed))
         wrong += sum(_check_outputs(layer, vertices, owned, self._parts) for layer in layers)
         self.report = AuditReport(*mark, wrong, 0, digest)  # complete once all exchanges have ended
@@ -70,7 +70,7 @@ class StripeAudit:
 
 def _stripe(graph: Partition, mark: Audit) -> Int64s:
     """The vertices of the mark's stripe that are owned here, or split."""
-    found = np.empty(graph.owned_count + len(graph.hubs.vertices.array), np.int64)  # or split
+    found = np.empty(graph.owned_count + len(graph.hub_slots.vertices), np.int64)  # or split
     count = np.zeros(1, np.int64)
     arguments = (graph.ids, graph.flags, graph.partitioner.multipliers, mark, found, count)
     graph.pool.share(len(graph.ids), _VERTICES_AT_ONCE, _list_stripe, *arguments)
@@ -130,14 +130,5 @@ def _digest(graph: Partition, vertices: Int64s, read: Callable[[Int64s], Float32
     features = graph.features.array.view(np.float32)[vertices]  # or the halves of encoded rows
     rows = np.hstack([features[:, : graph.width], read(ids)])
     summary = np.einsum("vw,w->v", rows.view(np.int32), np.arange(1, 2 * rows.shape[1], 2))
-    summary ^= scramble(_degrees(graph, vertices)).view(np.int64)
+    summary ^= scramble(degrees_of(graph, vertices)).view(np.int64)
     return int(scramble(summary ^ scramble(ids).view(np.int64)).sum()) % 2**63
-
-
-def _degrees(graph: Partition, vertices: Int64s) -> Int64s:
-    is_hub = graph.flags[vertices] & HUB != 0
-    lengths, entries, _ = graph.lists.gather(vertices * ~is_hub)
-    totals = np.append(0, (entries & MAX_COPIES).cumsum())[np.append(0, lengths.cumsum())]
-    of_hubs = graph.hubs.degrees.array[graph.hubs.slots.array[vertices]]
-    degrees: Int64s = np.where(is_hub, of_hubs, np.diff(totals))
-    return degrees

@@ -10,10 +10,9 @@ Aggregators are not trusted: a scan of the rows needs no network, and sets them 
 from collections.abc import Sequence
 from enum import IntEnum
 
-import numpy as np
-
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
+from graphtide.graph.queries import mirrored_by
 
 _MOST_NEWCOMERS = 0.25  # of the workers. Beyond that it is cheaper to send every row to all.
 
@@ -42,8 +41,5 @@ def newcomers(everyone: Sequence[int]) -> list[int]:
 def introduce_to_newcomers(graph: Partition, changes: Changes, new_workers: Sequence[int]) -> None:
     """They need the rows of their vertices' neighbours here, and those of split vertices."""
     for peer in new_workers:
-        is_needed = np.zeros(len(graph.ids), np.bool_)
-        for arcs in graph.lists.arcs_in_slices(np.flatnonzero(graph.vertices.masters == peer)):
-            is_needed[arcs.neighbours] = True
-        changes.introduce(np.flatnonzero(is_needed), peer)
+        changes.introduce(mirrored_by(graph, peer), peer)
         changes.introduce(graph.split_owned, peer)

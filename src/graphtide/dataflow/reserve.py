@@ -14,15 +14,13 @@ read during a window may be off by that window's changes.
 
 from typing import NamedTuple
 
-import numpy as np
-
 from graphtide.dataflow.exchange.rounds import HELD_BYTES
 from graphtide.dataflow.serving.dump import most_rows_kept
 from graphtide.dataflow.worker import Worker
-from graphtide.graph.lists import Usage
+from graphtide.graph.footprint import Doublings, Footprint, HubPrices
 from graphtide.graph.snapshots import image_bytes
 from graphtide.model.update import GROUP
-from graphtide.protocol.arrays import Float64s, Int64s
+from graphtide.protocol.arrays import Int64s
 
 _ARC_BYTES = 24  # without its attributes
 _FREED_BYTES = 8  # for each vertex that gives up the place of its features
@@ -31,18 +29,7 @@ _TOUCHED_BYTES = 8  # for each vertex whose list changes
 _CHANGED_BYTES = 24  # for each row that changes: waiting to be pushed, joined, and sifted
 _EXCHANGE_STAGES = 2  # sending and taking in, each with its own chunks. Carrying is a third
 _COPIES_OF_A_HUB = 2  # its totals, and as much again to audit them
-_SEGMENTS_FOR_A_SHORT_LIST = 16  # in a new hub's directory, and in those that it has outgrown
-_DIRECTORY_BYTES = 16  # for a segment
-_BEGUN_PAGE_BYTES = 1 << 19  # for each core: a page of each size class
-_LISTS_OF_AN_ARC = 2  # that of its vertex, and between hubs that of its links
 _SENDING_BYTES = 48  # for each owned vertex: listed as reached, sorted, and ordered to be sent
-
-
-class Doublings(NamedTuple):
-    """Tables that will double: after how many more ends of edges each does, and what that takes."""
-
-    ends: Float64s
-    size_bytes: Float64s
 
 
 class Reserve(NamedTuple):
@@ -57,16 +44,16 @@ class Reserve(NamedTuple):
 
 def reserve_for(worker: Worker) -> Reserve:
     """For the dearest window that adds nothing, while a snapshot and a dump are held."""
-    graph, hubs = worker.graph, worker.graph.hubs.vertices.array.copy()
-    hubs = hubs[hubs != 0]
+    graph, (totals_bytes, bounds_bytes) = worker.graph, _hub_bytes(worker)
+    prices = HubPrices(_COPIES_OF_A_HUB * totals_bytes, bounds_bytes + totals_bytes / GROUP)
+    stored = Footprint(graph, prices)
     dump_bytes = graph.owned_count * (2 * 8 + 4 * worker.layers[-1].inputs.weights.output_width)
-    usage = graph.lists.usage()
     return Reserve(
-        _undo_bytes(worker) + _copy_on_write_bytes(worker, usage),
+        _undo_bytes(worker) + stored.copy_on_write_bytes(),
         image_bytes(graph) + dump_bytes,
-        _working_bytes(worker, graph.lists.lengths(hubs)),
-        _doublings(worker, usage, hubs),
-        _hub_bytes_per_end(worker),
+        _working_bytes(worker, stored.hub_lengths) + stored.longest_list_bytes(),
+        stored.doublings(),
+        stored.hub_bytes_per_end(),
     )
 
 
@@ -76,58 +63,27 @@ def _undo_bytes(worker: Worker) -> int:
     left, so its zeros are sent to no mirror unless it is split."""
     graph, (first, *later) = worker.graph, worker.layers
     of_features = first.rows.undo_bytes(graph.owned_count + len(graph.split_ranks))
-    of_hidden = sum(layer.rows.undo_bytes(len(graph.index)) for layer in later)
+    of_hidden = sum(layer.rows.undo_bytes(graph.vertex_count) for layer in later)
     row_bytes = worker.layers[-1].rows.array.strides[0]
     of_dump = most_rows_kept(graph) * row_bytes + _SLOT_BYTES * len(graph.ids)
     return of_features + of_hidden + of_dump + _FREED_BYTES * graph.owned_count * graph.has_encoder
 
 
-def _copy_on_write_bytes(worker: Worker, usage: Usage) -> int:
-    """A new block for every short list. Hubs' leaves count too, since removals merge them."""
-    lacking_bytes = max(0, int(usage.blocks @ usage.block_bytes) - usage.spare_bytes)
-    return lacking_bytes + _BEGUN_PAGE_BYTES * worker.graph.pool.cores
-
-
 def _working_bytes(worker: Worker, hub_lengths: Int64s) -> int:
     graph, entries = worker.graph, int(hub_lengths.sum())
     pushes = int(min(1, max(layer.hubs.dense_fraction for layer in worker.layers)) * entries)
-    attribute_bytes, longest = 4 * graph.widths.attributes, int(hub_lengths.max(initial=0))
+    attribute_bytes = 4 * graph.widths.attributes
     of_hubs = len(hub_lengths) * _hub_bytes(worker)[0] + (_ARC_BYTES + attribute_bytes) * pushes
     of_hubs += 2 * attribute_bytes * graph.most_arcs_kept  # in parts, and joined
-    of_longest = graph.lists.entry_bytes * longest  # it is read whole, to be removed
     of_vertices = _TOUCHED_BYTES * len(graph.ids) + _SENDING_BYTES * graph.owned_count
     stages = _EXCHANGE_STAGES + worker.grid.has_carriers if graph.workers > 1 else 0
     of_exchange = stages * HELD_BYTES * graph.pool.cores
-    return of_hubs + of_longest + of_vertices + _CHANGED_BYTES * len(graph.index) + of_exchange
+    return of_hubs + of_vertices + _CHANGED_BYTES * graph.vertex_count + of_exchange
 
 
-def _doublings(worker: Worker, usage: Usage, hubs: Int64s) -> Doublings:
-    """Each block may widen with its next arc, or if it is long become a hub. Then come each hub's
-    segments, and the index."""
-    graph, (hub_bytes, segment_bytes) = worker.graph, _hub_bytes(worker)
-    is_long = 2 * usage.block_bytes > graph.lists.cell_bytes << graph.lists.short_order
-    of_new_hub = _COPIES_OF_A_HUB * hub_bytes + _SEGMENTS_FOR_A_SHORT_LIST * segment_bytes
-    of_blocks = usage.blocks * (2 * _LISTS_OF_AN_ARC * usage.block_bytes + is_long * of_new_hub)
-    of_hubs = 2 * graph.lists.count_segments(hubs) * segment_bytes
-    free_in_index, of_index = graph.index.next_growth()
-    ends = np.concatenate(
-        [usage.blocks, graph.lists.room_in_segments(hubs) + 1, [free_in_index + 1]]
-    )
-    # With mirrors, an end adds an entry to two lists and may bring two vertices.
-    return Doublings(ends / min(2, graph.workers), np.concatenate([of_blocks, of_hubs, [of_index]]))
-
-
-def _hub_bytes_per_end(worker: Worker) -> float:
-    """Any list may become a hub's. Unless it is among `_doublings`, it is at most half way."""
-    graph, (hub_bytes, segment_bytes) = worker.graph, _hub_bytes(worker)
-    of_new_hub = _COPIES_OF_A_HUB * hub_bytes + _SEGMENTS_FOR_A_SHORT_LIST * segment_bytes
-    return of_new_hub / (1 << graph.lists.short_order - 1) * min(2, graph.workers)
-
-
-def _hub_bytes(worker: Worker) -> tuple[int, float]:
-    """What the layers keep for a hub, and what they and its list keep for each of its segments."""
+def _hub_bytes(worker: Worker) -> tuple[int, int]:
+    """What the layers keep for a hub, and for each segment of its list."""
     totals = [column for layer in worker.layers for column in layer.hubs.totals]
-    of_hub = sum(column.shape[1] * column.itemsize for column in totals)
     bounds = [layer.hubs.bounds.array for layer in worker.layers]
-    of_bounds = sum(column.shape[1] * column.itemsize for column in bounds)
-    return of_hub, _DIRECTORY_BYTES + of_bounds + of_hub / GROUP
+    of_hub = sum(column.shape[1] * column.itemsize for column in totals)
+    return of_hub, sum(column.shape[1] * column.itemsize for column in bounds)

@@ -18,11 +18,11 @@ from graphtide.dataflow.exchange.tables import Broadcast, Table, scatter
 from graphtide.dataflow.ports import Garbled
 from graphtide.graph.changes import Changes
 from graphtide.graph.entries import MAX_COPIES
-from graphtide.graph.hubs import SPLIT
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK, attributes_of
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
+from graphtide.graph.views import SPLIT
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Int64s
 
@@ -93,12 +93,12 @@ class VertexCuts:
         if graph.workers == 1 and not judges:
             return
         counts = np.bincount(
-            arcs.vertices if arcs else graph.leaving[:0], minlength=len(graph.hubs.vertices.array)
+            arcs.vertices if arcs else graph.leaving[:0], minlength=len(graph.hub_slots.vertices)
         )
-        hubs = graph.hubs.vertices.array[graph.hubs.owned]
-        is_wanted = graph.lists.lengths(hubs) > self._giant_length
+        hubs = graph.hub_slots.vertices[graph.hub_slots.owned]
+        is_wanted = graph.lengths(hubs) > self._giant_length
         if len(graph.split_ranks) < _ROOM_FOR_BUSY:
-            is_wanted |= counts[graph.hubs.owned] > busy
+            is_wanted |= counts[graph.hub_slots.owned] > busy
         ids = graph.ids[hubs[is_wanted & (graph.flags[hubs] & SPLIT == 0) & (graph.workers > 1)]]
         ids = ids[: LONGEST_LIST - len(graph.split_ranks)]
         self.wanted = np.append(ids, self._judge_listed(counts, busy)) if judges else ids
@@ -106,8 +106,8 @@ class VertexCuts:
     def _judge_listed(self, counts: Int64s, busy: int) -> Int64s:
         """Set `unwanted`, given the changes by slot. Returns the leaving that are busy again."""
         graph, ids = self._graph, self._graph.split_ranks.ids
-        numbers = graph.index.find(ids)
-        changed, lengths = counts[graph.hubs.slots.array[numbers]], graph.lists.lengths(numbers)
+        numbers = graph.numbers_of(ids)
+        changed, lengths = counts[graph.hub_slots.slots[numbers]], graph.lengths(numbers)
         quiet_for = np.append(self._quiet_for, 0).take(self._judged.ranks(ids), mode="clip")
         self._judged = graph.split_ranks
         self._quiet_for = (quiet_for + 1) * (changed * graph.workers <= busy // _QUIET_DIVISOR)

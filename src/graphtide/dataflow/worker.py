@@ -207,13 +207,13 @@ class Worker:
         if self.counters.failed_checks > self._failed_checks:
             self._trust, self._failed_checks = Trust.REFUTED, self.counters.failed_checks
         whole_at = self._repartition.whole_at if self._repartition else self.position
-        index, reads_log = self.graph.index, not isinstance(feed, EmptyFeed)
+        graph, reads_log = self.graph, not isinstance(feed, EmptyFeed)
         own = (self.position, whole_at, reads_log, *self.budget.intake(self.graph))
-        told = yield from tell_all(self.grid, *own, len(index), *index.multipliers)
+        told = yield from tell_all(self.grid, *own, graph.vertex_count, *graph.hash_key)
         positions, wholes, log_readers, sizes, additions, *indexes = told
         self._log_readers = max(1, sum(log_readers))
         self._shares = Shares.of([sizes, additions], self._log_readers, self.index)
-        index.rekey(max(zip(*indexes, strict=True))[1:])  # a survivor's, whose index is not empty
+        graph.rekey(max(zip(*indexes, strict=True))[1:])  # a survivor's, whose index is not empty
         self._agreed_to, self._whole_at = min(positions), max(wholes)
         self._router = SlicingRouter(self.graph, positions, self.counters)
         feed.seek(self._agreed_to)
@@ -326,7 +326,7 @@ class Worker:
         if self._trust is Trust.MIRRORS:
             introduce_to_newcomers(self.graph, self._changes, new_workers)
         if self._trust is Trust.REFUTED:
-            self.graph.raw_features.encode_again(self.graph.owned())
+            self.graph.encode_again(self.graph.owned())
         self.graph.classify(self._changes, from_scratch=self.recovering)
         for layer in self.layers:
             layer.extend()
@@ -339,20 +339,21 @@ class Worker:
         if self._dump and self._view:
             self._dump.outlast(self._view, self._changes.touched)
             self._dump = None if self._dump.has_ended else self._dump
-        graph, hubs, last = self.graph, self.graph.hubs, self.layers[-1]
-        of_hubs = (hubs.slots.array, hubs.vertices.array != 0, last.hub_outputs.array.copy())
+        weights, hub_outputs = (
+            self.layers[-1].inputs.weights,
+            self.layers[-1].hub_outputs.array.copy(),
+        )
         with self.reader.exclusive():
             versions = [layer.rows.publish() for layer in self.layers]
-            inputs = Inputs(last.inputs.weights, graph.lists.publish(), versions[-1])
-            view = View(0, graph.index.table, inputs, *of_hubs, self._blank_embeddings)
+            table, lists, slots, is_hub = self.graph.publish()
+            inputs = Inputs(weights, lists, versions[-1])
+            view = View(0, table, inputs, slots, is_hub, hub_outputs, self._blank_embeddings)
             self.reader.publish(self.position, view)
         self._audit_reader.publish(self.position, view)
         self._view = view
         self._count_window()
         self._trust = Trust.EVERYTHING
-        graph.lists.settle(self._changes.touched)
-        self._changes.forget_arcs()
-        hubs.settle()
+        self.graph.settle(self._changes)
         for layer in self.layers:
             layer.rows.settle()
         self._sweep()
@@ -376,7 +377,7 @@ class Worker:
         with self.reader.exclusive():
             self.graph.release(idle)
             # The index may have moved since, and only its present table has lost these ids.
-            self._view = view._replace(table=self.graph.index.table)
+            self._view = view._replace(table=self.graph.lookup.table)
             # A new edition: the memo goes by numbers, and these may go to another type.
             self.reader.publish(self.published, self._view)
 
@@ -392,7 +393,7 @@ class Worker:
         graph, counters = self.graph, self.counters
         counters.vertices, counters.mirrors = (
             graph.owned_count,
-            len(graph.index) - graph.owned_count,
+            graph.vertex_count - graph.owned_count,
         )
-        counters.arcs, counters.hubs = graph.lists.copies, len(graph.hubs.owned)
+        counters.arcs, counters.hubs = graph.arc_count, len(graph.hub_slots.owned)
         counters.split = len(graph.split_owned)

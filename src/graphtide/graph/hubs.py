@@ -17,12 +17,11 @@ from graphtide.graph.cells import Adjacency, block_at, count_blocks, entry_at, l
 from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, copy_attributes
 from graphtide.graph.lists import Lists
+from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
-
-OWNED, HUB, SPLIT = 1, 2, 4  # a vertex's flags
 
 _LINKS_ORDER = 7
 _ARCS_AT_ONCE = 1 << 14

@@ -147,7 +147,7 @@ def allocate(heap: Heap, size_class: int) -> int:
     if _is_full(heap, page, words):
         _unlink(heap, page, size_class)
     _prefetch_next(heap, size_class, words)
-    return start // GRAIN << START_SHIFT | size_class << CLASS_SHIFT
+    return start // GRAIN << START_SHIFT | size_class << CLASS_SHIFT  # type: ignore[no-any-return]
 
 
 @inline

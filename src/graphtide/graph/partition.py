@@ -9,21 +9,22 @@ messages and to push changes. `graphtide.graph.vertex_cut` has the exception, fo
 vertices.
 
 Features and arcs are a pure function of the records applied, however those were grouped.
+
+`lists`, `hubs`, `index` and `raw_features` are for this package. Others use the `views`.
 """
 
 import secrets
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from graphtide.graph.arcs import EITHER_SIDE, Arcs, Filter
+from graphtide.graph.cells import Adjacency
 from graphtide.graph.changes import WORKER_BITS, Changes
 from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
-from graphtide.graph.hubs import HUB, OWNED, SPLIT, Hubs
+from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, Index, look_up
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS, MAX_VERTICES
 from graphtide.graph.lists import Lists
@@ -43,6 +44,16 @@ from graphtide.graph.records import (
 )
 from graphtide.graph.rows import Rows
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
+from graphtide.graph.views import (
+    HUB,
+    OWNED,
+    SPLIT,
+    HubSlots,
+    Lookup,
+    Neighbours,
+    PublishedGraph,
+    Vertices,
+)
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch
@@ -62,14 +73,6 @@ _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
 _SWEEP_SLACK = 64
 _LEAST_SWEPT = 1 << 15  # numbers, after each window
 _SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more than an eighth
-
-
-class Vertices(NamedTuple):
-    """What kernels need to know of each vertex besides its list."""
-
-    flags: Bytes  # `OWNED`, `HUB` and `SPLIT`
-    masters: NDArray[np.uint16]  # the other worker that keeps its edges here, or this one
-    priorities: NDArray[np.uint16]  # higher for one that outranks; 0 unless it is split
 
 
 class Partition:
@@ -132,6 +135,42 @@ class Partition:
         return Vertices._make(column.array for column in self._columns)
 
     @property
+    def adjacency(self) -> Adjacency:
+        return self.lists.adjacency
+
+    @property
+    def lookup(self) -> Lookup:
+        return Lookup(self.index.table, self.index.hashes)
+
+    @property
+    def hub_slots(self) -> HubSlots:
+        """Right from `classify` until the next change."""
+        hubs = self.hubs
+        return HubSlots(hubs.vertices.array, hubs.slots.array, hubs.owned, hubs.parts)
+
+    @property
+    def neighbours(self) -> Neighbours:
+        """Likewise."""
+        hubs, touched = self.hubs, self.lists.touched.array
+        by_vertex = (self.flags, hubs.slots.array, hubs.sources.array, touched)
+        return Neighbours(self.adjacency, hubs.links.adjacency, *by_vertex)
+
+    @property
+    def vertex_count(self) -> int:
+        """Mirrors included."""
+        return len(self.index)
+
+    @property
+    def arc_count(self) -> int:
+        """With every copy, in all lists."""
+        return self.lists.copies
+
+    @property
+    def hash_key(self) -> list[int]:
+        """Of the ids. A replica's workers `rekey` to have the same."""
+        return self.index.multipliers
+
+    @property
     def split_list(self) -> SplitList:
         """The one that the partition goes by."""
         return SplitList(self.split_ranks.ids, self.leaving, self.edits, self.gathered is not None)
@@ -165,6 +204,14 @@ class Partition:
             return owned.compress(wanted(owned)) if wanted else owned
 
         return np.concatenate(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, among))
+
+    def numbers_of(self, ids: Int64s) -> Int64s:
+        """0 for an id that is not known here."""
+        return self.index.find(ids)
+
+    def lengths(self, numbers: Int64s) -> Int64s:
+        """How many cells their lists have, which is what a scan reads."""
+        return self.lists.lengths(numbers)
 
     def are_live(self, numbers: Int64s) -> Bools:
         """Which of these owned vertices have an edge, or features other than zeros."""
@@ -279,6 +326,30 @@ class Partition:
         else:
             changes.rehashed = self.hubs.update(into_hubs)
         changes.touched = self.lists.touched.numbers(self.pool)
+
+    def note_degrees(self, hubs: Int64s, degrees: Int64s) -> None:
+        """Whoever adds up these vertices' aggregates knows them."""
+        self.hubs.degrees.array[self.hubs.slots.array[hubs]] = degrees
+
+    def encode_again(self, numbers: Int64s) -> None:
+        """Compute these owned vertices' first rows from their features."""
+        self.raw_features.encode_again(numbers)
+
+    def rekey(self, hash_key: Sequence[int]) -> None:
+        self.index.rekey(hash_key)
+
+    def publish(self) -> PublishedGraph:
+        """For readers. No read may be running. `settle` must follow."""
+        hubs = self.hub_slots
+        return PublishedGraph(
+            self.index.table, self.lists.publish(), hubs.slots, hubs.vertices != 0
+        )
+
+    def settle(self, changes: Changes) -> None:
+        """Readers have moved on, so reuse what only their last view was made of."""
+        self.lists.settle(changes.touched)
+        changes.forget_arcs()
+        self.hubs.settle()
 
     def idle_vertices(self) -> Int64s:
         """After a window: some vertices that have nothing left here, or none if they are few.

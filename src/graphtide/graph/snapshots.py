@@ -22,13 +22,13 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
 from graphtide.graph.columns import distinct, places_in
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS
-from graphtide.graph.hubs import OWNED, SPLIT
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
+from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Pool, Work, claims

@@ -9,10 +9,10 @@ import numpy as np
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.changes import Changes
 from graphtide.graph.entries import TAG_BITS
-from graphtide.graph.hubs import OWNED, SPLIT
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK, attributes_of, with_attributes
 from graphtide.graph.vertex_cut import LONGEST_LIST, Outdated, Ranks, SplitList, are_among
+from graphtide.graph.views import OWNED, SPLIT
 from graphtide.protocol.arrays import Int64s
 
 

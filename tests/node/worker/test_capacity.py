@@ -10,8 +10,9 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.ports import EmptyFeed
-from graphtide.dataflow.reserve import Doublings, Reserve
+from graphtide.dataflow.reserve import Reserve
 from graphtide.graph import cells, partition
+from graphtide.graph.footprint import Doublings
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import image_bytes, take_image
 from graphtide.model.files import load_model, stand_in

@@ -34,10 +34,10 @@ from graphtide.graph.cells import (
 )
 from graphtide.graph.changes import WORKER_BITS
 from graphtide.graph.entries import NUMBER_SHIFT
-from graphtide.graph.hubs import OWNED, SPLIT
 from graphtide.graph.limits import MAX_VERTICES
-from graphtide.graph.partition import Partition, Vertices
+from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
+from graphtide.graph.views import OWNED, SPLIT, Vertices
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Task
@@ -155,7 +155,7 @@ class Multicast:
         are_all_whole = lacking is None or self._rows.array.dtype == np.float64
         pairs = _NO_PAIRS if lacking is None else lacking
         found = (pairs, are_all_whole, audiences, are_whole)
-        _address(graph.lists.adjacency, graph.vertices, self._places, order, *found)
+        _address(graph.adjacency, graph.vertices, self._places, order, *found)
         rows, addressed = self._rows.versions, (order.vertices, are_whole, audiences)
         packed = pack(graph, rows, self._step, *addressed, self._width)
         return self._deal(packed, to_carriers=self._grid.has_carriers)

@@ -109,7 +109,7 @@ def pack(
     )
     runs, short_ids = np.array([[graph.worker, count]], np.int32), np.empty(count, np.int32)
     packed = Packed(runs, short_ids, audiences, heads, bodies)
-    used = _pack(graph.ids, graph.index.hashes, rows, step, numbers, are_whole, packed, scratch)
+    used = _pack(graph.ids, graph.lookup.hashes, rows, step, numbers, are_whole, packed, scratch)
     return packed._replace(bodies=bodies[: used + _SLACK])
 
 
@@ -161,7 +161,7 @@ def unpack(
     mirrors, missed = np.empty(count, np.int64), np.empty(count + 1, np.int64)
     width = (packed.heads.shape[1] - CHECK_BYTES) * LANES * 4 // rows.rows.itemsize
     decoded = aligned_empty((_DECODED_AT_ONCE, width), rows.rows.dtype)
-    finding = Directory.of(graph), graph.index.hashes[np.newaxis], graph.worker, missed
+    finding = Directory.of(graph), graph.lookup.hashes[np.newaxis], graph.worker, missed
     halves = decoded.view(np.float32)
     wrong = _unpack(*finding, rows, step, packed, mirrors, thread, writes, decoded, halves)
     return wrong, mirrors

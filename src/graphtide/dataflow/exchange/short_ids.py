@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.exchange.routing import owner_of
-from graphtide.graph.hubs import SPLIT
 from graphtide.graph.index import KEY, NUMBER, SHARED, cell_of_hash, hash_of, next_cell
-from graphtide.graph.partition import Partition, Vertices
+from graphtide.graph.partition import Partition
+from graphtide.graph.views import SPLIT, Vertices
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Int32s, Int64s
 
@@ -34,7 +34,7 @@ class Directory(NamedTuple):
     @staticmethod
     def of(graph: Partition) -> "Directory":
         """It holds until a vertex is added."""
-        arrays = (graph.index.table, graph.index.hashes, graph.lists.heads, graph.vertices)
+        arrays = (*graph.lookup, graph.adjacency.heads, graph.vertices)
         return Directory(*arrays, graph.partitioner.multipliers, graph.workers)
 
 

@@ -33,9 +33,9 @@ from graphtide.graph.entries import (
     Arc,
     copy_attributes,
 )
-from graphtide.graph.hubs import HUB, OWNED
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.rows import published_address
+from graphtide.graph.views import HUB, OWNED, Neighbours
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
@@ -46,20 +46,10 @@ from graphtide.kernels.lanes import (
 )
 from graphtide.kernels.threads import PICKED_AT_ONCE, Shard, Work, claims, fetch_add, pick
 from graphtide.model.aggregation import Aggregation
-from graphtide.protocol.arrays import Bools, Bytes, Floats, Int32s, Int64s
+from graphtide.protocol.arrays import Bools, Floats, Int64s
 
 _AHEAD = 12
 _OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
-
-
-class Neighbours(NamedTuple):
-    """Where a vertex's neighbours are found."""
-
-    lists: Adjacency
-    links: Adjacency  # by slot: those of a hub that are hubs
-    flags: Bytes
-    slots: Int32s
-    sources: Bools
 
 
 class HubState(NamedTuple):
@@ -74,11 +64,11 @@ class HubState(NamedTuple):
 
 
 @inline
-def _hub_candidates(graph: Neighbours, vertex: int) -> tuple[Adjacency, int]:
+def _hub_candidates(view: Neighbours, vertex: int) -> tuple[Adjacency, int]:
     """Lists, and the head of one that includes all of the vertex's neighbours that are hubs."""
-    if graph.flags[vertex] & HUB:
-        return graph.links, graph.links.heads[graph.slots[vertex]]
-    return graph.lists, graph.lists.heads[vertex]
+    if view.flags[vertex] & HUB:
+        return view.links, view.links.heads[view.slots[vertex]]
+    return view.lists, view.lists.heads[vertex]
 
 
 @inline
@@ -88,13 +78,13 @@ def _prefetch_lists(lists: Adjacency, vertices: Int64s, i: int, stop: int) -> No
 
 
 @inline
-def _keep_sources(graph: Neighbours, changed: Int64s, some: range, kept: Int64s) -> range:
+def _keep_sources(view: Neighbours, changed: Int64s, some: range, kept: Int64s) -> range:
     """Copy to the same part of `kept` those that may have a hub for a neighbour."""
     stop = some.start
     for i in some:
-        prefetch(graph.sources, changed[min(i + 4 * _AHEAD, some.stop - 1)])
+        prefetch(view.sources, changed[min(i + 4 * _AHEAD, some.stop - 1)])
         kept[np.uint64(stop)] = changed[i]
-        stop += graph.sources[np.uint64(changed[i])]
+        stop += view.sources[np.uint64(changed[i])]
     return range(some.start, stop)
 
 
@@ -118,7 +108,7 @@ def _list_pushes(
 @kernel
 def find_pushes(
     work: Work,
-    graph: Neighbours,
+    view: Neighbours,
     changed: Int64s,
     kept: Int64s,
     targets: Filter,
@@ -130,11 +120,11 @@ def find_pushes(
     `kept` is working space, as long as `changed`.
     """
     for claimed in claims(work):
-        some, found = _keep_sources(graph, changed, claimed, kept), 0
+        some, found = _keep_sources(view, changed, claimed, kept), 0
         for i in some:
-            _prefetch_lists(graph.lists, kept, i, some.stop)
-            prefetch(graph.flags, kept[min(i + _AHEAD, some.stop - 1)])
-            lists, head = _hub_candidates(graph, kept[i])
+            _prefetch_lists(view.lists, kept, i, some.stop)
+            prefetch(view.flags, kept[min(i + _AHEAD, some.stop - 1)])
+            lists, head = _hub_candidates(view, kept[i])
             for index in range(count_blocks(lists, head)):
                 block = block_at(lists, head, index)
                 for cell in range(length_of(block)):
@@ -144,12 +134,12 @@ def find_pushes(
         if stop > len(pushes.copies):
             return
         for i in some:
-            lists, head = _hub_candidates(graph, kept[i])
+            lists, head = _hub_candidates(view, kept[i])
             for index in range(count_blocks(lists, head)):
                 block = block_at(lists, head, index)
                 at = _list_pushes(lists, block, kept[i], targets, pushes, range(at, stop))
         for at in range(stop - found, stop):
-            pushes.vertices[at] = graph.slots[pushes.vertices[at]]
+            pushes.vertices[at] = view.slots[pushes.vertices[at]]
 
 
 @kernel
@@ -221,13 +211,12 @@ def apply_deltas(
 def mark_dirty(
     work: Work,
     aggregation: Aggregation,
-    graph: Neighbours,
+    view: Neighbours,
     changed: Int64s,
-    touched: Bools,
     dirty: Bools,
 ) -> None:
-    """Flag the owned vertices, other than hubs and `touched` ones, that a changed row reaches."""
-    lists, flags = graph.lists, graph.flags
+    """Flag the owned vertices, other than hubs and touched ones, that a changed row reaches."""
+    lists, flags, touched = view.lists, view.flags, view.touched
     for some in claims(work):
         for i in some:
             _prefetch_lists(lists, changed, i, some.stop)

@@ -21,7 +21,7 @@ from graphtide.dataflow.operators.aggregators import Totals, TotalsTable, extrem
 from graphtide.dataflow.operators.aggregators.bounds import Senders, repair
 from graphtide.dataflow.operators.scan import Inputs
 from graphtide.graph.arcs import NO_ARCS, Arcs, Filter
-from graphtide.graph.cells import length_of
+from graphtide.graph.cells import is_hashed, length_of
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column
 from graphtide.graph.partition import Partition
@@ -45,13 +45,6 @@ _REPAIRS_AT_ONCE = 32
 # A scan's cost is all in fetching rows, while much of a delta's is the same at any width.
 _WIDTH_EXPONENT, _MOST_LINES = 0.8, 10
 _ONE_HUB_ALLOWANCE = 2  # its deltas have been found already, so it takes more of them than all do
-
-
-def neighbours_in(graph: Partition) -> deltas.Neighbours:
-    """The graph as the kernels that follow changes see it."""
-    hubs = graph.hubs
-    by_vertex = (graph.flags, hubs.slots.array, hubs.sources.array)
-    return deltas.Neighbours(graph.lists.adjacency, hubs.links.adjacency, *by_vertex)
 
 
 class HubAggregates:
@@ -85,15 +78,15 @@ class HubAggregates:
     def rescan(self, inputs: Inputs, slots: Int64s) -> Int64s:
         """Set these hubs' totals and bounds from their lists, whatever they were."""
         if len(slots):
-            graph, spare = self.graph, len(self.graph.hubs.vertices.array)
-            vertices = graph.hubs.vertices.array[slots]
+            graph, spare = self.graph, len(self.graph.hub_slots.vertices)
+            vertices = graph.hub_slots.vertices[slots]
             pieces = segments.cut_into_pieces(inputs.lists, vertices, slots, spare)
             self._table.extend_to(spare + len(pieces.into) - len(slots))
             self.bounds.extend_to(len(inputs.lists.directories) // 2 + 1)
             arguments = (inputs, pieces, self._scratch, self.totals, self.bounds.array)
             graph.pool.share(len(pieces.into), _PIECES_AT_ONCE, segments.scan_pieces, *arguments)
             segments.join_pieces(inputs.weights.aggregation, pieces, self.totals)
-            self._counters.arcs_scanned += int(graph.lists.lengths(vertices).sum())
+            self._counters.arcs_scanned += int(graph.lengths(vertices).sum())
         return slots
 
     def apply(self, inputs: Inputs, state: deltas.HubState, changed: Arcs, pushes: Arcs) -> None:
@@ -130,21 +123,22 @@ class HubUpdate:
         self.backlog: deque[Int64s] = deque(maxlen=0)
         self._hubs, self._inputs, self._slots, self._targets = hubs, inputs, slots, targets
         self._graph = graph = hubs.graph
+        hub_vertices = graph.hub_slots.vertices
         self._arcs = changes.into_hubs  # that are still to be applied; None once all are scanned
         self._has_pushed = False
         self._cost = 0.0  # of the deltas so far, in scans
         # One core has no thread to spare, and leaves what it saves to reads.
         self._early_cost = _EARLY_ALLOWANCE if graph.pool.cores > 1 else 1.0
         self._early_rows = EARLY_ROWS * graph.pool.cores
-        self._heads = graph.lists.heads.take(graph.hubs.vertices.array)
+        self._heads = inputs.lists.heads.take(hub_vertices)
         lengths = uncompiled(length_of)(self._heads[slots])
         self._entries = int(lengths.sum())
         self._counts = np.zeros(len(self._heads), np.int64)  # of deltas, by slot
         self._limits = np.full(len(self._heads), -1.0)  # beyond which the hub is scanned
         self._limits[slots] = hubs.hub_fraction * lengths
-        self._limits[graph.hubs.slots.array[changes.rehashed]] = -1
+        self._limits[graph.hub_slots.slots[changes.rehashed]] = -1
         if inputs.weights.aggregation.attends:  # a new query changes every one of a hub's logits
-            self._limits[inputs.versions.slots.take(graph.hubs.vertices.array) != 0] = -1
+            self._limits[inputs.versions.slots.take(hub_vertices) != 0] = -1
         self._lost = np.zeros(len(self._heads), np.bool_)
 
     def start_early(self) -> None:
@@ -170,7 +164,7 @@ class HubUpdate:
             return hubs.rescan(inputs, slots)
         is_scanned = self._counts > self._limits
         losers = np.flatnonzero(self._lost & ~is_scanned)
-        has_segments = self._graph.lists.are_hashed(self._graph.hubs.vertices.array[losers])
+        has_segments = np.asarray(uncompiled(is_hashed)(self._heads[losers]))
         has_segments &= inputs.weights.aggregation.extremes > 0
         is_scanned[losers[~has_segments]] = True
         hubs.repair(inputs, losers[has_segments], self._heads[losers[has_segments]])
@@ -199,7 +193,7 @@ class HubUpdate:
         """Of these rows' deltas, in scans. It goes by the share of the hubs' sources among them."""
         if len(changed) <= _SAMPLED:
             return 0.0
-        sources, step = self._graph.hubs.sources.array, 1 + len(changed) // _SAMPLED
+        sources, step = self._graph.neighbours.sources, 1 + len(changed) // _SAMPLED
         sample = changed[::step]
         pushing = np.count_nonzero(sources.take(sample[sample != 0])) * step
         return float(pushing / max(1, self._hubs.dense_fraction * self._sources))
@@ -207,7 +201,7 @@ class HubUpdate:
     @cached_property
     def _sources(self) -> int:
         """About how many there are."""
-        sources = self._graph.hubs.sources.array
+        sources = self._graph.neighbours.sources
         step = 1 + len(sources) // _SOURCES_SAMPLED
         return int(np.count_nonzero(sources[::step])) * step
 
@@ -215,10 +209,10 @@ class HubUpdate:
         """None if they are so many that scanning is cheaper."""
         graph, count = self._graph, np.zeros(1, np.int64)
         room = int(min(1, self._hubs.dense_fraction) * self._entries)
-        pushes = Arcs.empty(room, graph.lists.attribute_width)
+        pushes = Arcs.empty(room, graph.widths.attributes)
         if self._entries and self._inputs.weights.aggregation.row_width:
             pushers = np.empty_like(changed)
-            arguments = (neighbours_in(graph), changed, pushers, self._targets, pushes, count)
+            arguments = (graph.neighbours, changed, pushers, self._targets, pushes, count)
             graph.pool.share(len(changed), _ROWS_AT_ONCE, deltas.find_pushes, *arguments)
         return pushes.first(count[0]) if count[0] <= room else None
 
@@ -233,6 +227,6 @@ class HubUpdate:
                 counting = (deltas.count_deltas, arcs, self._counts)
                 self._graph.pool.shard(count, _DELTAS_COUNTED_AT_ONCE, *counting)
         takers = self._counts <= self._limits
-        by_slot = (self._graph.hubs.vertices.array, self._heads, takers, self._lost)
+        by_slot = (self._graph.hub_slots.vertices, self._heads, takers, self._lost)
         state = deltas.HubState(hubs.totals, hubs.bounds.array, *by_slot)
         hubs.apply(self._inputs, state, changed, pushes)

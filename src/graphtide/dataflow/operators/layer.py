@@ -27,15 +27,15 @@ from graphtide.dataflow.exchange.multicast import Multicast, Order
 from graphtide.dataflow.exchange.rounds import Channel, Round
 from graphtide.dataflow.operators import deltas, scan
 from graphtide.dataflow.operators.aggregators import DEGREE, Totals
-from graphtide.dataflow.operators.hubs import HubAggregates, HubUpdate, neighbours_in
+from graphtide.dataflow.operators.hubs import HubAggregates, HubUpdate
 from graphtide.dataflow.operators.partials import Partials
 from graphtide.dataflow.recovery import Trust
 from graphtide.graph.arcs import Filter
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column, Flags, distinct
-from graphtide.graph.hubs import HUB, OWNED, SPLIT
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
+from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.kernels.threads import PerThread, Work
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Floats, Int64s
@@ -68,7 +68,7 @@ class Layer:
         self._weights, self._graph, self._upstream = weights, graph, upstream
         self._grid, self._counters = grid, counters
         self._scratch = PerThread(
-            scan.empty_scratch(weights, graph.lists.short_order, self._output_type)
+            scan.empty_scratch(weights, graph.adjacency.short_order, self._output_type)
             for _ in range(graph.pool.cores)
         )
         aggregation = weights.aggregation
@@ -88,7 +88,7 @@ class Layer:
     @property
     def inputs(self) -> scan.Inputs:
         """What outputs are computed from, as it is now."""
-        return scan.Inputs(self._weights, self._graph.lists.adjacency, self.rows.versions)
+        return scan.Inputs(self._weights, self._graph.adjacency, self.rows.versions)
 
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""
@@ -96,13 +96,13 @@ class Layer:
             self.outputs.extend_to(len(self._graph.ids))
             self._dirty.extend_to(len(self._graph.ids))
         else:
-            self.hub_outputs.extend_to(len(self._graph.hubs.vertices.array))
+            self.hub_outputs.extend_to(len(self._graph.hub_slots.vertices))
 
     def claim_memory(self) -> None:
         """Touch what a busy window will need."""
         self.extend()
         # Changes spread along arcs, so in a sparse graph they reach few rows.
-        changing = min(2 * self._graph.owned_count, self._graph.lists.copies // 8)
+        changing = min(2 * self._graph.owned_count, self._graph.arc_count // 8)
         self.rows.claim_memory(changing if self._upstream else 0)
         self._dirty.array.fill(False)
 
@@ -111,13 +111,13 @@ class Layer:
         graph, is_incremental = self._graph, trust is Trust.EVERYTHING
         may_stream = is_incremental and self.sends_rows
         streamed = self._upstream.take_deferred(may_stream) if self._upstream else _NONE
-        owned = graph.hubs.owned
-        update = self._begin_update(owned, OWNED, changes)
+        hubs = graph.hub_slots
+        update = self._begin_update(hubs.owned, OWNED, changes)
         if self.sends_rows or graph.split_ranks:
             yield from self._exchange(trust, changes, streamed, update)
-        is_due = np.zeros(len(graph.hubs.vertices.array), np.bool_)
+        is_due = np.zeros(len(hubs.vertices), np.bool_)
         is_due[update.finish(self.rows.changed)] = True
-        is_due[owned] |= self.rows.have_changed(graph.hubs.vertices.array[owned])
+        is_due[hubs.owned] |= self.rows.have_changed(hubs.vertices[hubs.owned])
         self._counters.dense_passes += self.hubs.is_dense
         self.compute_hubs(np.flatnonzero(is_due))
         if self.outputs:
@@ -131,8 +131,8 @@ class Layer:
     def compute_hubs(self, slots: Int64s) -> None:
         """Compute these hubs' outputs from their totals, and all owned split vertices'."""
         graph, totals = self._graph, self.hubs.totals
-        slots = slots[graph.flags[graph.hubs.vertices.array[slots]] & SPLIT == 0]
-        self._finish(graph.hubs.vertices.array[slots], totals, slots)
+        slots = slots[graph.flags[graph.hub_slots.vertices[slots]] & SPLIT == 0]
+        self._finish(graph.hub_slots.vertices[slots], totals, slots)
         if len(split := graph.split_owned):
             self._finish(split, self.partials.add_up(totals), np.arange(len(split)))
 
@@ -226,7 +226,7 @@ class Layer:
 
     def _update_parts(self, own: list[Int64s], changes: Changes) -> tuple[Totals, Int64s]:
         """Mirrors are being written meanwhile, but a part has no arc from one."""
-        update = self._begin_update(self._graph.hubs.parts, SPLIT, changes)
+        update = self._begin_update(self._graph.hub_slots.parts, SPLIT, changes)
         slots = update.finish(np.concatenate(own))
         return self.hubs.totals, slots
 
@@ -238,13 +238,12 @@ class Layer:
         own = (self._weights, self.rows.versions.rows, graph.ids)
         arguments = (*own, totals, rows, vertices, self._scratch, outputs)
         graph.pool.share(len(vertices), _VERTICES_AT_ONCE, scan.compute_from_totals, *arguments)
-        slots = graph.hubs.slots.array[vertices]
-        graph.hubs.degrees.array[slots] = totals.counts[rows, DEGREE]
+        graph.note_degrees(vertices, totals.counts[rows, DEGREE])
         self._counters.outputs += len(vertices)
         if self.outputs:
             self.outputs.write(vertices, outputs)
         else:
-            self.hub_outputs.array[slots] = outputs
+            self.hub_outputs.array[graph.hub_slots.slots[vertices]] = outputs
 
     def _reach_others(self, changes: Changes, is_incremental: bool) -> None:
         """A vertex whose list changed may be introduced, so its row cannot wait to be streamed."""
@@ -252,11 +251,12 @@ class Layer:
         if not is_incremental:
             self._deferred = graph.owned()
             return
-        touched, dirty = graph.lists.touched.array, self._dirty.array
-        if np.count_nonzero(changed) > _MOSTLY * len(graph.index):
-            dirty[: len(graph.flags)] = (graph.flags == OWNED) & ~touched[: len(graph.flags)]
+        neighbours, dirty = graph.neighbours, self._dirty.array
+        if np.count_nonzero(changed) > _MOSTLY * graph.vertex_count:
+            count = len(graph.flags)
+            dirty[:count] = (graph.flags == OWNED) & ~neighbours.touched[:count]
         else:
-            arguments = (self._weights.aggregation, neighbours_in(graph), changed, touched, dirty)
+            arguments = (self._weights.aggregation, neighbours, changed, dirty)
             graph.pool.share(len(changed), _VERTICES_AT_ONCE, deltas.mark_dirty, *arguments)
         self._deferred = self._dirty.numbers(graph.pool, clear=True)
         self.compute(changes.touched)

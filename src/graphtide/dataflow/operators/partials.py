@@ -61,14 +61,14 @@ class Partials:
     def add_up(self, totals: Totals) -> Totals:
         """The whole totals of `split_owned`, in its order, given this worker's own by slot."""
         graph = self._graph
-        self._keep(self._messages(totals, graph.hubs.slots.array[graph.split_owned]))
+        self._keep(self._messages(totals, graph.hub_slots.slots[graph.split_owned]))
         whole = TotalsTable(self._aggregation, len(graph.split_owned)).totals
         _add_up(self._aggregation, self._latest.totals, self._grid.workers, whole)
         return whole
 
     def _messages(self, totals: Totals, slots: NDArray[Any]) -> NDArray[Any]:
         graph, partials = self._graph, np.empty(len(slots), self._message)
-        partials["id"] = graph.ids[graph.hubs.vertices.array[slots]]
+        partials["id"] = graph.ids[graph.hub_slots.vertices[slots]]
         partials["sender"] = self._grid.index
         for name, column in totals._asdict().items():
             partials[name] = column[slots]

@@ -30,8 +30,8 @@ from graphtide.graph.cells import (
     prefetch_block,
 )
 from graphtide.graph.entries import MAX_COPIES, NUMBER_SHIFT
-from graphtide.graph.hubs import OWNED
 from graphtide.graph.rows import Versions, has_undo, published_address, write_row
+from graphtide.graph.views import OWNED
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     LANES,

@@ -11,10 +11,10 @@ import numpy as np
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import View
 from graphtide.graph.columns import places_in
-from graphtide.graph.hubs import HUB
 from graphtide.graph.old_rows import OldRows
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
+from graphtide.graph.views import HUB
 from graphtide.kernels.lanes import padded
 from graphtide.protocol.arrays import Int64s
 

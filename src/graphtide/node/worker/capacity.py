@@ -17,8 +17,9 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 
-from graphtide.dataflow.reserve import Doublings, Reserve, reserve_for
+from graphtide.dataflow.reserve import Reserve, reserve_for
 from graphtide.dataflow.worker import Budget
+from graphtide.graph.footprint import Doublings
 from graphtide.log.feed import LogFeed, most_held_bytes
 from graphtide.log.messages import Room
 from graphtide.model.weights import Model

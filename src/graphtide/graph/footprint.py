@@ -1,0 +1,70 @@
+"""The memory that a partition's lists and index may come to need. Any thread may ask."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.graph.partition import Partition
+from graphtide.protocol.arrays import Float64s, Int64s
+
+_LISTS_OF_AN_ARC = 2  # that of its vertex, and between hubs that of its links
+_SEGMENTS_FOR_A_SHORT_LIST = 16  # in a new hub's directory, and in those that it has outgrown
+_DIRECTORY_BYTES = 16  # for a segment
+_BEGUN_PAGE_BYTES = 1 << 19  # for each core: a page of each size class
+
+
+class Doublings(NamedTuple):
+    """Tables that will double: after how many more ends of edges each does, and what that takes."""
+
+    ends: Float64s
+    size_bytes: Float64s
+
+
+class HubPrices(NamedTuple):
+    """The bytes that operators keep."""
+
+    of_hub: float
+    of_segment: float
+
+
+class Footprint:
+    """As of one moment. Figures that are read during a window may be off by its changes."""
+
+    def __init__(self, graph: Partition, prices: HubPrices) -> None:
+        hubs = graph.hubs.vertices.array.copy()
+        self._graph, self._usage, self._hubs = graph, graph.lists.usage(), hubs[hubs != 0]
+        self._segment_bytes = prices.of_segment + _DIRECTORY_BYTES
+        self._new_hub_bytes = prices.of_hub + _SEGMENTS_FOR_A_SHORT_LIST * self._segment_bytes
+        self.hub_lengths: Int64s = graph.lists.lengths(self._hubs)
+
+    def copy_on_write_bytes(self) -> int:
+        """A new block for every short list. Hubs' leaves count too, since removals merge them."""
+        blocks, block_bytes, spare_bytes = self._usage
+        lacking_bytes = max(0, int(blocks @ block_bytes) - spare_bytes)
+        return lacking_bytes + _BEGUN_PAGE_BYTES * self._graph.pool.cores
+
+    def longest_list_bytes(self) -> int:
+        """It is read whole, to be removed."""
+        return self._graph.lists.entry_bytes * int(self.hub_lengths.max(initial=0))
+
+    def doublings(self) -> Doublings:
+        """Each block may widen with its next arc, or if it is long become a hub. After the blocks
+        come each hub's segments, and the index."""
+        lists, (blocks, block_bytes, _) = self._graph.lists, self._usage
+        is_long = 2 * block_bytes > lists.cell_bytes << lists.short_order
+        of_blocks = blocks * (2 * _LISTS_OF_AN_ARC * block_bytes + is_long * self._new_hub_bytes)
+        of_hubs = 2 * lists.count_segments(self._hubs) * self._segment_bytes
+        free_in_index, of_index = self._graph.index.next_growth()
+        ends = np.concatenate([blocks, lists.room_in_segments(self._hubs) + 1, [free_in_index + 1]])
+        return Doublings(
+            ends / self._arcs_per_end, np.concatenate([of_blocks, of_hubs, [of_index]])
+        )
+
+    def hub_bytes_per_end(self) -> float:
+        """Any list may become a hub's. Unless it is among `doublings`, it is at most half way."""
+        return self._new_hub_bytes / (1 << self._graph.lists.short_order - 1) * self._arcs_per_end
+
+    @property
+    def _arcs_per_end(self) -> int:
+        """With mirrors, an end adds an entry to two lists and may bring two vertices."""
+        return min(2, self._graph.workers)

@@ -1,0 +1,64 @@
+"""A partition as operators see it. They use these, and none of the containers behind them.
+
+A *view* is a tuple of arrays, so a kernel pays nothing for taking one. It is for reading, and holds
+until the partition next changes. Lists have a view of their own, `graphtide.graph.cells.Adjacency`,
+and so have rows, `graphtide.graph.rows.Versions`.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphtide.graph.cells import Adjacency
+from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
+
+OWNED, HUB, SPLIT = 1, 2, 4  # a vertex's flags
+
+
+class Vertices(NamedTuple):
+    """What kernels need to know of each vertex besides its list."""
+
+    flags: Bytes
+    masters: NDArray[np.uint16]  # the other worker that keeps its edges here, or this one
+    priorities: NDArray[np.uint16]  # higher for one that outranks; 0 unless it is split
+
+
+class Lookup(NamedTuple):
+    """From ids to numbers, with the functions of `graphtide.graph.index`."""
+
+    table: Int64s
+    hashes: Int32s  # by number
+
+
+class HubSlots(NamedTuple):
+    """Which vertices are hubs. Operators keep each one's state in its *slot*. Slot 0 is unused."""
+
+    vertices: Int64s  # by slot; 0 if it is free
+    slots: Int32s  # by vertex
+    owned: Int64s  # the slots of the hubs that this worker owns
+    parts: Int64s  # and of the split vertices that it does not
+
+
+class Neighbours(NamedTuple):
+    """Whom a change to a vertex reaches."""
+
+    lists: Adjacency
+    links: Adjacency  # by slot: those of a hub's neighbours that are hubs
+    flags: Bytes
+    slots: Int32s
+    sources: Bools  # false only for a vertex that has no hub for a neighbour
+    touched: Bools  # whether its list has changed since the last publication
+
+
+class PublishedGraph(NamedTuple):
+    """What other threads may read while the partition changes, until the next is published.
+
+    The table may have later ids, whose numbers are beyond the lists or have empty ones. A slot
+    counts only if `is_hub` has it. Only the lists of vertices that are not hubs may be read.
+    """
+
+    table: Int64s  # as in `Lookup`
+    lists: Adjacency
+    slots: Int32s  # by vertex
+    is_hub: Bools  # by slot
