@@ -1,6 +1,7 @@
 """A model's weights only ever meet the rows of its own embedding tables."""
 
 import asyncio
+import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -259,11 +260,14 @@ class TestOneCluster:
             eventually(lambda: len(list(folder.glob("cluster.run/worker-*"))) > 2 or killed.poll())
             killed.kill()
         assert history.write_and_check() == old.name
-        with ThreadPoolExecutor() as threads:
+        os.mkfifo(slow := root / "slow.jsonl")
+        ingest = start("ingest", "--dir", folder, slow, old.graph / "vertices/0.parquet")
+        with slow.open("w"), ThreadPoolExecutor() as threads:  # it has connected by then
             rollout = threads.submit(succeed, start("rollout", "--dir", folder, *new.options))
             while not rollout.done():
                 history.write_and_check()
             rollout.result()
+        assert "other embedding tables" in ingest.communicate()[1]
         assert history.write_and_check() == new.name
 
     def test_the_new_rows_outlast_a_resize_and_are_in_a_backup(self, root, trainings, history):

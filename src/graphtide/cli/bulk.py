@@ -152,17 +152,14 @@ def _ingest_files(
 ) -> None:
     from graphtide.cli.display import progress_bar
     from graphtide.connectors.files import bounded_memory
-    from graphtide.connectors.ingest import Ingester, Tally
+    from graphtide.connectors.ingest import Ingester, Tally, with_served_tables
     from graphtide.log.registry import Registry
     from graphtide.metadata.description import read_description
-    from graphtide.metadata.topology import read_topology
-    from graphtide.protocol.conventions import merged
 
     async def run(report: "Report") -> Tally:
         async with shared.connected(cluster, Role.WRITE) as connection:
             schema = (await read_description(Registry(connection))).schema
-            digests = (await read_topology(Registry(connection))).serving[0].layout.digests
-            schema = schema._replace(conventions=merged(schema.conventions, digests))
+            schema = await with_served_tables(connection, schema)
             ingester = Ingester(connection, schema, batch_rows, rate)
             await _ingest_all(ingester, schema, files, choices, writer, report)
             return ingester.tally

@@ -28,7 +28,10 @@ from graphtide.connectors.files import Input
 from graphtide.log.connection import Log
 from graphtide.log.messages import checksum
 from graphtide.log.named_writers import move_bookmark, read_bookmark
+from graphtide.log.registry import Registry
 from graphtide.log.sequencer.sources import FILE_PREFIX
+from graphtide.metadata.topology import read_topology
+from graphtide.protocol.conventions import merged, of_tables
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, encode, most_updates
@@ -57,7 +60,7 @@ class _Reading:
 
     def __init__(self, source: Input, schema: Schema) -> None:
         self.source = source
-        self._schema = schema
+        self.schema = schema
         # Bookmarks from before there were attributes have no digest of them.
         columns = len(Batch._fields) - (not schema.attribute_width)
         self._digests = [xxhash.xxh3_64() for _ in range(columns)]
@@ -70,7 +73,7 @@ class _Reading:
                 return min(held, most)
 
     async def peek(self, rows: int) -> Batch:
-        return await asyncio.to_thread(self.source.peek, rows, self._schema)
+        return await asyncio.to_thread(self.source.peek, rows, self.schema)
 
     def drop(self, rows: int, batch: Batch) -> None:
         """Go past the rows that this batch was peeked from."""
@@ -136,6 +139,8 @@ class Ingester:
         writer = BookmarkedWriter(self._sender, writer_name(name), source.name) if name else None
         last = await self._resume(reading, writer, on_progress) if writer else _NOTHING_SENT
         while rows := await reading.gather(1, self._batch_rows):
+            if of_tables(self._schema.conventions):  # a rollout may have replaced them
+                reading.schema = self._schema = await with_served_tables(self.log, self._schema)
             part = await self._within_room(reading, last, rows)
             await self._sender.pace(part.bookmark.rows)
             if writer:
@@ -237,6 +242,12 @@ class Ingester:
             left -= rows
             on_rows(rows)
         return most - left
+
+
+async def with_served_tables(log: Log, schema: Schema) -> Schema:
+    """The cluster's schema, naming the embedding tables of the model that serves now."""
+    digests = (await read_topology(Registry(log))).serving[0].layout.digests
+    return schema._replace(conventions=merged(schema.conventions, digests))
 
 
 async def _cut(reading: _Reading, writer: BookmarkedWriter | None, part: _Part, rows: int) -> _Part:
