@@ -5,8 +5,7 @@ wrong. Figures are as measured at the time. Current ones are in [performance](..
 Entries from before [the threaded worker](one-graph-for-all-cores.md) describe the code at `86ecb11`, where
 the scripts that they name can still be found.
 
-Each bug found in or after the review of `4293658` has a file `bugs/NAME.md`: how it showed, who found it, its cause, its fix, its test and what
-the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the README](../README.md#known-issues) to those that are still open.
+Each bug found in or after the review of `4293658` has a file in [bugs](bugs/README.md), and past measurements are in `runs/`.
 [admitted-weak-spots.md](admitted-weak-spots.md) says what became of those that we had known of before.
 
 **Before we began**
@@ -26,11 +25,14 @@ the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the REA
 - [attention-in-any-order.md](attention-in-any-order.md): a softmax whose deltas, pieces and parts agree bit for bit, and variances without cancellation
 - [exporting-by-watching.md](exporting-by-watching.md): from a forward pass to a model file
 - [tracing-through-convolutions.md](tracing-through-convolutions.md): any graph of operations, with hardly a case for any class
+- [one-path-in-eval-mode.md](one-path-in-eval-mode.md): an allow-list on the model's executed code, in place of sampling its other paths
 - [windows.md](windows.md): how long, when to go dense, and what overlaps
 - [threads-or-processes.md](threads-or-processes.md): what the interpreter lock costs windows and reads
 - [pipelining-layers.md](pipelining-layers.md): what overlapping windows would give, at best
 - [two-windows-in-flight.md](two-windows-in-flight.md): the next window's first layer during this one's second, built, measured and removed
 - [storing-the-graph.md](storing-the-graph.md): one container for lists of any length
+- [compact-cells.md](compact-cells.md): an arc in 32 bits, blocks that widen by themselves, hubs that never double, and views
+- [removals-in-either-order.md](removals-in-either-order.md): undirected edges, an old log that must keep its meaning, and counting what is missed
 - [attributes-on-each-copy.md](attributes-on-each-copy.md): a pool that moves with the cells, and features that only owners keep
 - [reading-during-a-window.md](reading-during-a-window.md): never writing what a reader can see
 - [the-grid.md](the-grid.md): 62 peers instead of 999, multicast, and rows without their zeros
@@ -88,11 +90,17 @@ the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the REA
 - [a-thousand-workers.md](a-thousand-workers.md): log readers, a tree of read indexes, and membership that settles once
 - [pacing-a-replay.md](pacing-a-replay.md): how log readers that were far behind stopped the log, and a fixed share for each
 - [nats-client.md](nats-client.md): why we have a client of our own
+- [own-log-nodes-only.md](own-log-nodes-only.md): why the log no longer runs on someone else's NATS servers
+- [one-interface-to-the-log.md](one-interface-to-the-log.md): the log's public modules, and one place for NATS's internals
 - [snapshot-catalogue.md](snapshot-catalogue.md): which snapshot counts
 - [snapshots-beside-the-log.md](snapshots-beside-the-log.md): saving without slowing anything
 - [around-a-large-worker.md](around-a-large-worker.md): 1.5M updates a second and a snapshot of 1 GB: trimming in steps, congestion, and how often to save
 - [stores-on-every-node.md](stores-on-every-node.md): placing, repairing and pacing snapshots at 250 workers
 - [replacing-replicas.md](replacing-replicas.md): resizing and rolling out a model
+- [rolling-out-tables.md](rolling-out-tables.md): one handover that changes weights and embedding tables
+- [copies-and-restores.md](copies-and-restores.md): telling a folder from its copy, new tokens for a restore, and files that load only together
+- [writers-in-backups.md](writers-in-backups.md): which state a backup takes, and how it reaches the new sequencer
+- [snapshots-left-in-s3.md](snapshots-left-in-s3.md): why a reboot must leave a set of snapshots, and how that is made unreadable
 - [loading-a-graph.md](loading-a-graph.md): from Parquet to snapshot 0
 - [supervising-nodes.md](supervising-nodes.md): starting, finding and stopping processes
 - [joining-a-fleet.md](joining-a-fleet.md): nodes that know only the log's address, and placing them with Ray
@@ -101,6 +109,9 @@ the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the REA
 - [stragglers.md](stragglers.md): naming and replacing a slow or cut-off worker, but not the slowest of an overload
 - [strangers-on-a-port.md](strangers-on-a-port.md): one listener for every port, which callers without a token cannot use up
 - [security.md](security.md): tokens, a hole in NATS permissions, TLS and its cost, and what fuzzing found
+- [tls-off-loopback.md](tls-off-loopback.md): why a cluster off loopback is refused without TLS
+- [what-a-read-token-sees.md](what-a-read-token-sees.md): keeping the weights from guests, and why the partitioning key cannot be hidden
+- [whose-name-is-it.md](whose-name-is-it.md): writers' names and repeated sequences: what is fixed, and proofs for the rest
 - [nats-server-flaws.md](nats-server-flaws.md): what a client can do to a NATS server, written to be sent upstream
 - [keyed-partitioning.md](keyed-partitioning.md): ids that outsiders cannot aim at one worker, and a hash table inside NumPy
 
@@ -111,6 +122,10 @@ the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the REA
 - [dumping.md](dumping.md): every embedding at one position, in slices between windows
 - [following-a-source.md](following-a-source.md): exactly once from Kafka and PostgreSQL, with no help from either
 - [watching-the-tables.md](watching-the-tables.md): following PostgreSQL through migrations
+- [debezium-by-key.md](debezium-by-key.md): each key's last row on the connector's disk, tied to the bookmark by a sum
+- [kafka-streams-by-topic.md](kafka-streams-by-topic.md): streams named by topic, old bookmarks, and `accept_loss`
+- [naming-the-other-sources.md](naming-the-other-sources.md): one rule in place of claims
+- [reading-other-tools-files.md](reading-other-tools-files.md): marks of deletion, a graph's folder, undirected lists and text
 - [timing-windows.md](timing-windows.md): what each phase ran and waited for, without giving up the interpreter lock
 - [the-gateway.md](the-gateway.md): HTTP, tokens for many callers, and what metrics cost
 
@@ -121,6 +136,7 @@ the fix cost. [The changelog](../CHANGELOG.md) links to nearly all, and [the REA
 - [where-the-time-goes.md](where-the-time-goes.md): profiles, the floor, and sharing ten cores
 - [finding-a-regression.md](finding-a-regression.md): two versions on the same cores at once, packing once, and coalescing wake-ups
 - [checking-at-scale.md](checking-at-scale.md): an oracle for 48M edges
+- [the-large-rig.md](the-large-rig.md): a graph that nobody stores, and what its load and its oracle cost
 - [an-oracle-in-slices.md](an-oracle-in-slices.md): checking and judging on machines that share nothing
 - [on-real-machines.md](on-real-machines.md): from 8 to 1,000 machines, and why the slowest sets the pace
 - [many-cores-on-real-machines.md](many-cores-on-real-machines.md): 16 machines of 8 cores, where the hosts' crowding decided every verdict

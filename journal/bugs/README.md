@@ -1,0 +1,202 @@
+# The bugs
+
+Each file says how a bug showed, who found it, its cause, its fix, its test and what the fix cost. [Known issues](../../docs/known-issues.md) lists those that are open.
+
+## Fixed by `7adf3aaf`
+
+Each line says what used to happen. Of those marked *in part*, the file says what became of the rest.
+
+### Lost data
+
+- A log node with [an old or damaged disk](old_disk_joins_after_30_s_and_loses_writes.md) could help to lose acknowledged writes. So could [late datagrams](late_presences_let_an_old_disk_vote.md),
+  a misnamed node that [answered twice](mended_log_node_answers_twice.md) or [took back another's answer](misnamed_node_lowers_an_open_gate.md), [a damaged list of peers](damaged_peers_file_elects_itself.md), and [a `trust-this-disk` that was left over](unused_trust_stays_in_force.md).
+- A log that [had been rolled back](log_is_rolled_back_unnoticed.md) was built on in silence. Now all writes stop, and `status` says why.
+- [One flipped bit](commits_have_no_checksum.md) in a commit or its answer could lose a write, or give it a wrong position.
+- NATS servers of your own [acknowledged writes that they did not sync](foreign_servers_may_not_sync.md).
+- After [a second `init`](second_init_makes_workers_skip_batches.md) with another feature limit or model, workers skipped acknowledged batches.
+- A restored cluster could be wrecked by [workers that had outlived their log](restore_beside_running_workers.md), [a log node that had hung](old_log_node_returns.md), or
+  [a disk from before the restore](disk_of_an_earlier_cluster_takes_over.md). One [from before any `init`](disk_from_before_init_takes_over.md) could delete a log, and [another cluster's](full_foreign_disk_is_discarded.md) was deleted if its disk was full.
+- Log nodes that a restore had replaced [went on acknowledging writes](two_old_log_nodes_go_on.md), and [captured clients](unreached_old_log_node_captures_clients.md) (*in part*), also [on someone else's servers](guests_of_foreign_servers_join_the_old_log.md).
+- A snapshot's last copy could go with [the old machines of a rollout](rollout_leaves_snapshots_on_old_machines.md), [workers that Ray's placer gave up on](ray_placer_abandons_the_only_snapshots.md), or [a small cluster's workers](init_leaves_first_snapshots_on_workers.md).
+- All copies could be on one machine: [in its containers](containers_put_all_copies_on_one_machine.md), [with two machines left](two_machines_get_all_copies_on_one.md), or [while a third was drained](save_accepts_two_copies_on_one_machine.md).
+- In S3, a cluster [deleted the snapshots of another](resize_deletes_snapshots_under_nested_s3_prefix.md). So did a copy of its folder, [a twin](twins_delete_each_others_snapshots.md), and [an image of its disks](image_in_the_originals_slot.md).
+  Our [advice on old objects](advice_deletes_the_current_snapshot.md) could have you delete the current one.
+- `status`, `ready` and `log_has_copies` said go ahead while a snapshot [lacked its copies](log_has_copies_ignores_snapshots.md), [had been deleted](status_counts_copies_that_were_deleted.md) or [was gone from S3](status_is_healthy_without_any_snapshot_in_s3.md),
+  and while a file of the log [had rotted](block_rots_in_a_running_server.md) or [was missing](empty_raft_snapshot_is_not_found.md).
+- [A copy of a cluster's folder](copy_of_a_folder_takes_the_originals_writes.md) acknowledged writes that were meant for the original (*in part*). It now gets its own ports and tokens.
+- [A paused `resize`](paused_resize_undoes_another_command.md) could delete the serving nodes' folders, or undo a rollout.
+- A backup that was [only partly copied](partly_copied_backup_is_restored.md) was restored without a word (*in part*).
+- Running the tests could leave [a wrong kernel](../a-poisoned-cache.md) in `~/.cache/graphtide`, with which a cluster dropped updates from large windows.
+  That was fixed by `4293658`. If an earlier cluster ran after the tests under the same user, load its data again.
+
+### Wrong answers, and writes that were doubled or dropped
+
+- [Replicas that disagreed](replicas_that_disagree_go_on_serving.md) both went on serving, and a worker [could miss the disagreement](worker_misses_its_own_digest.md).
+  The wrong one [spread its graph](outvoted_worker_saves_snapshots.md) in its snapshots. A worker now [checks its graph before it saves one](spoiled_snapshot_outlives_its_audit.md) (*in part*).
+- A machine that was [frozen along with its clocks](frozen_clock_leaves_rows_unmarked.md) left old rows unmarked (*in part*).
+- `up` and `rollout` took a model that [read the graph otherwise than it was saved](up_takes_a_graph_saved_for_another_model.md): [its direction, self loops, reverses or kinds](rollout_changes_direction_or_needs_kinds.md),
+  or [its tables](rollout_takes_another_trainings_table.md). Loaders [did not record those](loaders_forget_the_graphs_conventions.md).
+- A backup that [overlapped a rollout](backup_across_a_rollout_keeps_the_old_model.md) had the old model. [Loaders](restore_by_loaders_serves_the_stand_in.md), and [`up`](up_restores_a_backup_under_the_stand_in.md), could restore one under the untrained stand-in,
+  or [without its connectors' sources](restore_by_loaders_forgets_the_backup.md).
+- Edges were doubled by [loaders with a file in common](loaders_with_overlapping_files_double_edges.md), by [a backup that began again](retried_backup_keeps_old_files.md), and by [Ctrl-C during a write to `serve`](interrupted_serve_doubles_edges.md).
+  `--graph` [loaded removals as edges](graph_folder_loads_removals_as_edges.md).
+- A paused gateway or client could [apply a write after its repeat had got `Overloaded`](http_write_is_applied_after_overloaded.md).
+- Over HTTP, a `writer` that was not UTF-8, or a `sequence` with a decimal point, could be [taken for another](http_query_merges_different_writes.md), and its write dropped.
+- [Squared differences](squared_differences_lose_precision.md), [their sums at a hub](squared_differences_drift_at_a_hub.md), [some products](products_magnify_rounding.md) and [a few unlucky weights](coarse_rows_overdraw_the_tolerance.md) were outside the tolerance.
+- GCN [averaged the weights of a vertex's self loops](gcn_averages_the_weights_of_self_loops.md), also [in files of earlier releases](earlier_gcn_files_average_self_loops.md).
+- Two Feast stores in one process could each [go behind what the other had read](feast_stores_do_not_share_positions.md).
+- Where `~/.cache/graphtide` could not be written, an upgraded node [could run the kernels of the release before](unwritable_cache_runs_stale_kernels.md).
+- A reader of `4293658` that stayed connected could [be given the rows of a restored cluster](old_client_reads_a_restored_cluster.md).
+- After an upgrade, an older release's `ingest` was let in, and could apply rows twice.
+
+### `export` and `save_graph`
+
+- `export` could serve a model [without its head, hooks or an argument](export_serves_another_computation.md), [without a GPU's rounding](export_misses_rounding_on_a_gpu.md), or [rightly only on ordinary graphs](export_translates_some_things_wrongly.md).
+- It took models that depend on the graph's size: by [a branch](export_misses_what_python_decides.md), [one behind an `assert`](export_takes_a_later_assert_for_a_guard.md) or [on a GPU](export_probes_only_one_way.md),
+  by [lengths that a small trial hides](export_misses_hidden_lengths.md), [a numbering that overflows](export_misses_a_numbering_that_overflows.md), [a lone edge](export_misses_a_lone_edge.md), [an error that they catch](export_misses_a_caught_error.md), and [other routes](export_misses_sizes_by_other_routes.md).
+- It took models that [treat the pieces of a `split` differently](export_sees_only_one_piece.md), or are [seldom random in eval mode](export_misses_rare_draws.md) (both *in part*).
+- It took [the length of a long slice](export_takes_a_long_slice_for_all_rows.md), such as `x[:200]`, for the number of vertices that get self loops.
+- It took a model whose decoder [falls back on other embeddings](export_misses_a_decoders_fallback.md), such as zeros, after a caught error or a rare draw (*in part*).
+- It [hung](export_hangs_in_a_fork.md) in a process that was forked during another export, or if the model called it. Both now raise `InvalidInput` (*in part*).
+- It confused two types of [vertex](export_confuses_two_types_of_vertex.md) or [edge](export_confuses_two_numbers_of_edges.md) that were equally many, and `direction="both"` [merged `follows` with `rev_follows`](direction_both_merges_a_type_with_its_reverse.md).
+- `save_graph` could keep [only 101 vertices](save_graph_keeps_only_101_vertices.md), or write [an integer `x` as it had been at the export](save_graph_writes_an_old_integer_x.md).
+- `export` refused [a bare `HeteroConv`](bare_hetero_conv_is_refused.md), [sums of signed attributes](sum_of_signed_attributes_is_refused.md), [some models that it served rightly](own_output_refuses_right_models.md),
+  [a decoder that unpacks `edge_index[:, mask]`](export_refuses_masked_edges.md), a sound model [while another thread exported one](exports_in_two_threads_are_refused.md),
+  and [harmless uses of a size](export_refuses_harmless_sizes.md), also [outside torch](export_refuses_sizes_that_leave_torch.md) (*in part*).
+- It [made an unused sparse `adj_t` dense](export_makes_a_sparse_matrix_dense.md), [hid the real `float` and `list` from other code](export_hides_builtin_classes.md), and gave [useless advice on dropout](dropout_under_to_hetero_gets_useless_advice.md).
+- A cluster hung on [a model over 8 MiB](cluster_cannot_start_with_a_model_over_8_mb.md), and refused [one of 17 layers](model_of_17_layers_cannot_be_upgraded.md). The limits are now [1 GiB](model_over_1_gib_exports.md) and 256.
+  [Unused attributes on self loops](wide_loop_attributes_crash_loading.md) raised `ValueError`.
+
+### Files and `ingest`
+
+- A file that had been [moved or copied](ingest_applies_a_moved_file_again.md) was applied again. So was one that [had grown from under 4 KB](small_file_that_grew_is_ingested_again.md), or [began like another](file_that_begins_alike_hides_a_moved_one.md),
+  also [after](forgetting_a_file_hides_earlier_ones.md) or [during](forget_races_ingest.md) a `writers forget`, or [two at once](two_forgets_hide_a_file.md).
+- [A damaged Parquet page](ingest_ignores_parquet_checksums.md), [several Parquet files in one pipe](joined_parquet_files_lose_rows.md), [the folder of a type that the model lacks](ingest_takes_other_type_folders_as_the_only_type.md),
+  and [an edge's `features` without an `op`](json_drops_an_edges_features.md) were applied wrongly. They are now refused.
+- `ingest` lost [the `op` or `kind` by which a dataset was partitioned](ingest_drops_hive_partition_columns.md), took [the wrong type from a path with `..`](ingest_type_folder_through_dotdot.md),
+  and applied [a graph that was saved for another model](ingest_ignores_a_graphs_conventions.md). `--graph` passed over [Parquet files with other endings](graph_folder_passes_over_other_parquet_names.md).
+- `ingest` stopped at [a killed run's late request](ingest_rerun_stops_after_a_late_request.md), [a batch without room](ingest_batch_without_room_is_stuck.md), [a second blank file](ingest_refuses_a_second_blank_file.md),
+  [a large dictionary](large_dictionary_is_taken_for_a_huge_row.md), or [over 1,023 descriptors](many_descriptors_stop_a_connector.md).
+- [A small file](small_file_fills_ingests_memory.md) could take all the memory of `ingest`, or of a loader.
+
+### Kafka and Debezium
+
+- Records were skipped in silence when a topic was [made again](kafka_remade_topic_is_skipped.md) (*in part*), a broker [lost applied records](kafka_broker_loses_applied_records.md), or [retention passed an empty partition](kafka_retention_unnoticed_on_quiet_partition.md).
+- Records were also missed when compaction [passed a connector](kafka_compaction_passes_a_lagging_connector.md), [took a tombstone](kafka_expired_tombstone_hides_a_delete.md), ran [before](kafka_compaction_before_the_first_start.md) or
+  [during](kafka_compaction_during_the_first_read.md) its first reading, or [had since been turned off](kafka_compaction_is_hidden_by_a_new_policy.md).
+- Edges were doubled by [a new group or slot](connector_with_a_new_name_doubles_its_edges.md), [an old group that ran on](kafka_old_group_goes_on_after_a_takeover.md), and [a connector of a restored cluster](connector_resumes_against_a_restored_cluster.md).
+  They were also doubled by [`start = "committed"` without an offset](kafka_committed_start_without_offsets.md), which now stops the connector.
+  A new group could also [remove deleted vertices again](kafka_new_group_removes_vertices_again.md), or [skip records that the old one had not applied](kafka_new_group_skips_records.md).
+- [Debezium's repeats](debezium_repeats_are_applied_twice.md) were applied twice (*in part*). [Some changes](debezium_changes_are_mistaken_for_repeats.md) were taken for repeats, as were [equal rows](debezium_equal_rows_look_like_repeats.md) (*in part*).
+- [Its incremental and second snapshots](debezium_snapshot_doubles_edges.md) doubled edges, also [across partitions](debezium_snapshot_in_another_partition.md).
+  A change that overtook one could lose [features](debezium_backfill_loses_features.md), or [an edge](debezium_change_overtakes_a_backfill.md) (*in part*), and so could [a paused connector](zombie_overtakes_a_backfills_turn.md).
+- A delete whose old row had only a surrogate key [zeroed or removed vertex 0](debezium_placeholder_deletes_vertex_0.md) (*in part*). It is now a bad record.
+  With `remove_vertex`, an update of another column of the primary key [removed the vertex's edges](debezium_deletes_a_vertex_that_has_a_row.md) (*in part*).
+- A connector stopped or stuck at [an Arrow record](kafka_arrow_record_crash_loops.md), [a record that was dated ahead](kafka_record_dated_ahead_stops_connector.md), a broker's outage [during a login](kafka_outage_during_login_stops_connector.md) or
+  [as it began](kafka_starts_at_no_offset.md), [a forgotten writer](kafka_forgotten_partition_never_resumes.md), [a large partition](large_partition_stalls_a_connector.md), [one without a leader](kafka_leaderless_partition_stalls_the_others.md), or [a batch whose room another writer took](connector_batch_without_room_is_stuck.md).
+- Its lag [was 0 when it was not known](kafka_lag_is_zero_without_an_answer.md), and [a full disk tore a dead letter](dead_letter_torn_by_a_full_disk.md).
+
+### PostgreSQL
+
+- The graph could differ from the tables in silence after a partition was [added](postgres_new_partition_loses_deletes.md), [filled unseen](postgres_new_partition_is_trusted_too_early.md), [truncated](postgres_truncated_partition_is_silent.md) or [unlogged](postgres_unlogged_partition_is_not_followed.md),
+  a table was [swapped](postgres_swapped_table_is_not_followed.md), [named in two ways](postgres_table_named_two_ways.md) or [truncated beside others](postgres_truncation_excuses_other_tables.md),
+  [the mapping changed](postgres_changed_mapping_is_accepted.md), or [the database was restored](postgres_restored_database_is_skipped.md).
+- The first copy missed rows if [a table was rewritten](postgres_rewrite_during_copy_drops_a_table.md) or [the slot was advanced](postgres_slot_advanced_during_copy.md) meanwhile.
+- A vertex lost its edges or features if its row [moved to another partition](postgres_moving_a_row_removes_its_edges.md) or [was renumbered](postgres_renumbering_zeroes_features.md), also [while the connector lagged](postgres_lagging_connector_removes_a_living_vertex.md).
+  So it did if its row [moved to another table, was replaced under a key, or was replaced while a key was being made](postgres_key_is_trusted_too_far.md).
+- Changes of vertices were lost if [a unique index was made or dropped in the middle of a split transaction](postgres_key_changes_within_a_split_transaction.md).
+- A new slot doubled edges after [a column was renamed, or through a partition](connector_claims_miss_other_names.md) (*in part*). So did a new slot or Kafka group that spelled an edge type in another way.
+- The rows of [tables that inherit from a mapped one](postgres_inherited_rows_are_left_out.md) were left out in silence. Now a new slot stops until they are mapped or the mapping says `ONLY`, and an older one warns.
+- A connector could [apply another cluster's copy](postgres_applies_another_clusters_copy.md), or [drop its slot](postgres_drops_another_clusters_slot.md).
+- One large transaction could [stop it for good](postgres_large_transaction_wedges_connector.md), or [put a worker in a crash loop](connector_batch_outgrows_worker_memory.md).
+- It stopped or stalled at [a widened column](postgres_widened_column_stops_connector.md), [an idle timeout](postgres_idle_connection_stops_connector.md), [a cancelled statement](postgres_cancelled_statement_stops_connector.md),
+  [a standby's outage](postgres_commit_that_awaits_a_standby_stops_connector.md) or [a local commit during one](postgres_local_commit_hides_a_waiting_one.md), [many deletes](postgres_surveys_starve_the_connector.md), or [a row of nulls](postgres_row_of_nulls_is_taken_for_a_key.md) (*in part*).
+  As the synchronous standby, it held up commits for good.
+- A restored cluster [refused a slot for edges that it never had](backup_without_claims_refuses_new_slots.md), and [a dead letter could be empty](postgres_dead_letter_is_empty.md).
+
+### Security
+
+- The read token could [overwrite the registry](read_token_overwrites_the_registry.md), [make log nodes discard their disks](reader_makes_log_nodes_discard_their_disks.md), or [deafen nodes to advice](guest_deafens_nodes_to_advice.md).
+  Holders of one token could hear each other's answers.
+- The write token could [stop the log](one_header_from_a_writer_kills_the_log.md), [poison it](write_token_poisons_the_log_for_ever.md), [fill its disks](writer_that_ignores_refusals_fills_the_disks.md),
+  [exhaust the workers](batch_that_only_the_client_refuses_exhausts_workers.md), or [leave the cluster degraded](writer_commits_a_batch_that_is_not_there.md).
+- With no token, a caller could [stop the log with failed logins](strangers_exhaust_the_log_servers.md) (*in part*), [forge a log server's output](log_nodes_believe_forged_output.md), or [replay signed datagrams](signed_datagrams_can_be_replayed.md).
+  A local user could [read the exchange of a TLS cluster](local_user_taps_the_encrypted_exchange.md).
+- Nodes started with [an empty token](empty_token_opens_the_cluster.md), ran kernels from [a cache that others could write](writable_kernel_cache_is_trusted.md), and an encrypted gateway [took TLS 1.2](gateway_accepts_tls_1_2.md).
+- A caller could fill a gateway's memory with [a small Arrow body](small_arrow_body_fills_gateway_memory.md), [JSON](json_body_takes_twenty_times_its_size.md), reads that [waited](waiting_reads_fill_the_gateway.md) or [were abandoned](abandoned_reads_fill_the_gateway.md),
+  and a relay's too with [answers that it never read](unread_answers_fill_gateways_and_relays.md).
+- `--s3-option` took [an encryption key](s3_encryption_key_reaches_the_registry.md), which every reader could then see. If you gave one, replace it.
+- A PostgreSQL connector could [print its password](postgres_password_in_error_message.md), apply a first copy that another role had forged, or [run another role's code](postgres_bounds_run_a_domains_check.md).
+
+### Writes that stopped
+
+- [One damaged file](one_damaged_term_file_kills_the_log.md) could stop the whole log, and so could [one damaged disk](damaged_leader_steps_out_for_ever.md) after [a power loss](damaged_disk_outranks_a_sound_one_after_a_power_loss.md).
+- So could [a server's restart while another node was gone](restart_while_a_log_node_is_gone_stops_the_log.md) (*in part*), and a log node that [listed the hosts in another order](misnamed_log_node_stops_a_rightful_one.md), also if it [started first](misnamed_log_node_starts_first.md).
+- Writes stopped for 35 s after [a crash during a refill](crash_during_a_refill_stops_writes_for_35_s.md), and for 5 s after [a failover among many writers](failover_with_many_waiting_writers_takes_5_s.md) or [a reset of connections](lost_handover_stops_writes.md).
+- [A tied election](failed_election_on_starved_cores.md) was repeated late (*in part*), and after a restart of all log nodes, one with an old log [delayed the first](restart_with_a_bad_disk_needs_two_elections.md).
+- Writes stopped while one log node's network was [slow or lossy](../../docs/log.md#when-a-log-node-is-slow), [narrow](one_large_batch_on_a_slow_link_stops_all_writes.md), [closed to TCP](cut_of_tcp_alone_is_not_noticed.md), or
+  [losing large packets](log_node_that_loses_large_packets_stops_writes.md). Such a node is now named, and routed around.
+- A log node was never heard from after it came back at another address, or [stopped hearing the others](node_stops_hearing_other_servers.md) after a pause. It could be [blamed for another's fault](last_suspect_is_blamed_for_a_new_fault.md).
+- A log node [kept a copy that had stalled](stalled_copy_is_never_replaced.md), and discarded sound ones after [late datagrams](late_presences_discard_a_sound_copy.md), [a return](returning_log_node_discards_a_sound_copy.md) or [changes of keys](changing_keys_discard_a_sound_copy.md).
+- A log node's disk could fill [for good while the graph grew](growing_graph_wedges_the_logs_disks.md), or [while another store was slow](slow_store_fills_a_healthy_disk.md).
+  A store that [had left](departed_store_counts_as_a_machine.md), or [had not come back after a reboot](earlier_boot_stops_snapshots.md), could stop all snapshots.
+- Too many writes [brought the log almost to a stop](../congestion-collapse.md), and [were refused late](many_writes_in_flight_slow_the_log.md) (*in part*) or [after the overload had ended](refusal_outlasts_its_cause.md).
+  On one machine at a high rate, acknowledgements [could take seconds](../why-acknowledgements-failed.md).
+
+### Workers that were not replaced, or wrongly
+
+- A worker was never replaced if it [hung](hung_disk_stalls_a_worker_that_is_never_replaced.md), also [while loading](worker_that_hangs_while_loading_is_never_replaced.md) with [many clients waiting](waiting_clients_hide_a_hung_worker.md) or none, [hardly ran](worker_that_hardly_runs_is_not_named.md),
+  [lost large packets](worker_that_loses_large_packets_is_not_replaced.md), was [far from its peers](very_slow_worker_is_never_replaced.md) or [from the log](worker_far_from_the_log_is_never_replaced.md),
+  or could not load its snapshot from [a store](worker_that_cannot_load_is_never_replaced.md) or [S3](worker_cut_off_from_s3_is_never_replaced.md). [A slow S3](slow_s3_holds_back_every_spare.md) held back every spare.
+- A sound worker could be replaced [instead of a dead one](spare_evicts_a_living_worker.md), for [loss on the way to another](one_way_loss_evicts_the_wrong_worker.md) or [at the log](lossy_log_evicts_a_lone_worker.md),
+  in [an overload](overload_on_crowded_cores_evicts_a_worker.md), after [two pauses](two_pauses_replace_a_lone_worker.md), or by [a spare that had just started](new_spare_evicts_a_lone_worker.md).
+  [An evicted straggler](evicted_straggler_takes_a_dead_workers_place.md) could take a dead worker's place before a sound spare did.
+- On busy cores, [a restarted worker was slow to load](restarted_worker_loads_kernels_niced.md). On Ray, [no worker started after the head had restarted](ray_places_nothing_after_its_head_returns.md).
+- On Ray, [a straggler was never replaced](ray_never_replaces_a_straggler.md), and [a lost worker was waited for twice](ray_replacement_takes_over_20_s.md) (*in part*).
+- A slow recovery never ended while anyone wrote: [the log was trimmed](slow_recovery_never_ends.md), or [its snapshot deleted from S3](s3_snapshot_is_deleted_under_its_reader.md).
+  For 8 s after one, [writers were not held back](writers_run_ahead_of_workers_that_have_just_joined.md).
+- A node kept dying if its kernels' cache was [full](full_cache_stops_a_worker.md) or [torn](torn_kernel_cache_stops_every_start.md), or its token [ended in a newline](token_with_a_newline_crash_loops_a_node.md).
+  [A clock before 2000](clock_before_2000_shuts_a_machine_out_of_tls.md) shut it out of a TLS cluster, and a log node [needed to read `/sys`](unreadable_sys_stops_a_log_node.md).
+- After a restore, workers and clients [hung on an old log node](old_log_node_captures_nodes.md) or [were ended by one](old_log_nodes_end_clients_of_the_new.md), a gateway [answered 500 for good](gateway_joins_two_clusters.md),
+  and [a worker that had raised the alarm](alarmed_worker_never_joins_the_restored_cluster.md) never joined.
+
+### Memory
+
+- Acknowledged writes could take a worker past its limit: in a restart, a dump or a large window, and by [removals at one vertex](removals_at_one_vertex_exceed_the_memory_limit.md), [the largest batches](largest_batch_outgrows_a_small_reserve.md),
+  [the hubs of an R-GCN](hubs_of_an_rgcn_exceed_the_memory_limit.md), [a restart after churn](restart_after_churn_exceeds_the_memory_limit.md), [a resize](resize_lists_every_copy_of_an_edge.md), or [many mirrors](two_cases_were_beyond_the_reserve.md).
+- A worker refused writes too soon: after [vertices were removed](removed_vertices_fill_a_worker_and_writes_stay_refused.md), after [compiling](worker_that_compiled_holds_back_a_copy.md), for [memory that it counted twice](worker_counts_a_second_heap_twice.md),
+  under [the smallest limits](smallest_memory_limits_leave_no_room.md), or in [a small replica](small_replicas_reserve_for_a_missing_stage.md). A refusal [far below 95%](refusal_far_below_the_limit_is_not_explained.md) did not say why.
+- `up` could start a cluster with [no room for its first edge](up_starts_a_cluster_without_room.md), and a resize handed over to [workers that were too small](resize_hands_over_to_workers_that_are_too_small.md).
+- A full cluster could not be [given another replica](full_cluster_refuses_another_replica.md), or [restored](backup_of_a_full_cluster_is_refused.md), also [by loaders](loaders_refuse_a_full_backup.md).
+- `graphtide plan` [left no room for the reserve](plan_leaves_no_room_for_the_reserve.md), chose [too few machines for wide models](plan_is_too_small_for_wide_rows.md), and [failed for the smallest graphs](plan_fails_for_the_smallest_graphs.md).
+
+### Clients, relays and the gateway
+
+- A client that waits for few ids is [no longer refused for reads that it has given up](small_reader_is_refused_in_a_crowd.md).
+- A client could hang for ever after [Ctrl-C](interrupt_hangs_the_blocking_client.md), [a `close` in a signal's handler](close_in_a_signal_handler_hangs.md), [a stall while it reconnected](client_never_reconnects_after_a_stall.md), or [a huge `at_least`](huge_at_least_hangs_reads_through_relays.md).
+  `connect` [outlived its timeout](connect_outlives_its_timeout.md), and closing `serve` [left a read waiting](closing_serve_leaves_a_read_waiting.md).
+- A client stopped [following the workers](client_stops_following_once_main_returns.md) or [connecting by name](async_client_with_host_names.md) once the main thread had returned, and after [a garbled record](garbled_registry_record_stops_a_client.md).
+- The pair in an `OutcomeUnknown` could not be repeated if its client was [busy](busy_client_cannot_repeat_an_unknown_write.md) or [idle](unknown_write_expires_before_its_hour.md), or after [a burst of over 8,192 writes](burst_outruns_the_memory_of_sequences.md).
+- Too many reads brought all reads down. A client now [refuses the excess at once](../../docs/client.md#when-there-are-too-many-reads), but not [at a relay that keeps up](relay_that_keeps_up_refuses_reads.md).
+- Relays that were cut off [stopped all reads](cut_off_relays_stop_all_reads.md), or [gave stale rows beside a fresh replica](relay_gives_stale_rows_beside_a_fresh_replica.md), also [under writes](relay_beside_a_fresh_replica_under_writes.md).
+- Reads that waited for one partition [blocked a gateway](waiting_reads_block_the_gateway.md), or [took all of its room](waiting_reads_take_all_the_room.md) (*in part*). A burst of large reads made it [hang up on new callers](burst_of_reads_deafens_the_gateway.md).
+- Reads with TLS waited for the worker's event loop.
+- Feast [ignored its timeout at first](feast_first_read_ignores_its_timeout.md), hung if it was forked [while connecting](feast_fork_while_connecting.md) or [during a read](feast_fork_inherits_a_lock.md), and could [exit with a traceback](feast_prints_a_traceback_at_exit.md).
+
+### Commands
+
+- `status` said `healthy` after a failed audit or checksum, exited with 0 during a crash loop, and did not name [a worker that caught up between its deaths](worker_that_catches_up_between_deaths_is_not_named.md).
+- A worker that gave no rows was [called fresh and ready](withholding_worker_is_called_fresh.md), and [a resize handed over to it](resize_hands_over_to_withholding_workers.md). A sound one [withheld its rows after `verify` had passed](sound_replica_withholds_after_verify.md).
+- A resize could [use machines that were about to go](resize_never_revises_its_plan.md), [wait out its timeout once withdrawn](withdrawn_resize_waits_out_its_timeout.md), [keep its ports for good](rollouts_use_up_all_ports.md), or
+  [block other commands while paused](paused_resize_blocks_other_commands.md).
+- A cluster that was stopped during a resize [never started again](up_cannot_withdraw_workers_that_do_not_fit.md) if its new workers did not fit.
+- Under `up`, a resize or rollout could [delete a node that had taken over in the new replicas](resize_deletes_a_node_that_serves.md), which stopped reads for 5 s.
+- `rotate-tokens` [stranded a resize](rotation_strands_a_resize.md), and [upgraded a cluster that an older release was serving](rotate_tokens_upgrades_a_running_cluster.md).
+- `backup` [failed across a resize](backup_across_a_resize_fails.md), or [waited for ever](backup_waits_for_ever.md). A killed dump [left an empty folder](killed_dump_leaves_an_empty_folder.md).
+- [`up`](up_is_refused_without_its_s3_options.md) and [`init`](init_is_refused_without_its_s3_options.md) could not be repeated without their `--s3-option`, nor `init` [after an upgrade](init_is_refused_after_an_upgrade.md).
+  After an unfinished `up`, the next [dropped those options](unfinished_up_forgets_its_s3_options.md), or [waited for loaders](graph_is_ignored_after_loaders.md).
+- `up` and `init` refused [a directed graph for the stand-in](stand_in_refuses_a_directed_graph.md), and `rollout` [integer features](rollout_refuses_integer_features.md). A loader could [miss that its load had failed](loader_misses_a_failed_load.md).
+- A `graphtide node` that was refused, since another ran in its folder, had already [overwritten that one's settings](refused_node_rewrites_a_running_one.md).
+- After a failed `init`, one with a typed model could make [a cluster that never served](failed_init_leaves_its_split_list.md).
+- `writers forget --erase` [did nothing to a name that was forgotten before](erase_leaves_an_earlier_tombstone.md).
+- A command that was [terminated at an awkward moment](terminated_command_misses_the_signal.md) ended with a traceback, or went on.
