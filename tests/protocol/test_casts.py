@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from graphtide.protocol.arrow import updates_from_table
+from graphtide.protocol.casts import as_rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, check
@@ -101,3 +102,9 @@ def test_an_unused_column_of_mixed_types_is_only_watched() -> None:
     assert read(frame).src.tolist() == [1, 2]
     with pytest.raises(InvalidInput, match="row 1: extra is 'delete'"):
         read(frame.assign(extra=[1, "delete"]))
+
+
+def test_parentheses_make_a_tuple_only_with_a_comma() -> None:
+    assert as_rows("features", pa.array(["(1, -2)"]), 2).values.tolist() == [1, -2]
+    with pytest.raises(InvalidInput, match=r"must hold numbers, not '\(3.5\)'"):
+        as_rows("attributes", pa.array(["(3.5)"]), 1)

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
@@ -142,6 +143,13 @@ def test_a_marker_within_a_struct_is_read_across_row_groups(tmp_path: Path) -> N
     pq.write_table(edges(meta=[{"op": "c"}, {"op": "d"}]), tmp_path / "0.parquet", row_group_size=1)
     with open_input(tmp_path / "0.parquet") as source, pytest.raises(InvalidInput, match="is 'd'"):
         source.peek(source.fill(10), SCHEMA)
+
+
+def test_a_marker_is_seen_however_arrow_stores_it() -> None:
+    views, fixed = (pa.array([b"I", b"D"], each) for each in (pa.binary_view(), pa.binary(1)))
+    for cells in views, fixed, pc.run_end_encode(pa.array(["I", "D"])):
+        with pytest.raises(InvalidInput, match="row 1: action is 'D'"):
+            updates_from_table(edges(action=cells), SCHEMA)
 
 
 def test_an_updated_vertex_is_set_and_a_deleted_one_is_refused() -> None:

@@ -87,7 +87,9 @@ def as_rows(name: str, column: pa.Array, widest: int) -> Ragged:
     if _is_spark_vector(column.type):
         return _dense(name, column, widest)
     if column.type in TEXT:  # such as [1, 2], {1,2} or 1 2
-        text = pc.utf8_trim(column, "[]{}() \t\r\n")
+        # Parentheses need a comma to make a tuple: an accountant's (3.5) is negative.
+        text = pc.utf8_trim(column, "[]{} \t\r\n")
+        text = pc.replace_substring_regex(text, r"(?s)^\(\s*(.*,.*?)\s*\)$", r"\1")
         column = pc.split_pattern_regex(pc.if_else(pc.equal(text, ""), None, text), r"\s*,\s*|\s+")
     if isinstance(column.type, LISTS | _LIST_VIEWS):
         widths = np.asarray(pc.list_value_length(column).fill_null(0), np.int64)

@@ -49,6 +49,10 @@ def _is_watched(name: str, found: pa.DataType) -> bool:
         found = found.storage_type
     if (rule := rule_for(name)) is None:
         return False
+    if pa.types.is_run_end_encoded(found):
+        return not rule.is_for_words and _is_watched(name, found.value_type)
+    if _is_bytes(found) and found not in _TEXT:  # such as a UUID
+        return not rule.is_for_words
     is_scalar = pa.types.is_primitive(found) or pa.types.is_decimal(found)
     is_scalar = is_scalar and not pa.types.is_null(found) and not pa.types.is_interval(found)
     return found in _TEXT or (is_scalar and not rule.is_for_text)
@@ -74,9 +78,15 @@ def _breaks(rule: Rule, column: pa.ChunkedArray) -> Bools:
 def _as_text(cells: pa.Array) -> pa.Array:
     if isinstance(cells, pa.DictionaryArray):
         return _as_text(cells.dictionary).take(cells.indices)
+    if isinstance(cells, pa.RunEndEncodedArray):
+        return _as_text(pc.run_end_decode(cells))
     if isinstance(cells, pa.ExtensionArray):
         return _as_text(cells.storage)
     if pa.types.is_timestamp(cells.type):  # without its zone, which this machine may not know
         cells = cells.view(pa.timestamp(cells.type.unit))
-    is_binary = cells.type in (pa.binary(), pa.large_binary())
-    return cells if is_binary else cells.cast(pa.large_string())
+    return cells.cast(pa.large_binary() if _is_bytes(cells.type) else pa.large_string())
+
+
+def _is_bytes(found: pa.DataType) -> bool:
+    is_plain = found in (pa.binary(), pa.large_binary(), pa.binary_view())
+    return bool(is_plain or pa.types.is_fixed_size_binary(found))
