@@ -51,8 +51,33 @@ A write was acknowledged at the start, and a client connected after 2.1 s and re
   `connect` does it, for at most 0.5 s, where waiting costs no read.
 - Judge every row by the log, and drop the comparison of clocks. Every client would ask all the time, and mark everything when it alone was cut off from the log.
 
-**What is left.** A reader that is frozen too sees a world in which no time has passed. A gateway is such a reader for its callers.
-And if the sequencer is frozen with the worker, and no other takes over, it misdates its positions. That matters only to a client which first meets the worker
-after `connect`, or whose 0.5 s ran out, and only until the worker has applied what it lacked.
+**What that left open.** If the sequencer is frozen with the worker, and no other takes over, it misdates its positions. That is what happens to a cluster on one machine.
+A client that first met the worker after `connect`, as through a relay, or whose 0.5 s ran out, got old rows unmarked until the worker had applied what it lacked.
 
-**Test.** `tests/client/test_lost_time.py` and `tests/log/sequencer/test_recent.py`.
+**The third fix.** The client no longer takes the sequencer's dates on trust. The log's clock never runs faster than the client's, so an earlier answer bounds
+what it can have shown 2 s before a read. The position of that moment is fresh whatever was frozen. Without an earlier answer it is the position at `connect`.
+A row that is behind this, but not behind what the sequencer takes for 2 s old, is read again at that position, for up to 2 s or 90% of the timeout, and is otherwise marked.
+`connect` waits for up to 2 s in place of 0.5, but for one replica of each partition, and not for a worker that is already known to be stale.
+
+The bound loosens by 2% of the time since the earlier answer, so an idle client asks every 10 s. One that has read asks every 1.5 s. We added that after a healthy cluster marked 1 of 36 reads
+that came after a silence with a timeout of 0.1 s: the log's answer had taken over half of that. Questions that no read waits for bring no cut forward.
+
+One worker and one relay, a read token. After three writes of 300,000 edges, every process of the cluster was stopped for 3 s, and the preloaded library took that off their clocks.
+(NATS's own clocks ran on, since Go does not call libc.) A new client then read every 10 ms until it had the last write. The other rows are from a healthy cluster at about 100,000 updates/s.
+
+| | the second fix | the third |
+|---|---|---|
+| old rows unmarked, in two trials | 32 and 38 | 0 and 0; the first read took 0.5 s |
+| `connect`, median and slowest of 18, ms | 20 and 156 | 26 and 208 |
+| the first read | 3.3 and 9.3 | 3.8 and 96 |
+| the same without a relay | 1.5 and 3.3 | 1.3 and 1.8 |
+
+## Why a new client must wait
+
+Take a worker that has yet to apply a batch which was acknowledged 0.5 s ago. In one history a client now connects and reads. In another, the whole cluster is frozen for an hour,
+and then the same happens. Every message that the client gets is the same in both, and it has no earlier one to compare. So whatever it does in the healthy history, it does in the other,
+where that row must not be given unmarked. It can only wait for the batch, mark the row, or fail. We wait, and mark if the timeout is too short.
+
+**What is left** is the assumption: a reader that is frozen too sees a world in which no time has passed. A gateway is such a reader for its callers.
+
+**Test.** `tests/client/test_lost_time.py`, `tests/client/test_unproven.py` and `tests/log/sequencer/test_recent.py`.

@@ -166,7 +166,7 @@ class FakeCluster(dict):
         self.recent_positions = [0] * 20  # what the log says, while it answers
         self.log_is_up = asyncio.Event()
         self.log_is_up.set()
-        self.questions_to_the_log = 0
+        self.log_lost_s = 0.0  # for which its clock has stood still
         self._token = token
 
     @property
@@ -184,10 +184,9 @@ class FakeCluster(dict):
         relay.server.set_workers([self.replica_set], self.addresses)
         return await relay.start()
 
-    async def ask_log(self):
-        self.questions_to_the_log += 1
+    async def ask_log(self, _is_awaited):
         await self.log_is_up.wait()
-        return self.recent_positions
+        return self.recent_positions, int(1000 * (time.monotonic() - self.log_lost_s))
 
     async def add_reader(self):
         recent = RecentPositions(self.ask_log)

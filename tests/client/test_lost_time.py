@@ -48,6 +48,7 @@ async def test_a_client_that_connects_only_afterwards_marks_the_rows_that_are_ol
 async def test_it_marks_none_of_a_worker_that_lags_by_less_than_2_s(relays):
     async with fake_cluster(1, relays=relays) as cluster:
         cluster.recent_positions = [7] * 3 + [0] * 17
+        asyncio.get_running_loop().call_later(0.7, cluster[0, 0].publish, 7)
         assert not (await cluster.read(ONE, reader=await cluster.add_reader())).stale.any()
 
 
@@ -59,7 +60,7 @@ async def test_its_reads_are_answered_and_marked_while_the_log_is_away(relays):
         reader = await cluster.add_reader()
         assert (await cluster.read(ONE, timeout=1.0, reader=reader)).stale.all()
         cluster.log_is_up.set()
-        await until(lambda: reader._recent._positions)
+        await until(lambda: reader._recent._answers)
         assert not (await cluster.read(ONE, reader=reader)).stale.any()
 
 
@@ -89,15 +90,16 @@ async def test_a_relay_vouches_only_for_clocks_that_were_seen_to_run(frozen, mon
 
 @on_loop
 async def test_one_answer_of_the_log_covers_the_reads_of_two_seconds(monkeypatch):
-    async def ask():
-        return list(range(100, 80, -1))
+    async def ask(_is_awaited):
+        return list(range(100, 80, -1)), 0
 
     recent, asked_s = RecentPositions(ask), time.monotonic()
     monkeypatch.setattr(time, "monotonic", lambda: asked_s)
-    assert await recent.learn(asked_s - 5, asked_s + 60) == 81
+    assert await recent.learn(asked_s - 5, asked_s + 60) == (81, 100)
     recent.close()
-    needed = [recent.fresh_from(asked_s + later_s) for later_s in (0, 0.5, 1.0, 1.95, 2.0)]
-    assert needed == [81, 86, 91, 100, math.inf]
+    bounds = [recent.bounds(asked_s + later_s) for later_s in (0, 0.5, 1.0, 1.95, 2.0)]
+    assert [each.stale_below for each in bounds] == [81, 86, 91, 100, math.inf]
+    assert [each.fresh_from for each in bounds] == [100, 100, 100, 100, math.inf]
 
 
 def test_a_clock_is_unproven_for_2_s_after_its_first_answer_and_after_a_silence():

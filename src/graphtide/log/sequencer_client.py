@@ -73,12 +73,13 @@ async def newest_position(log: Log) -> int:
             logger.debug("probing again: %s", error)
 
 
-async def recent_positions(log: Log) -> list[int]:
+async def recent_positions(log: Log, _is_awaited: bool) -> tuple[list[int], int]:
     """The newest position at a moment during this call, and at each `RECENT_STEP_S` before that.
 
-    Raises `NoAnswer`.
+    With them comes what the log's clock showed at that moment. Raises `NoAnswer`.
     """
-    return [each.position for each in (await ask(log, Recap())).outcomes]
+    answer = await ask(log, Recap())
+    return [each.position for each in answer.outcomes], answer.clock_ms
 
 
 class SequencerStatus(msgspec.Struct, frozen=True):

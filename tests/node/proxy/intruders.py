@@ -16,6 +16,7 @@ import msgspec
 from graphtide.log.connection import USERS, Log, Message
 from graphtide.log.messages import (
     NODES_SUBJECT,
+    READERS_SUBJECT,
     WRITERS_SUBJECT,
     Enquiry,
     Forget,
@@ -125,7 +126,8 @@ def attacks(token: str, role: Role | None) -> Iterator[bytes]:
         yield opening + message(subject, body)
     for subject, body in LAWFUL.items():
         yield opening + message(subject, body, reply=f"{REGISTRY.name}.description")
-    for subject, request in itertools.product([WRITERS_SUBJECT, NODES_SUBJECT], NODES_REQUESTS):
+    subjects = READERS_SUBJECT, WRITERS_SUBJECT, NODES_SUBJECT
+    for subject, request in itertools.product(subjects, NODES_REQUESTS):
         yield opening + message(subject, encode_request(request))
     for commands in BAD_COMMANDS:
         yield opening + commands.encode()

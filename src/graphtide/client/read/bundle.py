@@ -14,9 +14,8 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.client.read.lookup import MISSING, Lookup, ReplicaSet
-from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.relayed import RelayedRoute
-from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
+from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.reads import STALE, UNPROVEN
 
@@ -48,7 +47,7 @@ class Bundle:
         at_least: int,
         replica_set: ReplicaSet,
         route: RelayedRoute,
-        recent: RecentPositions,
+        on_unproven: Callable[[Read, ReadResult, Bools], None],
         on_end: Callable[["Bundle"], None],
     ) -> None:
         wanted = np.concatenate([read.ids for read in reads])
@@ -56,7 +55,7 @@ class Bundle:
         self.lookup = Lookup(wanted, at_least, deadline, replica_set, self._progress)
         self._model = replica_set.model
         self._route = route
-        self._recent = recent
+        self._on_unproven = on_unproven
         self._on_end = on_end
         self._starts = [0, *accumulate(len(read.ids) for read in reads[:-1])]  # in `wanted`
         self._reads = dict(enumerate(reads))  # those that have not ended
@@ -94,9 +93,8 @@ class Bundle:
                 columns = embeddings.take(rows, 0), positions[rows], stale[rows]
                 result = ReadResult(*columns, self._model)
                 del self._reads[index]
-                if may_be_unproven and (marks[rows] == UNPROVEN).any():
-                    judge = partial(_end_unproven, read, result, marks[rows])
-                    self._recent.tell(read.began_s, read.deadline, judge)
+                if may_be_unproven and (is_unproven := marks[rows] == UNPROVEN).any():
+                    self._on_unproven(read, result, is_unproven)
                 else:
                     read.result.set_result(result)
 
@@ -128,12 +126,6 @@ class Bundle:
         self._route.end(self.lookup)
         self.lookup.close()
         self._on_end(self)
-
-
-def _end_unproven(read: Read, result: ReadResult, marks: Bytes, fresh_from: float) -> None:
-    result.stale[(marks == UNPROVEN) & (result.positions < fresh_from)] = True
-    if not read.result.done():
-        read.result.set_result(result)
 
 
 def fail(read: Read, error: Exception) -> None:

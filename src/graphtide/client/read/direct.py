@@ -20,7 +20,7 @@ from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.replicas import Part, Replicas
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Float64s
-from graphtide.protocol.reads import MAX_IDS
+from graphtide.protocol.reads import MAX_IDS, PROMISE_S
 
 MEETING_S = 0.5
 
@@ -58,16 +58,18 @@ class DirectRoute:
                 for link in [link for each in partitions for link in each.links.values()]:
                     await link.tried.wait()
 
-    async def await_position(self, position: int) -> None:
-        """Wait a little for the workers that have been met, and say that they are fresh."""
-        links = [link for each in self._partitions.values() for link in each.links.values()]
-        deadline = time.monotonic() + MEETING_S
-        while time.monotonic() < deadline and (
-            behind := [link for link in links if not link.stale and link.position < position]
-        ):
-            for link in behind:
-                link.watch()
-            await asyncio.sleep(CHECK_INTERVAL_S)
+    async def await_position(self, stale_below: float, position: float) -> None:
+        """Wait until each partition that has been met has the position, or is known to be stale."""
+        deadline = time.monotonic() + PROMISE_S
+        for replicas in list(self._partitions.values()):
+            while time.monotonic() < deadline:
+                links = replicas.links.values()
+                fresh = [link for link in links if not link.stale and link.position >= stale_below]
+                if max((link.position for link in fresh), default=position) >= position:
+                    break
+                for link in fresh:
+                    link.watch()
+                await asyncio.sleep(CHECK_INTERVAL_S)
 
     def begin(self, lookup: Lookup) -> None:
         """Fetch the rows, for as long as it takes or until `end`."""

@@ -19,6 +19,7 @@ from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.relayed import RelayedRoute
 from graphtide.client.read.teams import UNKNOWN_PLACEMENT, Placement
+from graphtide.client.read.unproven import UnprovenRows
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import Unavailable
@@ -45,6 +46,7 @@ class Reader:
         self.replica_set = replica_set
         self._counters = counters
         self._recent = recent
+        self._unproven = UnprovenRows(recent, self._gather)
         self._pacer = Pacer(self._depart)
         self._route = RelayedRoute(token, replica_set, self._pacer, counters)
         self._admission = Admission(
@@ -74,12 +76,12 @@ class Reader:
     async def meet_workers(self) -> None:
         """Get ready for a first read, where that is cheap."""
         began_s = time.monotonic()
-        self._recent.fresh_from(began_s)  # so that the log is asked meanwhile
+        self._recent.bounds(began_s)  # so that the log is asked meanwhile
         if not self._has_relays and self.replica_set.workers <= MAX_WORKERS_TO_MEET:
             await self._route.direct.meet_workers()
-        await self._recent.learn(began_s, began_s + 2 * MEETING_S)
-        # If the log's machine is the workers', it was frozen with them and misdates its positions.
-        await self._route.direct.await_position(self._recent.newest)
+        bounds = await self._recent.learn(began_s, began_s + 2 * MEETING_S)
+        # Or else the first read would wait for that position, and its timeout may be short.
+        await self._route.direct.await_position(*bounds)
 
     def read(self, ids: Int64s, at_least: int, deadline: float) -> Awaitable[ReadResult]:
         """Read checked ids, int64 [n]. Many ids go a piece at a time, so that others get by."""
@@ -118,7 +120,9 @@ class Reader:
     def _note_end(self, ids: int, _: object) -> None:
         self._awaited_ids -= ids
 
-    def _gather(self, ids: Int64s, at_least: int, deadline: float) -> asyncio.Future[ReadResult]:
+    def _gather(
+        self, ids: Int64s, at_least: int, deadline: float, began_s: float | None = None
+    ) -> asyncio.Future[ReadResult]:
         if self._closed_with is not None:
             raise self._closed_with()
         gathering = self._gathering.get(at_least)
@@ -130,7 +134,7 @@ class Reader:
         result: asyncio.Future[ReadResult] = self._loop.create_future()
         result.add_done_callback(partial(self._note_end, len(ids)))  # before its caller wakes
         self._awaited_ids += len(ids)
-        gathering.reads.append(Read(ids, time.monotonic(), deadline, result))
+        gathering.reads.append(Read(ids, began_s or time.monotonic(), deadline, result))
         gathering.ids += len(ids)
         if gathering.ids == self._full:
             self._send(at_least)
@@ -147,9 +151,8 @@ class Reader:
         if not reads:  # their callers were cancelled
             return
         self._last_was_shared = len(reads) > 1
-        bundle = Bundle(
-            reads, at_least, self.replica_set, self._route, self._recent, self._bundles.remove
-        )
+        ends = self._unproven.settle, self._bundles.remove
+        bundle = Bundle(reads, at_least, self.replica_set, self._route, *ends)
         self._bundles.add(bundle)
         self._counters.add(len(reads), bundle.lookup)
         self._route.begin(bundle.lookup)
