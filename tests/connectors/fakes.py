@@ -16,7 +16,7 @@ from graphtide.connectors import exactly_once, streams
 from graphtide.connectors.kafka import keyed_state, partition
 from graphtide.connectors.kafka.losses import places_in
 from graphtide.connectors.kafka.partition import Group, Partition
-from graphtide.connectors.kafka.topics import Cleanup, Key
+from graphtide.connectors.kafka.topics import Key
 from graphtide.connectors.mapping import Entry
 from graphtide.connectors.streams import Destination
 from graphtide.log.messages import MAX_BOOKMARK_BYTES, Identity, Verdict
@@ -67,7 +67,6 @@ class Topic:
     def __init__(self, partitions: int) -> None:
         self.records: list[list[Record]] = [[] for _ in range(partitions)]
         self.starts, self.ends = Counter[int](), Counter[int]()
-        self.only_compacts = False
         self.now_s = 0
 
     def publish(self, key: object, value: object, header: str | None = None, to: int = -1) -> None:
@@ -106,8 +105,8 @@ class Topic:
     def end(self, key: Key) -> int:
         return self.ends[key[1]]
 
-    def cleanup(self, topic: str) -> Cleanup:
-        return Cleanup(self.only_compacts, KEPT_S)
+    def tombstones_kept_s(self, topic: str) -> int:
+        return KEPT_S
 
     def whole_until(self, key: Key, first: int) -> int:
         return first + len(self.read(key, first, first + 1))

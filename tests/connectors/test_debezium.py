@@ -214,17 +214,32 @@ def test_compaction_is_harmless_until_a_tombstone_can_have_expired(
     make: Make, entry: Entry
 ) -> None:
     scene = make(entry)
-    scene.topic.only_compacts = True
     for turn in range(3):
         for pk, dst in (1, 2), (1, 3 + turn), (2, 9):
             put(scene, pk, dst)
         scene.topic.compact(0)
-        scene.topic.trim(0, 1)
         scene.topic.now_s += KEPT_S * (turn != 1)
         if turn < 2:
             scene.follow()
     assert "compaction has removed records" in stop_of(scene)
     assert dsts(scene) == [4, 9] or scene.cluster.features == {1: [4], 2: [9]}
+
+
+@pytest.mark.parametrize(
+    ("key", "header"),
+    [({"pk": 1}, None), (b"Struct{pk=1}", None), (1, "__debezium.context.connectorName")],
+)
+def test_a_flattened_table_of_edges_stops_it_unless_its_records_are_all_inserts(
+    make: Make, key: object, header: str | None
+) -> None:
+    reasons = note_bad_records(scene := make(plain := Edges(src="a", dst="b")))
+    for dst, *sent in (2, "a user", "trace-id"), (3, key, header), (4, key, header):
+        scene.topic.publish(sent[0], {"pk": 1, "a": 1, "b": dst}, sent[1])
+    assert "offset 1: it has a key or headers" in stop_of(scene)
+    assert (dsts(scene), reasons) == ([2], [])
+    scene.entries = [replace(plain, inserts_only=True)]
+    scene.follow()
+    assert dsts(scene) == [2, 3, 4]
 
 
 def test_a_compacted_topic_of_plain_edges_stops_it_and_one_of_features_does_not(make: Make) -> None:

@@ -416,7 +416,8 @@ def test_forgetting_a_file_hides_no_other_that_begins_alike(rig: Rig, tmp_path: 
 
     async def count_names() -> int:
         async with connected(access(rig.folder, None, None), Role.ADMIN) as log:
-            return sum(1 + len(each.aliases) for each in await list_writers(log))
+            files = [each for each in await list_writers(log) if not each.is_connector]
+            return sum(1 + len(each.aliases) for each in files)
 
     same, tails = rig.batch(300), [rig.batch(1) for _ in range(5)]
     days = [tmp_path / f"{day}.jsonl" for day in range(len(tails))]

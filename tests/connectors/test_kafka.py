@@ -3,6 +3,7 @@
 import json
 import random
 import re
+import secrets
 import shutil
 import signal
 import threading
@@ -483,6 +484,20 @@ def test_a_topic_whose_id_changes_is_followed_further_only_as_another_source(
 
 
 @needs_one_broker
+def test_a_remade_topic_is_refused_by_a_process_that_would_get_only_its_new_partition(
+    broker: Broker, connectors: Connectors
+) -> None:
+    topic = broker.new_topic(name=secrets.token_hex(124))  # nearly as long as Kafka allows
+    produce(broker, topic, *edges_from(62, 1))
+    await_end(1, old := connectors.start(text := mapping(broker.address, topic)))
+    old.kill()
+    add_second_partition(broker, topic)
+    broker.ids[topic] = bytes(range(1, 17))
+    connector = connectors.start(in_another_group(text))
+    assert REMADE in connector.last_words() and "following" not in connector.output()
+
+
+@needs_one_broker
 def test_a_broker_without_ids_is_refused(broker: Broker, connectors: Connectors) -> None:
     text = mapping(broker.settings["bootstrap.servers"], broker.new_topic())
     assert "Kafka 2.8 or later" in connectors.start(text).last_words()
@@ -588,6 +603,11 @@ def test_a_forgotten_partition_goes_on_only_from_an_offset_that_is_known_to_be_r
     commit(broker, topic, 2)
     connector = connectors.start(text)
     apply_one(2)
+    connector.kill()
+    for names in [name, f"source/kafka/{topic}"], [name]:
+        forget(names, rig.folder, erase=True)
+    anew = in_another_group(mapping(broker.address, topic))
+    assert "has forgotten how far" in connectors.start(anew).last_words()
     assert graph_of(rig, range(91, 92)).edges == {(91, dst, 0): 1 for dst in range(3)}
 
 
@@ -731,6 +751,17 @@ def configure(broker: Broker, topic: str, name: str, value: str) -> None:
 def shorten_segments(broker: Broker, topic: str) -> None:
     """The newest is never compacted."""
     configure(broker, topic, "segment.bytes", "14")
+
+
+def test_a_topic_that_was_trimmed_and_then_made_compacted_stops_it(
+    broker: Broker, connectors: Connectors
+) -> None:
+    publish_rows(broker, topic := broker.new_topic(), *((pk, {"a": 104, "b": 1}) for pk in (1, 2)))
+    [deletion] = broker.admin.delete_records([TopicPartition(topic, 0, 1)]).values()
+    deletion.result()
+    configure(broker, topic, "cleanup.policy", "compact")
+    connector = connectors.start(debezium_mapping(broker, topic))
+    assert "no longer has offset 0" in await_stop(connector, broker, topic, 2)
 
 
 def test_compaction_is_told_from_transactions(

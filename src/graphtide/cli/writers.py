@@ -13,8 +13,10 @@ from graphtide.log.named_writers import (
     forget_aliases,
     forget_writers,
     forgotten_among,
+    keeping_sources,
     list_writers,
 )
+from graphtide.log.sequencer.sources import KAFKA_PREFIX
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.tokens import Role
@@ -81,7 +83,14 @@ def forget(
             raise InvalidInput(f"there is no writer named {min(unknown)!r}")
         chosen = {name for name in names or idle_s if idle_s[name] >= 3600 * (idle_hours or 0)}
         aliases = {each.name for each in writers if each.is_alias}
-        await forget_writers(connection, list(chosen - aliases), erase=erase)
+        # With no trace, a partition would be taken for a new one, and its edges added again.
+        clients = {each.name for each in writers if not each.has_bookmark}
+        traced = {name for name in chosen - clients if name.startswith(KAFKA_PREFIX)}
+        async with keeping_sources(connection, chosen):
+            await forget_writers(connection, list(chosen - aliases - traced), erase=erase)
+            await forget_writers(connection, list(traced))
+        if erase and traced:
+            typer.echo("Kafka's partitions keep a trace. To read a topic again, give it an alias.")
         await forget_aliases(connection)
         return len(chosen)
 

@@ -62,6 +62,10 @@ class Edges(Entry):
     kind: Kind | None = None
     kind_column: str | None = None
     attributes: Columns | None = None
+    # True lets a plain topic's records have keys or headers like those of a table's changes, and
+    # gains nothing else. It is not the default because an update of a row would then add a second
+    # edge. Give it if every record is a new row. See journal/bugs/kafka_flattened_update.md.
+    inserts_only: bool | None = None
 
     @property
     def key_columns(self) -> list[str]:
@@ -183,6 +187,8 @@ def _entry(fields: dict[str, Any], form: type[Entry], connector: str) -> Entry:
         raise InvalidInput("a table's rows are [[edges]] or [[vertices]]")
     if "kind" in fields and "kind_column" in fields:
         raise InvalidInput("give a kind or a kind_column, not both")
+    if "inserts_only" in fields and (entry.table or entry.format == "debezium"):
+        raise InvalidInput("inserts_only is for topics of plain rows")
     if entry.format == "debezium":
         _check_debezium(entry)
     elif entry.key or entry.key_is_deferrable is not None:

@@ -9,8 +9,8 @@ Features may be set twice, so a source that has only those is free, and need not
 import json
 from collections.abc import Collection, Mapping
 
-from graphtide.connectors.streams import Destination, SourceError
-from graphtide.log.messages import MAX_SOURCES, AddSources, Answer, Verdict
+from graphtide.connectors.streams import Destination, SourceError, shortened
+from graphtide.log.messages import MAX_SOURCE_LENGTH, MAX_SOURCES, AddSources, Answer, Verdict
 from graphtide.log.sequencer.sources import FILES
 from graphtide.log.sequencer_client import ask_until_answered
 
@@ -33,11 +33,12 @@ def admit(destination: Destination, sources: Mapping[str, bool], beside: Collect
 
     Call it before their first bookmarks, or they would count as sources of an earlier release.
     """
+    sources = {shortened(name, MAX_SOURCE_LENGTH): each for name, each in sources.items()}
     known = list_sources(destination)
     while True:
         if new := [name for name, has_edges in sources.items() if has_edges and name not in known]:
             require_beside(destination, new[0], set(known) - sources.keys(), beside)
-        answer = _ask(destination, AddSources(dict(sources), known))
+        answer = _ask(destination, AddSources(sources, known))
         if (verdict := answer.outcomes[0].verdict) is Verdict.DONE:
             return
         if verdict is Verdict.NO_ROOM:

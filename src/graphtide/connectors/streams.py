@@ -138,7 +138,7 @@ class Stream:
         self._removals = 0  # that `out` is known to begin with
         self._shortest = [0, 0]  # updates before the batch's first mark with any, and boundary
         self._has_room_for = self._known_room()  # of the updates in `out`
-        self.writer = _shortened(writer)
+        self.writer = shortened(writer)
         self._writer = BookmarkedWriter(destination.sender, self.writer, source)
         self._origins = checksum(origin), checksum(origin + terms)
         self._sequence = 0
@@ -336,7 +336,7 @@ def another_source(name: str) -> OtherSource:
 
 def bookmark_of(destination: Destination, writer: str) -> OffsetBookmark | None:
     """Another stream's."""
-    encoded = destination.submit(read_bookmark(destination.sender.log, _shortened(writer))).result()
+    encoded = destination.submit(read_bookmark(destination.sender.log, shortened(writer))).result()
     return msgspec.msgpack.decode(encoded, type=OffsetBookmark) if encoded else None
 
 
@@ -348,8 +348,8 @@ def _after(mark: _Mark, end: Offset, taken: Length) -> _Mark:
     return offset, (updates - taken[0], numbers - taken[1]), memo
 
 
-def _shortened(writer: str) -> str:
-    if len(writer) <= MAX_WRITER_LENGTH:
-        return writer
-    digest = xxhash.xxh3_128_hexdigest(writer.encode())
-    return writer[: MAX_WRITER_LENGTH - len(digest)] + digest
+def shortened(name: str, most: int = MAX_WRITER_LENGTH) -> str:
+    if len(name) <= most:
+        return name
+    digest = xxhash.xxh3_128_hexdigest(name.encode())
+    return name[: most - len(digest)] + digest

@@ -22,6 +22,7 @@ HEARTBEAT_S = 0.1  # an active sequencer cuts at least this often
 RECENT_STEP_S = 0.1  # between the moments in the answer to a `Recap`
 MAX_BATCHES_PER_RECORD = 256
 MAX_WRITER_LENGTH = 200
+MAX_SOURCE_LENGTH = MAX_WRITER_LENGTH - 10  # leaves room for a prefix, or a partition's number
 MAX_BOOKMARK_BYTES = 256
 MAX_SOURCES = 1000  # of edges. Their names fit in one request, and in one answer.
 MAX_SEQUENCE = 2**63 - 1
@@ -29,7 +30,7 @@ ANY_ROOM = 2**62  # additions, while no worker has said how many it can take
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 WriterName = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_WRITER_LENGTH)]
-SourceName = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_WRITER_LENGTH - 10)]
+SourceName = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_SOURCE_LENGTH)]
 BookmarkBytes = Annotated[bytes, msgspec.Meta(max_length=MAX_BOOKMARK_BYTES)]
 
 

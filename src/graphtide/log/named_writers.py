@@ -7,7 +7,8 @@ forgotten with the name. In format 1 bookmarks were registry keys, which a new l
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Sequence
+from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 import xxhash
@@ -15,7 +16,9 @@ import xxhash
 from graphtide.log.connection import Log
 from graphtide.log.messages import (
     MAX_BOOKMARK_BYTES,
+    MAX_SOURCE_LENGTH,
     MAX_WRITER_LENGTH,
+    AddSources,
     Enquiry,
     Forget,
     MoveBookmark,
@@ -92,6 +95,7 @@ class NamedWriter(NamedTuple):
     idle_s: float  # by the log's clock, which stands still while the cluster is down
     aliases: tuple[str, ...] = ()  # to be forgotten with it
     is_alias: bool = False  # of a writer that is gone. It may lead to others: see `forget_aliases`.
+    has_bookmark: bool = False
 
     @property
     def is_connector(self) -> bool:
@@ -115,6 +119,7 @@ async def list_writers(log: Log) -> list[NamedWriter]:
             (state.clock_ms - writer.active_ms) / 1000,
             aliases[name],
             name.startswith(ALIAS_PREFIX) and bool(writer.bookmark),
+            bool(writer.bookmark),
         )
         for name, writer in writers.items()
     )
@@ -187,6 +192,21 @@ async def forgotten_among(log: Log, names: Iterable[str]) -> set[str]:
 async def current_state(log: Log) -> SequencerState:
     """It reads the log, so that a long list of writers does not hold up the sequencer."""
     return await read_state(log, (await ask_until_answered(log, Enquiry())).clock_ms)
+
+
+@asynccontextmanager
+async def keeping_sources(log: Log, forgotten: Collection[str]) -> AsyncIterator[None]:
+    """Forget those names inside this. A source then goes only if its record is among them.
+
+    Files, and the sources of earlier releases, show only by their writers until they have a record.
+    """
+    known = list((await ask_until_answered(log, AddSources({}, []))).sources)
+    kept = (name for name in known if SOURCE_PREFIX + name not in forgotten)
+    records = AddSources({name: True for name in kept if len(name) <= MAX_SOURCE_LENGTH}, known)
+    [outcome] = (await ask_until_answered(log, records)).outcomes
+    yield
+    if outcome.verdict is Verdict.NO_ROOM:  # which forgetting has now made
+        await ask_until_answered(log, records)
 
 
 async def forget_writers(log: Log, names: Sequence[str], *, erase: bool = False) -> None:

@@ -7,11 +7,12 @@ from typer.testing import CliRunner
 
 from graphtide import InvalidInput, OutcomeUnknown, Overloaded
 from graphtide.cli.main import app
+from graphtide.log.messages import AddSources
 from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer import state
 from graphtide.log.sequencer.checkpoints import load_state
-from graphtide.log.sequencer_client import sequencer_status
+from graphtide.log.sequencer_client import ask_until_answered, sequencer_status
 from graphtide.log.writer import LogWriter
 from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.sequencer.process import Sequencer
@@ -72,6 +73,23 @@ def test_a_name_that_was_forgotten_can_still_be_erased(cluster):
         assert "no writer named 'typo'" in await command(cluster, "forget", "--erase", "typo")
         assert "Forgot 1 name." in await command(cluster, "forget", "--erase", "twice")
         assert await LogWriter(log).write(record(2), "twice", 0, 60) > first
+
+    run(cluster, scenario)
+
+
+@pytest.mark.parametrize("room", [0, 9])
+def test_a_source_of_edges_is_forgotten_only_by_its_own_name(cluster, monkeypatch, room):
+    async def scenario(log):
+        async def sources():
+            return set((await ask_until_answered(log, AddSources({}, []))).sources)
+
+        for name in (names := ["ingest.0123", "kafka/old-group/topic/0"]):
+            await move_bookmark(log, name, b"", b"1")
+        monkeypatch.setattr(state, "MAX_NAMES", (await sequencer_status(log)).usage.names + room)
+        assert "Forgot 2 names" in await command(cluster, "forget", *names)
+        assert await sources() == {"files", "kafka/old-group/topic"}
+        await command(cluster, "forget", "source/files", "source/kafka/old-group/topic")
+        assert not await sources()
 
     run(cluster, scenario)
 

@@ -2,12 +2,12 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import pyarrow as pa
 
-from graphtide.connectors.mapping import Entry
+from graphtide.connectors.mapping import Edges, Entry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
@@ -33,6 +33,8 @@ Decoder = Callable[[bytes | None, BatchBuilder], None]
 
 
 _FLATTENED = "__deleted"  # it is there, and false, in an update too
+_STRUCTS = (b"{", b"Struct{")  # how Kafka Connect's JSON and string converters begin a key
+_DEBEZIUMS_HEADERS = "__debezium."
 _UPDATE = msgspec.json.Decoder(Update)
 _ROW = msgspec.json.Decoder(Row)
 _NOT_JSON = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
@@ -44,6 +46,19 @@ def decoder_for(entries: list[Entry]) -> Decoder:
     if not entries[0].columns:
         return _arrow_updates if form == "arrow" else _json_update
     return partial(_arrow_rows if form == "arrow" else _json_row, _Inserts(entries))
+
+
+def needs_inserts(entries: list[Entry]) -> bool:
+    """Whether each record adds edges, and the mapping has not said that none replaces another."""
+    edges = [each for each in entries if isinstance(each, Edges) and each.format != "debezium"]
+    return not all(each.inserts_only for each in edges)
+
+
+def is_from_a_table(key: bytes | None, headers: Any) -> bool:
+    """Whether a record is made as a table's changes are, where a row's new state has no mark."""
+    return (key or b"").startswith(_STRUCTS) or any(
+        name.startswith(_DEBEZIUMS_HEADERS) for name, _ in headers or ()
+    )
 
 
 def unjudged_columns(entries: list[Entry]) -> set[str]:

@@ -12,12 +12,19 @@ from graphtide.connectors.kafka.memo import digest_of, read_memo, require_mappin
 from graphtide.connectors.kafka.topics import Topics
 from graphtide.connectors.mapping import Mapping, has_edges, keeps_state
 from graphtide.connectors.sources import list_sources
-from graphtide.connectors.streams import Destination, OffsetBookmark, SourceError, bookmark_of
-from graphtide.log.messages import checksum
+from graphtide.connectors.streams import (
+    Destination,
+    OffsetBookmark,
+    SourceError,
+    another_source,
+    bookmark_of,
+    shortened,
+)
+from graphtide.log.messages import MAX_SOURCE_LENGTH, checksum
 
 
 def name_topic(topic: str, mapping: Mapping, topics: Topics, destination: Destination) -> str:
-    """Raises `SourceError` if it is unclear which bookmarks apply, or they had another mapping."""
+    """Raises `SourceError` unless it is clear which bookmarks apply, and they fit the topic."""
     partitions = range(topics.confirm(topic))
 
     @cache
@@ -28,6 +35,8 @@ def name_topic(topic: str, mapping: Mapping, topics: Topics, destination: Destin
 
     name = _choose(topic, mapping, topics.origin(topic), destination, bookmarks)
     for each in bookmarks(name):  # or a process that is given no such partition would not see it
+        if each.origin != checksum(topics.origin(topic)):
+            raise another_source(topic)
         require_mapping(topic, digest_of(mapping.sources[topic], destination.schema), each)
     return name
 
@@ -40,7 +49,7 @@ def _choose(
     bookmarks: Callable[[str], list[OffsetBookmark]],
 ) -> str:
     entries = mapping.sources[topic]
-    plain = f"kafka/{entries[0].alias or topic}"
+    plain = shortened(f"kafka/{entries[0].alias or topic}", MAX_SOURCE_LENGTH)
     if entries[0].alias or bookmarks(plain):
         return plain
     own = f"kafka/{mapping.settings['group.id']}/{topic}"

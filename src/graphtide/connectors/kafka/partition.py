@@ -13,7 +13,7 @@ from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.changes import NEW_TOPIC, Changes, Unprovable
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import KeepAlive
-from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.kafka.formats import decoder_for, is_from_a_table, needs_inserts
 from graphtide.connectors.kafka.keyed_state import KeyedState
 from graphtide.connectors.kafka.losses import Loss, place_of
 from graphtide.connectors.kafka.memo import (
@@ -65,6 +65,7 @@ class Partition:
         self._name = f"{topic}[{number}]"
         self._entries = in_order(entries, group.destination.schema)
         self._is_debezium = entries[0].format == "debezium"
+        self._needs_inserts = needs_inserts(entries)
         self._whole_until = 0
         self._unsampled: Message | None = None  # the last record, until the topic is confirmed
         self._state: KeyedState | None = None
@@ -213,17 +214,14 @@ class Partition:
         if not memo.partitions or (self._is_debezium and not memo.mapping):
             memo = memo._replace(partitions=topics.confirm(topic))
         if self._is_debezium and not self._has_begun:
-            kept_s = topics.cleanup(topic).tombstones_kept_s
+            kept_s = topics.tombstones_kept_s(topic)
             memo = memo._replace(first_read=None if self._first else FirstRead(_now_s(), kept_s))
         return memo._replace(mapping=digest)
 
     def _require_next_offset(self) -> int:
-        """Returns the first offset that the partition still has."""
-        topics = self._group.topics
-        start = topics.start(self._key)
-        if start <= self._next or self._place() in self._group.accepted_losses:
-            return start
-        if not (topics.cleanup(self._key[0]).only_compacts and self._may_be_compacted()):
+        """Returns where the partition starts. Only deletion moves that, and compaction never."""
+        start = self._group.topics.start(self._key)
+        if start > self._next and self._place() not in self._group.accepted_losses:
             raise self._trimmed()
         return start
 
@@ -233,6 +231,13 @@ class Partition:
 
     def _apply(self, record: Message) -> str | None:
         """Returns why the record is bad, if it is."""
+        if self._needs_inserts and is_from_a_table(record.key(), record.headers()):
+            self._drain()
+            raise SourceError(
+                f"{self._name}, offset {self._next}: it has a key or headers as a table's changes "
+                "do, and an update of a row would add a second edge. Keep Debezium's envelope, and "
+                'give format = "debezium". If every record is a new row, give inserts_only = true'
+            )
         if not self._is_debezium:
             try:
                 self._decode(record.value(), self.stream.out)
@@ -320,7 +325,7 @@ class Partition:
             return not has_edges(self._entries)
         if not (read := self._memo.first_read):
             return False
-        kept_s = self._group.topics.cleanup(self._key[0]).tombstones_kept_s
+        kept_s = self._group.topics.tombstones_kept_s(self._key[0])
         is_in_time = 0 <= _now_s() - read.began_s < min(kept_s, read.tombstones_kept_s) - 1
         return is_in_time or not self._has_begun
 

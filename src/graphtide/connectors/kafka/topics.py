@@ -4,7 +4,7 @@ import logging
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 from confluent_kafka import (
     OFFSET_INVALID,
@@ -36,13 +36,6 @@ _NO_ID = str(Uuid(0, 0))  # from a broker before Kafka 2.8
 logger = logging.getLogger(__name__)
 
 
-class Cleanup(NamedTuple):
-    """A topic's settings. The defaults are for a user who may not read them."""
-
-    only_compacts: bool = False
-    tombstones_kept_s: int = 0
-
-
 class Topics:
     """Once it is made, its methods wait for brokers that have gone away, unless they say not."""
 
@@ -68,7 +61,7 @@ class Topics:
                 "topic of that name. That takes Kafka 2.8 or later"
             )
         self._cluster = self._admin.list_topics(names[0], REQUEST_S).cluster_id
-        self._cleanups: dict[str, tuple[Cleanup, float]] = {}  # each with when to ask again
+        self._kept_s: dict[str, tuple[int, float]] = {}  # each with when to ask again
 
     def origin(self, topic: str) -> bytes:
         """What tells it from any other that has, or once had, its name."""
@@ -113,16 +106,16 @@ class Topics:
         ends = {(key.topic, key.partition): end.result().offset for key, end in answers.items()}
         return {key: end for key, end in ends.items() if end >= 0}
 
-    def cleanup(self, topic: str) -> Cleanup:
-        if topic not in self._cleanups or time.monotonic() > self._cleanups[topic][1]:
+    def tombstones_kept_s(self, topic: str) -> int:
+        """0 for a user who may not read the topic's settings."""
+        if topic not in self._kept_s or time.monotonic() > self._kept_s[topic][1]:
             resource = ConfigResource("topic", topic)
             [answer] = self._admin.describe_configs([resource], request_timeout=REQUEST_S).values()
             found = {} if answer.exception() else answer.result()
             values = {name: each.value for name, each in found.items()}
             kept_s = int(values.get("delete.retention.ms") or 0) // 1000
-            cleanup = Cleanup(values.get("cleanup.policy") == "compact", kept_s)
-            self._cleanups[topic] = cleanup, time.monotonic() + _POLICY_LIFE_S
-        return self._cleanups[topic][0]
+            self._kept_s[topic] = kept_s, time.monotonic() + _POLICY_LIFE_S
+        return self._kept_s[topic][0]
 
     def _describe(self, topics: list[str]) -> dict[str, Future[Any]]:
         return self._admin.describe_topics(TopicCollection(topics), request_timeout=REQUEST_S)

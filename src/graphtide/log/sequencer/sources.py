@@ -9,6 +9,7 @@ from collections.abc import Mapping
 
 SOURCE_PREFIX = "source/"  # of a record's name
 FILE_PREFIX = "ingest."  # of a file's writer
+KAFKA_PREFIX = "kafka/"  # of a partition's writer
 FILES = "files"  # all that `ingest` has read count as one source
 
 HAS_EDGES, HAS_FEATURES = b"edges", b"features"
@@ -18,7 +19,7 @@ _CLAIM_PREFIX = "claim/"  # up to format 7, the bookmark of such a name held a s
 
 def followed_source(writer: str) -> str | None:
     """The source of a connector's writer: its slot, or the topic of its partition."""
-    if writer.startswith("kafka/"):
+    if writer.startswith(KAFKA_PREFIX):
         return writer.rpartition("/")[0]
     return writer if writer.startswith("postgres/") else None
 
