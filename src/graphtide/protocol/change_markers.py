@@ -56,8 +56,12 @@ _OPERATION = re.compile(
     r"|(change|mutation)_?(type|code|kind|op)|(row|value)_?kind|(metadata|cdc)_action|mz_diff)"
 )
 _BUSINESS = re.compile(r"operation(_?(type|kind|name))?")  # such as a bank's "transfer"
-_EVENT = re.compile(r"(.*_)?(action|event|change|verb|command)(_?(type|kind|code|name|flag))?")
-_STATE = re.compile(rf"({_FILLER}_?)*(type|kind|status|state|flag)(_?(code|flag))?")
+_STATUS = re.compile(r"status|state")  # of the thing itself, which may well be "updated"
+_EVENT = re.compile(
+    r"(.*_)?(action|event|change|verb|command|cdc|dml|op)"
+    r"(_?(type|kind|code|name|flag|ind|mode|status|state))?"
+    rf"|({_FILLER}_?)*(type|kind|status|state|flag)(_?(code|flag))?"
+)
 _FREE_TEXT = re.compile(
     r"(.*_)?(note|comment|remark|text|title|description|message|body|content|query|word|term|tag"
     r"|review|subject|summary|caption|author|user|username|name|url|email|memo|reason|detail"
@@ -100,12 +104,10 @@ def rule_for(name: str, is_edge: bool = True) -> Rule | None:
         return Rule(f"{_NOTHING}|{_INSERTED}{also}", allows=True)
     if words == "sign" or (is_a_tools and words == "diff"):  # as ClickHouse retracts a row
         return Rule(r"-\d+" if is_a_tools else "-1", allows=False)
+    if _STATUS.fullmatch(words):
+        return Rule(_DELETED_BRIEFLY + "|u|update" * is_edge, allows=False, is_for_text=True)
     if _EVENT.fullmatch(words):
         return Rule(f"{changed}|-", allows=False, is_for_text=True)
-    if _STATE.fullmatch(
-        words
-    ):  # an order's status may be "updated", but Maxwell's type is "update"
-        return Rule(_DELETED_BRIEFLY + "|update" * is_edge, allows=False, is_for_text=True)
     if _FREE_TEXT.fullmatch(words):
         return None
     return Rule(_DELETED + "|d" * is_a_tools, allows=False, is_for_text=True, is_for_words=True)
