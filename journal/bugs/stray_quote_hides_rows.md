@@ -11,4 +11,4 @@ Forbidding line ends within cells was rejected, since pandas writes long NumPy r
 
 **Test.** `test_a_refusal_names_its_cause`.
 
-**Cost.** Such a file is read twice. A later cell that happens to end in a quote makes valid CSV, and still hides the rows between.
+**Cost.** A file with separators is read twice, which took 62 to 70 ns of about 300 for each edge. A later cell that happens to end in a quote makes valid CSV, and still hides the rows between.

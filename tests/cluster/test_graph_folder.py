@@ -47,6 +47,7 @@ def loaded(folder: Path, schema: Schema = SCHEMA) -> list[str]:
         ("edges/_b.parquet", "_b.parquet: only"),
         ("edges/.b.parquet", r"\.b.parquet: only"),
         ("edges/b.parquet.gzip", "b.parquet.gzip: only"),
+        *((f"edges/{each}", f"{each}: only") for each in ("b.PARQUET", "b.pq", "part-00001")),
         ("edges/20240501_q7_0", "20240501_q7_0: only"),
         ("edges/a.csv", "a.csv: only"),
         ("edges/b.orc", "b.orc: only"),

@@ -75,6 +75,7 @@ ORDINARY: dict[str, list[Any]] = {
     "method": ["GET", "DELETE"],
     "mode": ["D", "U"],
     "current": [1.5, 0.0],
+    "price_change": ["-1", "-"],
     "deletions": [0, 12],
     "flag": [True, False],
     "operator": ["ann", "bob"],

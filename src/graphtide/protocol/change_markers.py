@@ -58,7 +58,7 @@ _OPERATION = re.compile(
 _BUSINESS = re.compile(r"operation(_?(type|kind|name))?")  # such as a bank's "transfer"
 _STATUS = re.compile(r"status|state")  # of the thing itself, which may well be "updated"
 _EVENT = re.compile(
-    r"(.*_)?(action|event|change|verb|command|cdc|dml|op)"
+    rf"((.*_)?(action|event|verb|command|cdc|dml|op)|({_FILLER}_?)*change)"
     r"(_?(type|kind|code|name|flag|ind|mode|status|state))?"
     rf"|({_FILLER}_?)*(type|kind|status|state|flag)(_?(code|flag))?"
 )
