@@ -120,6 +120,8 @@ class Probe(msgspec.Struct, frozen=True, array_like=True, tag=3):
 class Recap(msgspec.Struct, frozen=True, array_like=True, tag=7):
     """Which position is the newest, which was one step ago, and so on for 2 s? One outcome each."""
 
+    is_awaited: bool = True  # by a read. Otherwise it brings no cut forward
+
 
 class Mark(msgspec.Struct, frozen=True, array_like=True, tag=4):
     """Audit one of `stripes` slices of the vertices."""

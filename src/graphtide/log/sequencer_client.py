@@ -73,12 +73,12 @@ async def newest_position(log: Log) -> int:
             logger.debug("probing again: %s", error)
 
 
-async def recent_positions(log: Log, _is_awaited: bool) -> tuple[list[int], int]:
+async def recent_positions(log: Log, is_awaited: bool) -> tuple[list[int], int]:
     """The newest position at a moment during this call, and at each `RECENT_STEP_S` before that.
 
     With them comes what the log's clock showed at that moment. Raises `NoAnswer`.
     """
-    answer = await ask(log, Recap())
+    answer = await ask(log, Recap(is_awaited))
     return [each.position for each in answer.outcomes], answer.clock_ms
 
 

@@ -23,5 +23,7 @@ def test_recaps_are_answered_soon_but_cannot_make_cuts_run_back_to_back():
     leader = new_leader([])
     cut_with(leader, Recap(), 1.0)
     assert leader.due_s() == 1.0 + HEARTBEAT_S
+    leader.receive("reply", Recap(is_awaited=False), 1.001)
+    assert leader.due_s() == 1.0 + HEARTBEAT_S
     leader.receive("reply", Recap(), 1.001)
     assert leader.due_s() == 1.02

@@ -237,7 +237,7 @@ class Leader:
             if request.progress:
                 self._admission.note_progress(request.progress, now_s)
         elif isinstance(request, Recap):
-            self._has_recaps = True
+            self._has_recaps |= request.is_awaited
         elif not (isinstance(request, Commit) and request.is_streamed):
             self._urgent += 1
 
