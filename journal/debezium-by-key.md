@@ -86,3 +86,12 @@ One run of `benchmarks/connectors.py` each, on three cores of a machine with a l
 So Debezium costs about three times as much as it did when it was last recorded. We have not profiled it. Each record now has a key to parse, a lookup and a write in SQLite, and a hash.
 
 The benchmark at first never ended, and we suspected the tests' proxy. Its first 1,000 deletes were of no row, which now gives no update, so its count was never reached.
+
+## Checked against Debezium's source
+
+A later test read Debezium's repository at `fe6f815252`, and still did not run it.
+
+- For PostgreSQL, MySQL, MariaDB, Oracle and SQL Server, each row of a snapshot changes only the time and the table in `source`. Those are among the fields that we leave out.
+- An incremental snapshot's rows are sent between `incrementalSnapshotEvents` and `postSnapshotCompletion`, so they carry its mark.
+- An update of a key is a delete and an insert, with the two headers that we look for.
+- **Truncations are skipped by default** (`skipped.operations=t`). So the stop at a truncation works only with a setting that the manual did not name. It does now, since no reader of the topic can see what was never sent.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_bad_record_adds_nothing` in `tests/connectors/test_mapping.py`.
 
-**Cost.** A column such as `is_active` may need `ignore`. A flattened update with no mark at all still looks like an insert.
+**Cost.** A column such as `is_active` may need `ignore`. A flattened update with no mark at all is [another bug](kafka_flattened_update.md).
