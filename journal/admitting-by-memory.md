@@ -91,7 +91,7 @@ cannot know of the watchdog they still crash, and `status` names the loop. Growt
 
 ## What it costs
 
-A fifth of the memory is kept back. The fullest machine of [our largest run](../docs/fleet-runs.md#why-it-does-not-hold) used 96% of its own, and
+A fifth of the memory is kept back. The fullest machine of [our largest run](runs/many-machines.md#why-it-does-not-hold) used 96% of its own, and
 would now be refused. That run needs larger machines, or a `--memory-limit` above what they have.
 
 The code for cgroups is tested on copies of the kernel's files. It has since been [run in real ones](reserving-memory.md#in-real-cgroups).

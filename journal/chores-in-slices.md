@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 931 workers the runs failed on pauses, and not on the rate ([the runs](../docs/fleet-runs.md#why-it-does-not-hold)). Each
+At 931 workers the runs failed on pauses, and not on the rate ([the runs](runs/many-machines.md#why-it-does-not-hold)). Each
 round waits for the slowest worker, so one worker's pause is everybody's. We wanted no chore to add
 more than about 100 ms to a window, at either of Kestrelmart's two sizes.
 

@@ -74,7 +74,7 @@ many chunks as before.
 
 On 250 machines at a full share, `696e446` saved 95% of the updates, 1.1 to 2.4 s behind. The run
 before had saved 59%, 5 s behind. But those were other machines, on a more crowded day, so not all of
-that gain is from fewer rounds. [The docs](../docs/fleet-runs.md) have the final runs.
+that gain is from fewer rounds. [The records of the runs](runs/many-machines.md) have the final runs.
 
 ## Memory, at 945 workers
 

@@ -79,7 +79,7 @@ too. On a quiet EPYC the median read went from 6.4 to 7.6 ms, and p99 from 11.0 
 On an EPYC, at once on the same cores, a window costs 318 ms against 321 at `a506775`. On the whole
 rig, `celebrity --rate 500k --seconds 20` had a median of 1.07 s for both, in one pair of runs. Before
 the undo went past the caches, three pairs at 400k, 500k and 600k had still been 13, 22 and 7% behind.
-[The performance page](../docs/performance.md) has the longer runs.
+[Runs on one machine](runs/one-machine.md) has the longer runs.
 
 Later we ran `celebrity` on the whole rig on the Xeon, with nothing else running. Only one run held.
 

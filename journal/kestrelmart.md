@@ -3,7 +3,7 @@
 ## The question
 
 Does one replica hold 1,000 shares on 125 workers of 8 cores? **No, and no lower load met every limit either.** The answers were right throughout.
-[The docs](../docs/fleet-runs.md#kestrelmart) have the ten runs. This is what they taught us.
+[The records of the runs](runs/many-machines.md#kestrelmart) have the ten runs. This is what they taught us.
 
 ## Fitting it into 25 minutes
 

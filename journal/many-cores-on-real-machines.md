@@ -1,7 +1,7 @@
 # Workers of many cores on real machines
 
 **The problem.** The threaded worker had run only on one machine. We put it on 16 of 8 cores, to find what would
-make Kestrelmart fail. [The docs](../docs/fleet-runs.md#workers-of-many-cores) have the verdicts. Every figure is from one run.
+make Kestrelmart fail. [The records of the runs](runs/many-machines.md#workers-of-many-cores) have the verdicts. Every figure is from one run.
 
 ## The hosts decide
 

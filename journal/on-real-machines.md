@@ -2,7 +2,7 @@
 
 **The problem.** On one machine, eight workers carry 25 times a share's updates. We expected one-core
 machines to be limited by bytes, and only near 1,000 workers. The first run, on 8, did not hold at one
-share. [The docs](../docs/fleet-runs.md) have the final figures; this is how we got to them. Every figure
+share. [The records of the runs](runs/many-machines.md) have the final figures; this is how we got to them. Every figure
 is from one run, on machines whose speed changes by the minute.
 
 ## 8 workers: snapshots

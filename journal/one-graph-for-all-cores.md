@@ -11,7 +11,7 @@ standard rig eight workers received 6.0M rows in a window where one would have c
 So the worker was rewritten, in `6799ab6`. [Threads or processes](threads-or-processes.md),
 [pipelining](pipelining-layers.md) and [reads](reads-without-the-lock.md) have entries of their own.
 Unless it says otherwise, a figure here is from `benchmarks/dataflow.py` on a shared 32-core EPYC, whose
-speed varied by a third between runs. Whole-rig results are in [performance](../docs/performance.md).
+speed varied by a third between runs. Whole-rig results are in [Runs on one machine](runs/one-machine.md).
 
 ## What changed, and why
 

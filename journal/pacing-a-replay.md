@@ -3,7 +3,7 @@
 ## The problem
 
 When a machine of 931 was destroyed, its 58 log readers replayed 3.5M batches. Meanwhile the sequencer changed three times, the log's
-nodes dropped their connections to each other, and acknowledgements took up to 8.6 s ([the run](../docs/fleet-runs.md#events)).
+nodes dropped their connections to each other, and acknowledgements took up to 8.6 s ([the run](runs/many-machines.md#events)).
 
 Each log reader had a bound, but their sum had none. Every log reader reads every cut, and asked for 4 MiB of them at once: up to 232 MiB in
 all. Each also had about 240 requests for record batches in flight. An answer that took over 0.1 to 0.3 s was asked for again, while the

@@ -44,7 +44,7 @@ Staleness is one shared number, the time until which the published position is p
 | with the fast path (`c98b163`) | 4.0 | 7.5 | 4.12 |
 
 Of the 4 ms that remain, 3 are the client's own wait for more reads to bundle.
-[Performance](../docs/performance.md) has the runs on a quiet machine.
+[Runs on one machine](runs/one-machine.md) has the runs on a quiet machine.
 
 ## What it did not cover
 

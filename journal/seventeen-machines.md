@@ -4,7 +4,7 @@
 
 Seventeen workers of 8 cores are the fewest that form a grid. With 136 shares and 3.3 times their updates, each handles about as many rows
 as it would at Kestrelmart. The aim was to hold there, with half of `ea0779a`'s median lag. **It does not hold yet.**
-[The docs](../docs/fleet-runs.md#seventeen-machines) have the runs. This is what each one taught us.
+[The records of the runs](runs/many-machines.md#seventeen-machines) have the runs. This is what each one taught us.
 
 ## The first pipeline was slower
 

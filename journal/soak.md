@@ -59,7 +59,7 @@ therefore ends on a graph 12% larger than it began. That works against the engin
 
 ## The first hour
 
-[It did not hold](../docs/soak.md#every-hour-that-we-have-run). We had chosen 200,000 updates a second as
+[It did not hold](runs/soaks.md#every-hour-that-we-have-run). We had chosen 200,000 updates a second as
 half of the rated load, and the rating then came out at 200,000.
 
 The median lag was 0.81 s in minutes 6 to 19, 0.77 s in minutes 33 to 46, and 1.26 s in the last
@@ -129,7 +129,7 @@ so gaps of over 16 are common, the search gave up, and every id was hashed. It n
 So it loses where few rows change, which is where there is time to spare. We had also meant to keep each
 maximum's runner-up. But the rescans that it would shorten are only 13 ms of this window, so we did not build it.
 
-**On the whole rig we could not show that gain.** [Three alternating pairs](../docs/performance.md#the-rated-load-on-the-xeon) differed
+**On the whole rig we could not show that gain.** [Three alternating pairs](runs/one-machine.md#the-rated-load-on-the-xeon) differed
 more among themselves than between the versions. We kept the change on the strength of the sharper test.
 ## The last two hours
 

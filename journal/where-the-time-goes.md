@@ -117,7 +117,7 @@ We rated the rig at 500k updates/s, and later at 300k, on runs of a minute. With
 `celebrity` held 400k for a minute three times in three, at worst 1.88 s behind, and we expected it to hold
 for ten. It did not, and nor did 300k, whose first eight minutes had stayed under 1.7 s (`936ee0d`, an EPYC).
 The promise binds the worst batch, so one slow spell fails a run. The rating is now
-[200k](../docs/performance.md#ten-minutes). Those runs had no reading of the machine's speed, but
+[200k](runs/one-machine.md#ten-minutes). Those runs had no reading of the machine's speed, but
 [a later hour](soak.md#the-machine-or-the-engine) points to the host.
 
 ## What we meant to try next

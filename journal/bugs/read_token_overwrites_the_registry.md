@@ -13,4 +13,4 @@ unread, and writes each query again from its checked fields. Each guest's answer
 
 **Cost.** One more process and one more port on each log node. A guest's requests take one more hop, and an admin logs in twice at first.
 With someone else's servers, guests must reach the sequencers' machines, and only `--tls` encrypts that.
-All of this release's fixes together added [35 to 145 ms to the p99 of acknowledgements](../../docs/performance.md#what-this-releases-fixes-cost), at 480,000 updates a second.
+All of this release's fixes together added [35 to 145 ms to the p99 of acknowledgements](../runs/one-machine.md#what-this-releases-fixes-cost), at 480,000 updates a second.

@@ -43,6 +43,10 @@ def blocks(markdown: str) -> list[Block]:
     return found
 
 
+def prose(markdown: str) -> str:
+    return _FENCE.sub("", markdown)
+
+
 def matches(shown: str, printed: str) -> bool:
     pattern = ".*".join(map(re.escape, "".join(shown.split()).split("...")))
     return re.fullmatch(pattern, "".join(printed.split())) is not None

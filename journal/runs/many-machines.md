@@ -1,9 +1,9 @@
 # Runs on many machines
 
-This page has every series of runs, the newest first. [Scaling](scaling.md) says what follows from them for a cluster of your own.
+Every series of runs up to `7adf3aaf`, the last commit of 0.1.0, the newest first. [Scaling](../../docs/scaling.md) says what follows from them for a cluster of your own.
 
 A **share** is 300,000 vertices, 6M edges, 1,500 updates/s and 40,000 ids read/s.
-[The benchmark's page](benchmark.md#on-many-machines) says when a run holds.
+[The benchmark's page](../../docs/benchmark.md#on-many-machines) says when a run holds.
 
 ## Kestrelmart
 
@@ -42,8 +42,8 @@ every worker had an audit and saved a snapshot; in that of 180 s, eight saved no
 | a worker's machine is destroyed | made good in 60 s | **Stale for 111 s.** A third of the reads failed for 100 s, and writes were refused for 76 |
 
 A spare ran only for that last event, since a running one would also have replaced slow workers. It did: three workers were recovering, and not one.
-[The journal](../journal/kestrelmart.md) has the reasons for each miss, and [fleet-threaded.csv](../benchmarks/results/fleet-threaded.csv) the rows.
-Audits have been [made cheaper](../journal/chores-in-slices.md#at-kestrelmarts-size) since, and the run has not been repeated.
+[The journal](../kestrelmart.md) has the reasons for each miss, and [fleet-threaded.csv](../../benchmarks/results/fleet-threaded.csv) the rows.
+Audits have been [made cheaper](../chores-in-slices.md#at-kestrelmarts-size) since, and the run has not been repeated.
 
 ## Seventeen machines
 
@@ -64,8 +64,8 @@ the rows that it would have at Kestrelmart. There the median lag was under half 
 | `ea0779a`, the old code | `steady` | 673k, **553k** | 60 | **2,433** | **167** | 3.0 / 9.8 | not recorded | 2.4, 0.6 |
 
 Each is a single run, on the same machines. In these and seven earlier ones, 147,333 rows were checked. None was wrong, no stale row was unmarked, and no read failed.
-A replica goes at the pace of its most crowded host: [the journal](../journal/seventeen-machines.md) has the evidence, and
-[fleet-threaded.csv](../benchmarks/results/fleet-threaded.csv) the rows. These machines did not run Ray, `purge` or `celebrity`.
+A replica goes at the pace of its most crowded host: [the journal](../seventeen-machines.md) has the evidence, and
+[fleet-threaded.csv](../../benchmarks/results/fleet-threaded.csv) the rows. These machines did not run Ray, `purge` or `celebrity`.
 
 ## Workers of many cores
 
@@ -82,7 +82,7 @@ settings, on the same kind of [machines](#the-machines). **No run on 16 machines
 | 250 machines of one core | **Not run**, since `flash-sale` did not hold on 32 |
 | Kestrelmart, and 1,000 nodes | **Not run** with that code |
 
-Each row is one run of [`fleet.sh`](../lab/fleet.sh), with a share for each core. Rows under one heading followed each other on
+Each row is one run of [`fleet.sh`](../../lab/fleet.sh), with a share for each core. Rows under one heading followed each other on
 one cluster. Misses are in bold. The builds of `35c7ada` and `196af7b` also had the generator of `1f0f153`, and the second had the pauses of `5b8f65f`.
 
 | machines × cores, commit | workload | of a share: updates, reads | seconds | holds | ack p99, ms | read p99, ms | visible p50 / max, s | stale reads | cores: busy, stolen by the host | MB/s in | GiB |
@@ -109,7 +109,7 @@ one cluster. Misses are in bold. The builds of `35c7ada` and `196af7b` also had 
 3. It met every limit, but 8 workers had not yet saved a snapshot.
 4. Answers were not checked.
 
-[fleet-threaded.csv](../benchmarks/results/fleet-threaded.csv) begins with these 20 runs, and [the journal](../journal/many-cores-on-real-machines.md)
+[fleet-threaded.csv](../../benchmarks/results/fleet-threaded.csv) begins with these 20 runs, and [the journal](../many-cores-on-real-machines.md)
 has the reasons. From starting 16 machines to the first write took 4 to 7 minutes.
 
 ### Faults with two replicas
@@ -209,11 +209,11 @@ They last 60 s, but for the two of `steady` at `9eade82`, with 40 s. From 250 on
 2. With `--scale 0.33`: a third of the graph, and all the traffic.
 3. After the 16 slowest machines had given their assignments to spares. No other run left a machine out.
 4. The cluster's first writes held up its windows for about 4 s, twice. We have ruled out two causes, and
-   [suspect fresh memory](../journal/chores-in-slices.md#the-stalls-on-the-first-writes-at-931-workers). From the 15th second on, no read was stale and no write refused.
+   [suspect fresh memory](../chores-in-slices.md#the-stalls-on-the-first-writes-at-931-workers). From the 15th second on, no read was stale and no write refused.
 5. The load generator fell behind, by nearly all of that acknowledgement time and of the worst lag. Some
    of its hosts kept it waiting for 2.8 of its cores.
 
-[fleet.csv](../benchmarks/results/fleet.csv) has all 77 runs, with those of earlier commits. In 56 of
+[fleet.csv](../../benchmarks/results/fleet.csv) has all 77 runs, with those of earlier commits. In 56 of
 them the oracle checked 574,851 rows, 30,840 of those at 931 workers, and none was wrong. In none was a
 stale row unmarked, or did a position go backwards. The hosts' own figures are somewhat higher: just
 after the second run at 931, the median machine had been 56% busy for half a minute, and held 98% of its
@@ -235,9 +235,9 @@ memory, page cache included.
 - **Reads that touch 200 of 931 machines** missed 100 ms at 5M ids a second, and met it at 186,000. We
   tried nothing in between.
 - **Memory** ends the graph at about one share each: the fullest machine reached 3,818 of 3,983 MiB.
-  Workers have since begun to [keep a reserve](operations.md#memory), so that run would now need larger machines.
+  Workers have since begun to [keep a reserve](../../docs/operations.md#memory), so that run would now need larger machines.
 
-[The journal](../journal/on-real-machines.md) has what we tried.
+[The journal](../on-real-machines.md) has what we tried.
 
 ![CPU, bytes and memory for each worker, measured and modelled](scaling.png)
 

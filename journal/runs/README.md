@@ -1,0 +1,9 @@
+# Past runs
+
+Each page keeps its runs as they were reported, with commits, machines and failures. [Performance](../../docs/performance.md) and [Scaling](../../docs/scaling.md) have the current figures.
+
+| | |
+|---|---|
+| [One machine](one-machine.md) | The standard rig: rates, faults, wide models, PyG and Pathway, and what each release gained or lost. |
+| [Many machines](many-machines.md) | From 8 workers to 931, and the graph of 6B edges on 125. |
+| [Soaks](soaks.md) | Eight hours with a fault every minute. |
