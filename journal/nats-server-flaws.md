@@ -60,7 +60,7 @@ The proxy speaks enough of the NATS protocol for our client, so URLs are as they
 for each guest, and sends on it only what it has decoded and checked. It is a process of its own, so it takes no turn
 from the heartbeats. Nodes and other admins would pay for it in vain, so they are told the server's own port and go there.
 
-With [someone else's servers](../docs/deployment.md#an-existing-nats-cluster) a guest has only their address. It may log in there, to an account that
+With someone else's servers, which [0.2.0 no longer uses](own-log-nodes-only.md), a guest has only their address. It may log in there, to an account that
 imports and exports nothing, in which it can send nothing, and hears where the proxies are. So flaw 4 still
 reaches those servers' output, which Graphtide does not read, and [can fill their memory](bugs/readers_name_fills_a_foreign_server.md).
 

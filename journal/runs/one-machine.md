@@ -354,6 +354,15 @@ the limit on reads.
 The whole rig last ran at those widths at `8c69896` (`steady --width N --seconds 30`). Its answers were right,
 but **neither width held** at one share per worker, and a worker took 3.7 and 6.3 GiB.
 
+## Moved here from other pages
+
+- Upgrades were run by `graphtide_lab.runners.upgrade` on one machine, from `86ecb11` through `ea0779a` and `32cb6ec`. Those from `4293658` and `3266c08` were tried by hand.
+- TLS: the exchange's cost was from `benchmarks/exchange.py` of `7adf3aaf`. It and the benchmark's figures were recorded in `7dffde3`, and the trial of small batches was at `e6f61a5`.
+  At 1.25M updates/s the read p99 was 9.5 and 10.1 ms with TLS, and 9.3 and 9.6 without. That of acknowledgements was 252 and 379 ms, against 235 and 153.
+- A loader's memory was recorded in `c593241`, a snapshot's size in `28db863`, and a backup's time in `a160170`.
+- The run on Ray with its head killed, and the memory of nodes, were recorded in `7dffde3`.
+- What relays cost beside workers was from `benchmarks/read_path.py` at `7a46271`. Their third of a core was recorded in `a698114`, without its run.
+
 ## Every run
 
 [runs.csv](../../benchmarks/results/runs.csv) has the commit, options, seed and figures of 70 runs with workers of one core, the
