@@ -1,4 +1,4 @@
-"""Every relative link in the project's Markdown leads to a file, and to a heading if it names one."""
+"""Each relative link in our Markdown leads to a file, and to a heading if it names one."""
 
 import re
 from collections import Counter

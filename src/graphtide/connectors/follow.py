@@ -35,7 +35,7 @@ STATE = "graphtide-state"
 logger = logging.getLogger(__name__)
 
 
-class Source(Protocol):
+class Connector(Protocol):
     lag_unit: str
 
     def follow(self) -> None:
@@ -61,13 +61,13 @@ def follow(
     with ExitStack() as stack:
         destination = stack.enter_context(open_destination(connection, options))
         check_mapping(mapping, destination.schema)
-        source = _source(mapping, destination, options.state)
+        connector = _connector(mapping, destination, options.state)
         if options.metrics:
-            stack.enter_context(_serving(_Metrics(source, destination), *options.metrics))
+            stack.enter_context(_serving(_Metrics(connector, destination), *options.metrics))
         logger.info("following %s", ", ".join(mapping.sources))
         while True:
             try:
-                source.follow()
+                connector.follow()
             except Overtaken as error:
                 logger.warning("going back to the bookmarks: %s", error)
             time.sleep(RETRY_PAUSE_S)
@@ -101,7 +101,7 @@ def open_destination(
             loop.call_soon_threadsafe(loop.stop)
 
 
-def _source(mapping: Mapping, destination: Destination, state: Path) -> Source:
+def _connector(mapping: Mapping, destination: Destination, state: Path) -> Connector:
     try:
         if mapping.connector == "kafka":
             from graphtide.connectors.kafka.consumer import KafkaSource
@@ -117,7 +117,7 @@ def _source(mapping: Mapping, destination: Destination, state: Path) -> Source:
 
 @dataclass(eq=False)
 class _Metrics(Collector):
-    source: Source
+    connector: Connector
     destination: Destination
 
     def collect(self) -> Iterator[Metric]:
@@ -128,12 +128,12 @@ class _Metrics(Collector):
         ]
         for name, meaning, value in counters:
             yield CounterMetricFamily(f"graphtide_ingest_{name}", meaning, value)
-        name = f"graphtide_ingest_lag_{self.source.lag_unit}"
+        name = f"graphtide_ingest_lag_{self.connector.lag_unit}"
         lag = GaugeMetricFamily(
             name, "What the source has and the cluster lacks.", None, ["source"]
         )
         try:
-            for stream, behind in self.source.lag().items():
+            for stream, behind in self.connector.lag().items():
                 lag.add_metric([stream], behind)
         except SourceError as error:
             logger.warning("the lag is unknown: %s", error)
