@@ -38,6 +38,6 @@ replaces the tables' columns, and saves each partition as that layout's first sn
 **Cost.** One process reads the whole graph, a partition at a time. With a vertex's id in no later snapshot, a removed vertex cannot be told from a new one,
 so a folder that still has it gives it a row again. The time on a large graph has not been measured.
 
-**Test.** `tests/cluster/test_new_tables.py`. It kills the command, and compares every read during the next run with the oracle of the model that it names.
+**Test.** `tests/cluster/test_table_rollout.py`. It kills the command, and compares every read during the next run with the oracle of the model that it names.
 In one further trial, an exported model with two types and a table beside `x` was rolled out twice, on two replicas of two workers. Six nodes were killed meanwhile:
 four workers, old and new, and two log nodes. Each rollout ended in under 20 s, and all 297 reads equalled PyG's output for the model that they named. So did one after a restart.

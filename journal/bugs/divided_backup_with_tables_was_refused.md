@@ -10,4 +10,4 @@ with or without `--unchecked`. A restore from S3 divides a backup in the same wa
 **Fix.** A loader reports its doubt, and the coordinator fails the load unless some loader has a backup whose model names the tables.
 That loader compares them with the `--model`, even if it has no vertices. New backups [record the tables in each file](backups_rows_met_another_model.md) too, but older ones must still load.
 
-**Test.** `test_a_backups_model_vouches_for_the_rows_that_other_loaders_have` in `tests/cluster/test_new_tables.py`.
+**Test.** `test_a_backups_model_vouches_for_the_rows_that_other_loaders_have` in `tests/cluster/test_table_rollout.py`.

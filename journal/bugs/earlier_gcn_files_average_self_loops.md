@@ -6,7 +6,7 @@
 
 **Cause.** The mean is written out in the file's operations.
 
-**Fix.** `model/mending.py` puts the heaviest loop in its place when such a file is read. A program that was written by hand, and
+**Fix.** `model/migrations.py` puts the heaviest loop in its place when such a file is read. A program that was written by hand, and
 so has no name, computes what it says.
 
 **Test.** `test_a_weighted_gcn_that_an_earlier_release_exported_takes_the_heaviest_self_loop` in `tests/dataflow/test_models.py`.

@@ -11,7 +11,7 @@ from before the pause for a recent one, for up to 2 s.
 connections. If it has provably lost time, the worker's rows are marked until its clock has gone 2 s further.
 The worker also compares its clock with the log's in each read index, and gives up its earlier ones if it has lost time.
 
-**Test.** `tests/client/test_lost_time.py`, `test_every_worker_whose_clock_has_stood_still_gives_up_its_read_indexes`, and
+**Test.** `tests/client/test_frozen_clocks.py`, `test_every_worker_whose_clock_has_stood_still_gives_up_its_read_indexes`, and
 `test_expired_read_indexes_make_no_row_fresh_even_if_they_are_reached_later`.
 
 **Cost.** A client that first hears of such a pause long afterwards marks fresh rows for 2 s, and so may one whose worker's machine has rebooted.
@@ -80,4 +80,4 @@ where that row must not be given unmarked. It can only wait for the batch, mark 
 
 **What is left** is the assumption: a reader that is frozen too sees a world in which no time has passed. A gateway is such a reader for its callers.
 
-**Test.** `tests/client/test_lost_time.py`, `tests/client/test_unproven.py` and `tests/log/sequencer/test_recent.py`.
+**Test.** `tests/client/test_frozen_clocks.py`, `tests/client/test_unproven.py` and `tests/log/sequencer/test_recent.py`.

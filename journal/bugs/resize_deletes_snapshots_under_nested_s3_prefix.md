@@ -11,7 +11,7 @@ With one prefix for both, any save did. So did a copy of a stopped cluster's fol
 cluster's folder records its inode. If that has changed and there is a bucket, `up` starts the log alone, gives the cluster a new
 identity, and copies its snapshots to their new names.
 
-**Test.** `tests/snapshots/test_sharing.py` and `tests/cluster/test_separation.py`.
+**Test.** `tests/snapshots/test_sharing.py` and `tests/cluster/test_copy_identity.py`.
 
 **Cost.** The snapshots of a cluster that has been replaced stay until an operator deletes them. A folder that is moved to another
 file system is taken for a copy, and leaves one set behind.

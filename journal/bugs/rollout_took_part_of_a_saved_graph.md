@@ -7,4 +7,4 @@ Vertices that are new since the last training have the highest ids, and so fill 
 
 **Fix.** `rollout` makes the same check, of the files of vertices alone, since it reads no edges. `--unchecked` skips it, as for `up`.
 
-**Test.** `test_a_rollout_takes_a_saved_graph_only_with_all_its_vertices` in `tests/cluster/test_new_tables.py`.
+**Test.** `test_a_rollout_takes_a_saved_graph_only_with_all_its_vertices` in `tests/cluster/test_table_rollout.py`.

@@ -11,7 +11,7 @@
 keeps 32 of those and a relay 8, and hangs up on the ones that have been full longest. A client that takes more is never dropped, and neither are a few that are paused.
 With TLS, a gateway then stayed at 1.5 GB from the 300th such connection to the 1,000th, and a relay at 1.3 GB.
 
-**Test.** `tests/node/test_stalls.py`, with TLS and without.
+**Test.** `tests/node/test_stalled_clients.py`, with TLS and without.
 
 **Cost.** One `poll` over the clients, twice a second. Of many callers that stop reading at once, some must ask again. So must some of many very slow ones:
 of 60 that each took an answer of 100,000 rows at 100 KB/s, 8 were cut off. None of 30 was, nor any of 150 at 250 KB/s.

@@ -11,8 +11,8 @@ from itertools import product
 import numpy as np
 import uvloop
 
-from graphtide.client.read.lookup import Counters, ReplicaSet
-from graphtide.client.read.reader import Reader
+from graphtide.client.read.lookup import LookupCounters, ReplicaSet
+from graphtide.client.read.reader import ReplicaSetReader
 from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.node.reads.server import ReadServer
 from graphtide.node.reads.threads import compile_threads
@@ -162,7 +162,7 @@ class FakeCluster(dict):
         self.replica_set = replica_set
         self.relays = []
         self.readers = []
-        self.counters = Counters()  # of all the readers
+        self.counters = LookupCounters()  # of all the readers
         self.recent_positions = [0] * 20  # what the log says, while it answers
         self.log_is_up = asyncio.Event()
         self.log_is_up.set()
@@ -190,7 +190,7 @@ class FakeCluster(dict):
 
     async def add_reader(self):
         recent = RecentPositions(self.ask_log)
-        self.readers.append(Reader(self._token, self.replica_set, self.counters, recent))
+        self.readers.append(ReplicaSetReader(self._token, self.replica_set, self.counters, recent))
         self.announce()
         await self.readers[-1].meet_workers()
         return self.readers[-1]

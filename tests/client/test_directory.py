@@ -6,8 +6,8 @@ from contextlib import asynccontextmanager, closing
 
 import pytest
 
-from graphtide.client.read.directory import Directory
-from graphtide.client.read.teams import Placement
+from graphtide.client.read.directory import ReadDirectory
+from graphtide.client.read.teams import RelayPlacement
 from graphtide.log.registry import Registry
 from graphtide.metadata.membership import Member, set_member
 from graphtide.metadata.relays import RELAYS_PREFIX, set_relay
@@ -36,14 +36,14 @@ async def open_directory(cluster):
             await set_member(registry, 0, partition, member, 0)
         for name, host in (("far/0", "192.0.2.1"), ("near/0", "127.0.0.1")):
             await set_relay(registry, name, (host, 1))
-        with closing(Directory(registry, PARTITIONER)) as directory:
+        with closing(ReadDirectory(registry, PARTITIONER)) as directory:
             yield directory, registry
 
 
 def test_a_client_learns_which_relays_are_on_its_machine_and_how_large_the_workers_are(cluster):
     async def scenario():
         async with open_directory(cluster) as (directory, _):
-            while directory.placement != Placement("127.0.0.1", 4):
+            while directory.placement != RelayPlacement("127.0.0.1", 4):
                 await directory.changed()
 
     asyncio.run(scenario())

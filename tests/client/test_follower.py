@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from graphtide import Unavailable
-from graphtide.client.read.follower import Follower
+from graphtide.client.read.follower import ReplicaSetFollower
 from graphtide.client.read.lookup import ReplicaSet
 from graphtide.client.read.recent_positions import RecentPositions
-from graphtide.client.read.teams import Placement
+from graphtide.client.read.teams import RelayPlacement
 from graphtide.protocol.reads import MAX_IDS
 from tests.client.fakes import TOKEN, WIDTH, FakeWorker, fake_cluster, ids_of, on_loop, until
 from tests.keys import PARTITIONER
@@ -19,7 +19,7 @@ class ScriptedDirectory:
         self.replica_sets = {"serving": cluster.replica_set}
         self.workers = cluster.addresses
         self.relays = [relay.address for relay in cluster.relays]
-        self.placement = Placement()
+        self.placement = RelayPlacement()
         self.recent = RecentPositions(cluster.ask_log)
         self.news = asyncio.Queue()
         self.news.put_nowait(None)
@@ -34,7 +34,7 @@ class ScriptedDirectory:
 async def test_a_handover_mixes_no_models_and_goes_nowhere_backwards(relays):
     async with fake_cluster(2, relays=relays) as old, AsyncExitStack() as stack:
         directory = ScriptedDirectory(old)
-        follower = await Follower.start(directory, TOKEN)
+        follower = await ReplicaSetFollower.start(directory, TOKEN)
         stack.callback(follower.close)
         old[0, 0].publish(9)
         old[0, 1].flowing.clear()
@@ -70,7 +70,7 @@ async def test_a_handover_mixes_no_models_and_goes_nowhere_backwards(relays):
 async def test_a_failure_to_follow_is_reported_and_reads_go_on(caplog):
     async with fake_cluster(1) as cluster:
         directory = ScriptedDirectory(cluster)
-        follower = await Follower.start(directory, TOKEN)
+        follower = await ReplicaSetFollower.start(directory, TOKEN)
         directory.replica_sets = {}
         directory.news.put_nowait(None)
         await until(lambda: "servers last heard of" in caplog.text)

@@ -61,7 +61,7 @@ def test_a_signals_handler_may_call_and_close_the_blocking_client_at_any_moment(
 @on_loop
 async def test_a_client_that_stalls_just_as_it_has_connected_tries_again(monkeypatch):
     """Its time then runs out as the connection is made, and uvloop never says that it was lost."""
-    made, timeout = channel.Channel.connection_made, asyncio.timeout
+    made, timeout = channel.ServerChannel.connection_made, asyncio.timeout
     timeouts, connections = [], []
 
     def noted(seconds):
@@ -79,7 +79,7 @@ async def test_a_client_that_stalls_just_as_it_has_connected_tries_again(monkeyp
         monkeypatch.setattr(
             channel, "asyncio", SimpleNamespace(**vars(asyncio) | {"timeout": noted})
         )
-        monkeypatch.setattr(channel.Channel, "connection_made", stall_once)
+        monkeypatch.setattr(channel.ServerChannel, "connection_made", stall_once)
         cluster[0, 0].kill()
         await cluster.start_worker((0, 0))
         cluster.announce()

@@ -11,8 +11,8 @@ import pytest
 
 from graphtide import Unavailable
 from graphtide.client.read import overload
-from graphtide.client.read.lookup import Counters, ReplicaSet
-from graphtide.client.read.overload import BUSY_FOR_S, MAX_WAIT_S, Admission, Backlog
+from graphtide.client.read.lookup import LookupCounters, ReplicaSet
+from graphtide.client.read.overload import BUSY_FOR_S, MAX_WAIT_S, ConnectionBacklog, ReadAdmission
 from graphtide.node.relay import server
 from graphtide.protocol.reads import BUSY_AFTER_S, MAX_IDS
 from tests.client.fakes import TOKEN, fake_cluster, ids_of, on_loop, until
@@ -28,10 +28,13 @@ class Model:
 
     def __init__(self):
         self.now_s, self.busy_s, self.idle_s = 1000.0, 0.0, 0.0
-        self.backlog, self.queue, self.waits_s = Backlog(), deque(), []
+        self.backlog, self.queue, self.waits_s = ConnectionBacklog(), deque(), []
         replica_set = ReplicaSet((0,), 1, "a model", 1, PARTITIONER)
-        self.admission = Admission(
-            replica_set, self, Counters(), lambda now_s: np.array([self.backlog.wait_s(now_s)])
+        self.admission = ReadAdmission(
+            replica_set,
+            self,
+            LookupCounters(),
+            lambda now_s: np.array([self.backlog.wait_s(now_s)]),
         )
 
     def monotonic(self):
@@ -126,7 +129,7 @@ async def test_a_client_that_waits_for_few_ids_is_not_refused_for_those_it_gave_
 @contextlib.asynccontextmanager
 async def behind_an_overloaded_relay(monkeypatch):
     """It answers nothing, and the client's estimate of its queue never falls."""
-    monkeypatch.setattr(Backlog, "wait_s", lambda *_: 600.0)
+    monkeypatch.setattr(ConnectionBacklog, "wait_s", lambda *_: 600.0)
     monkeypatch.setattr(overload, "BUSY_FOR_S", math.inf)
     monkeypatch.setattr(overload, "ESTIMATE_LASTS_S", -1.0)
     monkeypatch.setattr("graphtide.client.read.channel.MAX_SILENT_CHECKS", 10**9)
@@ -302,7 +305,7 @@ async def test_a_relay_is_busy_while_its_loop_keeps_running_late_and_not_after_o
 @pytest.mark.parametrize("quiet_s", [0, 1, 60])
 def test_a_client_that_is_new_or_was_idle_does_not_take_its_server_for_slow(quiet_s):
     """The server answers all that there is every 0.1 s, and says that it is busy."""
-    backlog, now_s, waits_s = Backlog(), 1000.0, []
+    backlog, now_s, waits_s = ConnectionBacklog(), 1000.0, []
     backlog.busy_until_s = math.inf
     for burst in range(3):
         for _ in range(5):

@@ -7,7 +7,7 @@ from collections import Counter
 
 import pytest
 
-from graphtide.client.read.teams import Placement, first_partitions, own_host, stretches
+from graphtide.client.read.teams import RelayPlacement, first_partitions, own_host, stretches
 
 
 @pytest.mark.parametrize(("relays", "workers"), [(1, 8), (2, 1), (7, 32), (32, 250), (113, 900)])
@@ -54,15 +54,15 @@ def team_of(relays, workers, placement, seed=0):
 def test_clients_of_large_workers_use_the_relays_on_their_own_machine():
     relays = fleet(50, 3)
     for host in ("app0", "app31"):
-        assert team_of(relays, 150, Placement(host, 8)) == [(host, 0), (host, 1), (host, 2)]
-    middle = stretches(relays, 150, random.Random(0), Placement("app31", 8))[1]
+        assert team_of(relays, 150, RelayPlacement(host, 8)) == [(host, 0), (host, 1), (host, 2)]
+    middle = stretches(relays, 150, random.Random(0), RelayPlacement("app31", 8))[1]
     assert sorted(middle[:50]) == sorted(relays[1::3])
 
 
 def test_a_client_with_no_team_on_its_machine_uses_that_of_any_other():
     relays = fleet(7, 3)[1:]  # app0 has lost one
     for host in (None, "app0"):
-        teams = {tuple(team_of(relays, 17, Placement(host, 8), seed)) for seed in range(100)}
+        teams = {tuple(team_of(relays, 17, RelayPlacement(host, 8), seed)) for seed in range(100)}
         assert teams == {tuple(relays[start : start + 3]) for start in range(2, 20, 3)}
 
 
@@ -78,8 +78,8 @@ def test_a_client_with_no_team_on_its_machine_uses_that_of_any_other():
 )
 def test_machines_are_not_teams_where_that_would_cost_too_much(relays, workers, cores):
     nameless = [("host", index) for index in range(len(relays))]
-    team = team_of(relays, workers, Placement("app1", cores))
-    assert team == [relays[index] for _, index in team_of(nameless, workers, Placement())]
+    team = team_of(relays, workers, RelayPlacement("app1", cores))
+    assert team == [relays[index] for _, index in team_of(nameless, workers, RelayPlacement())]
 
 
 def test_a_client_knows_its_own_machine_by_any_name():

@@ -9,7 +9,7 @@ import pytest
 from graphtide.client.read import direct, recent_positions, unproven
 from graphtide.client.read.recent_positions import RecentPositions
 from tests.client.fakes import fake_cluster, ids_of, on_loop, until
-from tests.client.test_lost_time import ONE, let_time_pass_without_the_workers
+from tests.client.test_frozen_clocks import ONE, let_time_pass_without_the_workers
 
 JUST_WRITTEN = [7] * 3 + [0] * 17  # by the log's clock
 each_route = pytest.mark.parametrize("relays", [0, 1], ids=["direct", "relayed"])

@@ -15,7 +15,7 @@ from confluent_kafka import OFFSET_INVALID, TopicPartition, murmur2
 from graphtide.connectors import exactly_once, streams
 from graphtide.connectors.kafka import keyed_state, partition
 from graphtide.connectors.kafka.losses import places_in
-from graphtide.connectors.kafka.partition import Group, Partition
+from graphtide.connectors.kafka.partition import ConsumerGroup, KafkaPartition
 from graphtide.connectors.kafka.topics import Key
 from graphtide.connectors.mapping import Entry
 from graphtide.connectors.streams import Destination
@@ -200,12 +200,12 @@ class Scene:
 
     def open(self, number: int, accept_loss: str = "", disk: str = "disk") -> "Member":
         topic, state = self.topic, self.folder / disk
-        group = Group(
+        group = ConsumerGroup(
             *("group", self.destination, {TOPIC: TOPIC}, topic, topic, topic.read, state),
             accepted_losses=places_in(accept_loss),
         )
         committed = TopicPartition(TOPIC, number, OFFSET_INVALID)
-        return Member(Partition(group, committed, self.entries), topic, number)
+        return Member(KafkaPartition(group, committed, self.entries), topic, number)
 
     def follow(self, accept_loss: str = "") -> None:
         """Every partition to its end, by a new process."""
@@ -221,7 +221,7 @@ class Scene:
 class Member:
     """What the consumer does with one partition."""
 
-    def __init__(self, opened: Partition, topic: Topic, number: int) -> None:
+    def __init__(self, opened: KafkaPartition, topic: Topic, number: int) -> None:
         self._partition, self._topic, self._key = opened, topic, (TOPIC, number)
         self.close = opened.close
         try:

@@ -23,7 +23,7 @@ from graphtide.cli.writers import forget
 from graphtide.cluster.backup import MODEL, back_up
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.local.ports import reserve_ports
-from graphtide.connectors.follow import Options, open_destination
+from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.connectors.sources import GRAPH, list_sources
 from graphtide.log.named_writers import list_writers
 from graphtide.log.sequencer.sources import SOURCE_PREFIX
@@ -149,7 +149,7 @@ class Connector:
 
 def sources_in(rig: Rig) -> list[str]:
     connection = connected(access(rig.folder, None, None), Role.ADMIN)
-    with open_destination(connection, Options(batch_rows=1)) as destination:
+    with open_destination(connection, FollowOptions(batch_rows=1)) as destination:
         return list_sources(destination)
 
 

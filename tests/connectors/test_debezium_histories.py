@@ -15,7 +15,7 @@ import pytest
 
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka import keyed_state
-from graphtide.connectors.kafka.changes import Changes
+from graphtide.connectors.kafka.changes import DebeziumChanges
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.schema import Schema
@@ -234,5 +234,5 @@ def test_it_finds_a_state_that_is_trusted_without_its_sum(
 def test_it_finds_a_second_snapshot_that_is_let_through(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Changes, "_snapshot_after", lambda self, change, before: before)
+    monkeypatch.setattr(DebeziumChanges, "_snapshot_after", lambda self, change, before: before)
     assert any(outcome(seed, tmp_path) == "wrong" for seed in SEEDS)

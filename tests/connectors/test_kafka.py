@@ -24,10 +24,10 @@ from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from graphtide.cli.options import access, connected
 from graphtide.cli.writers import forget
-from graphtide.connectors.follow import Options, open_destination
+from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
-from graphtide.connectors.kafka.samples import Sample
+from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.streams import OffsetBookmark
 from graphtide.gateway import arrow_streams
@@ -531,7 +531,7 @@ def test_a_fetch_that_fails_once_is_no_sign_that_a_record_was_replaced(broker: B
 
     produce(broker, topic := broker.new_topic(), 1, 2)
     with closing(Unlucky(broker.settings | {"group.id": topic})) as reader:
-        sample = Sample.of(reader.fetch((topic, 0), 1))
+        sample = RecordSample.of(reader.fetch((topic, 0), 1))
         assert sample._replace(digest=sample.digest ^ 1).is_replaced(reader, (topic, 0), 2)
         reader.fails_next = True
         assert not sample.is_replaced(reader, (topic, 0), 2)
@@ -701,13 +701,13 @@ def as_format_7_left_it(rig: Rig, broker: Broker, group: str, topic: str, end: i
     """The bookmark of a batch from `end` on, whose process was killed before it was sent."""
     config = {"bootstrap.servers": broker.address, "group.id": group}
     with closing(GapReader(config)) as reader:
-        sample = Sample.of(reader.fetch((topic, 0), end))
+        sample = RecordSample.of(reader.fetch((topic, 0), end))
     progress = [0, 0, [0, 0], 0, 0, 0, 0, 0, 0, None, 0]
     memo, first_memo = [1, 0, None, progress, 0, sample, 0, 0], [0, 0, None, progress, 0, None, 0]
     origin = checksum(Topics(config, [topic], lambda: None).origin(topic))
     bookmark = OffsetBookmark(1, origin, 2, (end, 0), (end + 1, 0), memo, first_memo)
     connection = connected(access(rig.folder, None, None), Role.WRITE)
-    with open_destination(connection, Options(batch_rows=1)) as destination:
+    with open_destination(connection, FollowOptions(batch_rows=1)) as destination:
         name, encoded = f"kafka/{group}/{topic}/0", msgspec.msgpack.encode(bookmark)
         destination.submit(move_bookmark(destination.sender.log, name, b"", encoded)).result()
 

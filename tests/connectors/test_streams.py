@@ -10,7 +10,7 @@ from graphtide import InvalidInput, Overloaded
 from graphtide.cli.options import access, connected
 from graphtide.connectors import streams
 from graphtide.connectors.exactly_once import Overtaken, Sender
-from graphtide.connectors.follow import Options, open_destination
+from graphtide.connectors.follow import FollowOptions, open_destination
 from graphtide.connectors.streams import Destination, SourceError, Stream
 from graphtide.log.named_writers import forget_writers
 from graphtide.log.writer import LogWriter
@@ -62,7 +62,7 @@ class Scene:
 def destination(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Destination]:
     with open_rig(tmp_path_factory.mktemp("streams"), workers=1) as rig:
         connection = connected(access(rig.folder, None, None), Role.ADMIN)
-        with open_destination(connection, Options(batch_rows=4)) as destination:
+        with open_destination(connection, FollowOptions(batch_rows=4)) as destination:
             yield destination
 
 

@@ -2,7 +2,7 @@
 
 import random
 
-from graphtide.client.read.lookup import Counters
+from graphtide.client.read.lookup import LookupCounters
 from graphtide.gateway.monitor import Sample
 from graphtide.log.copies import StreamHealth
 from graphtide.log.messages import Usage
@@ -23,7 +23,7 @@ def healthy_sample(workers: int, replicas: int, taken_s: float) -> Sample:
         s.name: StreamHealth(s.name, "log-0", 3, 1, 9, 1 << 28, is_current, 7) for s in STREAMS
     }
     statuses = [_worker(Assignment(*assignment), taken_s) for assignment in topology.assignments()]
-    relay = RelayStatus(name="app/0", host="app", pause_ms=12, counters=Counters())
+    relay = RelayStatus(name="app/0", host="app", pause_ms=12, counters=LookupCounters())
     sequencer = SequencerStatus("log-1", 2**60, 0, True, Usage(names=12))
     return Sample(taken_s, topology, sequencer, streams, statuses, [relay])
 

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from graphtide.gateway.metrics import Totals, cluster_metrics, worker_metrics
+from graphtide.gateway.metrics import ReplicaTotals, cluster_metrics, worker_metrics
 from graphtide.gateway.monitor import Sample
 from graphtide.gateway.overview import overview
 from graphtide.log.health import DiskSpace
@@ -31,7 +31,7 @@ def series(text: bytes) -> dict[tuple[str, ...], float]:
     }
 
 
-def scrape(sample: Sample, totals: Totals) -> dict[tuple[str, ...], float]:
+def scrape(sample: Sample, totals: ReplicaTotals) -> dict[tuple[str, ...], float]:
     totals.add(sample)
     return series(cluster_metrics(sample, totals))
 
@@ -47,7 +47,7 @@ def test_cpu_is_a_share_of_a_workers_cores() -> None:
     now, before = healthy_sample(2, 1, 12.0), healthy_sample(2, 1, 10.0)
     now.workers[0].cores, now.workers[0].cpu_s = 8, before.workers[0].cpu_s + 4
     assert overview(now, before).replicas[0].workers[0].cpu_share == pytest.approx(0.25)
-    assert scrape(now, Totals())["cores", "0"] == 9
+    assert scrape(now, ReplicaTotals())["cores", "0"] == 9
 
 
 def test_of_a_window_that_all_timed_the_one_that_others_waited_for_is_shown() -> None:
@@ -65,7 +65,7 @@ def test_of_a_window_that_all_timed_the_one_that_others_waited_for_is_shown() ->
 
 
 def test_a_phase_that_comes_later_is_counted_from_zero() -> None:
-    totals, later = Totals(), healthy_sample(2, 1, 2.0)
+    totals, later = ReplicaTotals(), healthy_sample(2, 1, 2.0)
     totals.add(healthy_sample(2, 1, 1.0))
     for worker in later.workers:
         worker.phases.totals["dump"] = PhaseTime(wall_s=3.0, core_wait_s=1.0)
@@ -82,7 +82,7 @@ def test_readers_lag_only_where_every_replica_does() -> None:
     assert (seen.lag_s, [replica.lag_s for replica in seen.replicas]) == (0.5, [None, 9.0])
     assert [problem.split()[-1] for problem in seen.problems] == ["silent", "stale"]
     del sample.workers[1]
-    assert scrape(sample, Totals())["lag_seconds",] == math.inf
+    assert scrape(sample, ReplicaTotals())["lag_seconds",] == math.inf
 
 
 def test_rows_that_are_withheld_count_as_missing_however_new_they_are() -> None:
@@ -92,14 +92,14 @@ def test_rows_that_are_withheld_count_as_missing_however_new_they_are() -> None:
     assert [replica.workers[0].state for replica in seen.replicas] == ["withheld", "fresh"]
     assert seen.lag_s == 0.5
     sample.workers[1].withheld = True
-    found = scrape(sample, Totals())
+    found = scrape(sample, ReplicaTotals())
     assert (found["lag_seconds",], found["workers", "serving", "0", "withheld"]) == (math.inf, 1)
 
 
 def test_a_silent_relay_is_counted_but_is_no_problem() -> None:
     sample = healthy_sample(2, 1, 1.0)
     sample.relays.append(RelayStatus(name="app/1", host="app"))
-    found, seen = scrape(sample, Totals()), overview(sample, None)
+    found, seen = scrape(sample, ReplicaTotals()), overview(sample, None)
     assert (found["relays", "answering"], found["relays", "silent"]) == (1, 1)
     assert found["relay_pause_seconds",] == 0.012
     assert (seen.relays.silent, seen.problems) == (["app/1"], [])
@@ -117,14 +117,18 @@ def test_a_snapshot_that_lacks_a_copy_is_a_problem(snapshot: SnapshotStatus | No
 def test_a_low_disk_shows_in_the_metrics_and_is_a_problem() -> None:
     sample = healthy_sample(2, 1, 1.0)
     sample.health.disks["log-1"] = DiskSpace(5, 7)
-    found = scrape(sample, Totals())
+    found = scrape(sample, ReplicaTotals())
     assert [found[f"log_disk_{name}_bytes", "log-1"] for name in ("free", "needed")] == [5, 7]
     [problem] = overview(sample, None).problems
     assert "room on the disk of log-1" in problem
 
 
 def test_counters_never_fall() -> None:
-    totals, silent, restarted = Totals(), healthy_sample(2, 1, 11.0), healthy_sample(2, 1, 12.0)
+    totals, silent, restarted = (
+        ReplicaTotals(),
+        healthy_sample(2, 1, 11.0),
+        healthy_sample(2, 1, 12.0),
+    )
     del silent.workers[0]
     restarted.workers[0].incarnation, restarted.workers[0].counters.updates = "new", 7
     samples = [healthy_sample(2, 1, 10.0), silent, silent, restarted]
@@ -134,12 +138,12 @@ def test_counters_never_fall() -> None:
 
 
 def test_what_the_sequencer_and_the_registry_hold_is_reported() -> None:
-    found = scrape(healthy_sample(2, 1, 1.0), Totals())
+    found = scrape(healthy_sample(2, 1, 1.0), ReplicaTotals())
     assert (found["writer_names",], found["registry_keys",]) == (12, 7)
 
 
 def test_the_totals_of_a_retired_replica_are_dropped() -> None:
-    totals, sample = Totals(), healthy_sample(2, 1, 1.0)
+    totals, sample = ReplicaTotals(), healthy_sample(2, 1, 1.0)
     totals.add(sample)
     topology = sample.topology.with_successors(Design(1, 2, "new", 16))
     totals.add(replace(sample, topology=topology.handed_over(topology.newest).without("retiring")))
@@ -152,7 +156,7 @@ def test_a_worker_near_a_limit_or_in_a_crash_loop_is_shown_before_writes_are_ref
     sample.workers[1].fullness = {"memory": 0.875, "arcs": 0.125}
     sequencer = msgspec.structs.replace(sample.sequencer, crash_looping=("worker-7",))
     sample = replace(sample, sequencer=sequencer)
-    found = scrape(sample, Totals())
+    found = scrape(sample, ReplicaTotals())
     assert (found["fullness_ratio", "memory"], found["fullness_ratio", "arcs"]) == (0.875, 0.25)
     assert found["crash_looping_workers",] == 1
     assert overview(sample, None).problems == [
@@ -163,7 +167,7 @@ def test_a_worker_near_a_limit_or_in_a_crash_loop_is_shown_before_writes_are_ref
 
 def test_the_clusters_series_do_not_grow_with_its_workers() -> None:
     small, large = healthy_sample(2, 1, 1.0), healthy_sample(1000, 1, 1.0)
-    assert scrape(small, Totals()).keys() == scrape(large, Totals()).keys()
+    assert scrape(small, ReplicaTotals()).keys() == scrape(large, ReplicaTotals()).keys()
     assert series(worker_metrics(large))["worker_lag_seconds", "worker-0-999", "999", "0"] == 0.5
 
 

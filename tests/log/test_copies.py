@@ -5,14 +5,14 @@ import itertools
 
 from graphtide.log import copies
 from graphtide.log.copies import StreamHealth
-from graphtide.log.nats.streams import REGISTRY, Stream
+from graphtide.log.nats.streams import REGISTRY, NatsStream
 
 
 def copies_reported(monkeypatch, answers):
     async def health(stream, _):
         return StreamHealth(stream.name, "log-0", next(answers), 0, 0, 0, {})
 
-    monkeypatch.setattr(Stream, "health", health)
+    monkeypatch.setattr(NatsStream, "health", health)
     monkeypatch.setattr(copies, "STREAMS", [REGISTRY])
     return asyncio.run(copies.stream_health(None))[REGISTRY.name].current_copies
 

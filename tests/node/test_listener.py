@@ -112,7 +112,7 @@ async def loader_port(token, _):
 
     listening = socket.create_server((HOST, 0))
     address, request = listening.getsockname(), shuffle.Request(token, 0, 0, 1)
-    with shuffle.Source(token, Layout(0, 1), Empty(), None).serving(listening):
+    with shuffle.ShuffleSource(token, Layout(0, 1), Empty(), None).serving(listening):
         yield address[1], lambda: asyncio.to_thread(ask, address, request)
 
 

@@ -21,7 +21,7 @@ from graphtide.connectors.kafka.formats import decoder_for
 from graphtide.connectors.mapping import Edges, Entry, Vertices
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
-from graphtide.protocol.flatbuffers import Table, root
+from graphtide.protocol.flatbuffers import FlatbufferTable, root
 from graphtide.protocol.schema import Schema
 
 ROWS, LONG = 20_000, "x" * 200_000
@@ -45,7 +45,9 @@ def with_columns(values: pa.Array, **options: object) -> bytes:
     return stream(pa.record_batch(columns), **options)
 
 
-def sharing(body: bytes, find: Callable[[Table], Iterator[Table]], message: int = 0) -> bytes:
+def sharing(
+    body: bytes, find: Callable[[FlatbufferTable], Iterator[FlatbufferTable]], message: int = 0
+) -> bytes:
     """All the tables of a vector become its first, in the message that begins at that byte."""
     first, *others = (each.at + message + 8 for each in find(root(memoryview(body)[message + 8 :])))
     changed, wanted = bytearray(body), set(others)

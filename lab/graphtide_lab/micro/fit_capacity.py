@@ -13,7 +13,7 @@ import numpy as np
 from scipy.optimize import nnls
 
 from graphtide.cluster.capacity.planning import WINDOW_S, Machine, estimate
-from graphtide.cluster.capacity.work import Demand, Work, work
+from graphtide.cluster.capacity.work import Demand, WorkerLoad, work
 from graphtide_lab.workloads.marketplace import SHARE_EDGES, SHARE_VERTICES
 
 RESULTS = Path("benchmarks/results")  # from the repository's root
@@ -22,7 +22,7 @@ ONE_CORE, EIGHT_CORES = Machine(1, 4), Machine(8, 32)
 EMPTY_WORKER_MIB = 200
 FLEET_SLOWNESS = 2  # its most crowded core, over one of the machine of `workers.csv`
 
-# Each is a field of `Work`, and the power of the width by which it is multiplied.
+# Each is a field of `WorkerLoad`, and the power of the width by which it is multiplied.
 MEMORY_TERMS = [("vertices", 0), ("vertices", 1), ("arcs", 0), ("mirrors", 0), ("mirrors", 1)]
 WINDOW_TERMS = [("records_per_second", 0), ("outputs_per_second", 1), ("rows_per_second", 0)]
 WINDOW_TERMS += [("rows_per_second", 1), ("scanned_per_second", 0), ("scanned_per_second", 1)]
@@ -50,7 +50,7 @@ def demand_of(run: Run) -> Demand:
     return Demand(shares * SHARE_VERTICES, edges, *rates, int(run.get("width", FLEET_WIDTH)))
 
 
-def work_of(run: Run) -> Work:
+def work_of(run: Run) -> WorkerLoad:
     return work(demand_of(run), int(run["workers"]), WINDOW_S)
 
 

@@ -131,13 +131,13 @@ def _follow(
     metrics: str | None,
     state: Path | None,
 ) -> None:
-    from graphtide.connectors.follow import STATE, Options, follow
+    from graphtide.connectors.follow import STATE, FollowOptions, follow
     from graphtide.connectors.mapping import read_mapping
 
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("graphtide.connectors").setLevel(logging.INFO)
     address = parsing.addresses(metrics, METRICS_PORT)[0] if metrics else None
-    options = Options(batch_rows, rate, dead_letter, address, state or mapping.parent / STATE)
+    options = FollowOptions(batch_rows, rate, dead_letter, address, state or mapping.parent / STATE)
     with interrupted_by(signal.SIGINT):  # other commands leave that to asyncio
         follow(shared.connected(cluster, Role.WRITE), read_mapping(mapping), options)
 

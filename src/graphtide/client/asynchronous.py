@@ -4,6 +4,8 @@ Only connecting and writing need the log. Reads go to the workers or relays last
 carry on while the log is unreachable.
 """
 
+from __future__ import annotations  # keeps the signatures in `help` short
+
 import asyncio
 import functools
 from collections.abc import Callable, Coroutine, Generator
@@ -14,9 +16,9 @@ from typing import TYPE_CHECKING, Any, NoReturn, ParamSpec, Self, TypeVar
 from graphtide.client.discovery import locate_log
 from graphtide.client.methods import Methods, Query, output_width, seconds
 from graphtide.client.read.bundle import ReadResult
-from graphtide.client.read.directory import Directory
-from graphtide.client.read.follower import Follower
-from graphtide.client.read.lookup import Counters, ReplicaSet
+from graphtide.client.read.directory import ReadDirectory
+from graphtide.client.read.follower import ReplicaSetFollower
+from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.target import Target, resolve
 from graphtide.log import connection
@@ -75,7 +77,7 @@ def _raising_when_awaited(
 class _Session:
     """A client's connections and automatic writer identity, which belong to one process."""
 
-    def __init__(self, log: Log, follower: Follower) -> None:
+    def __init__(self, log: Log, follower: ReplicaSetFollower) -> None:
         self.process = this_process()
         self.loop = asyncio.get_running_loop()
         self.follower = follower
@@ -133,7 +135,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
 
     @property
     def embedding_width(self) -> int:
-        """That of the model that is serving now. In a graph with types, the widest one's."""
+        """The width of the serving model's embeddings: the greatest of any vertex type."""
         return self._session.follower.reader.replica_set.width
 
     @property
@@ -141,13 +143,13 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         return self._session.follower.reader.replica_set.type_widths
 
     @property
-    def read_counters(self) -> Counters:
+    def read_counters(self) -> LookupCounters:
         """What reading has cost since connecting."""
         return self._session.follower.counters
 
     @property
     def backlog(self) -> Backlog:
-        """What is in flight now."""
+        """The bytes of writes, and the number of reads, that are in flight now."""
         return self._session.backlog
 
     if not TYPE_CHECKING:  # which would lose the methods' types
@@ -243,7 +245,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
             abandon(session)
             log = Log(self._access.urls, self._access.token)
             bind(log, self.cluster_identity)
-            directory = Directory(Registry(log), self.partitioner)
+            directory = ReadDirectory(Registry(log), self.partitioner)
             self._session = _Session(log, session.follower.forked(directory))
         return self._session
 
@@ -277,8 +279,8 @@ class Connecting:
             log = await connection.connect(self._access.urls, self._access.token)
             on_failure.push_async_callback(log.close)
             description = await read_description(Registry(log))
-            directory = Directory(Registry(log), description.partitioner)
-            follower = await Follower.start(directory, self._access.token)
+            directory = ReadDirectory(Registry(log), description.partitioner)
+            follower = await ReplicaSetFollower.start(directory, self._access.token)
             client = AsyncClient(self._access, description, _Session(log, follower))
             on_failure.push_async_callback(client.close)
             if self._seen is not None:

@@ -5,6 +5,8 @@ A call checks and copies its input on the caller's thread, so an interrupted one
 the caller's. Threads do not survive a fork, so each process that uses the client starts its own.
 """
 
+from __future__ import annotations  # keeps the signatures in `help` short
+
 import asyncio
 import atexit
 import sys
@@ -16,7 +18,7 @@ from graphtide.client.asynchronous import AsyncClient, Backlog, Call, Connecting
 from graphtide.client.methods import Methods, Query
 from graphtide.client.read.bundle import ReadResult
 from graphtide.client.read.reader import CLOSED
-from graphtide.client.shielding import Outcome
+from graphtide.client.shielding import ThreadOutcome
 from graphtide.client.target import Target
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.forks import Process, this_process
@@ -30,11 +32,19 @@ else:
 Result = TypeVar("Result")
 
 _EXIT_PATIENCE_S = 2.0
-_running: dict["_LoopThread", Process] = {}
+_running: dict[_LoopThread, Process] = {}
 
 
 class Client(Methods[int, ReadResult]):
-    """Made by `connect`. Each method is that of `AsyncClient`, waited for."""
+    """A connection to a cluster, made by `connect`. Any number of threads may share one.
+
+        with graphtide.connect("shop") as client:
+            position = client.add_edges([buyer], [listing])
+            embeddings = client.read([buyer], at_least=position).embeddings
+
+    A write returns its position in the log, as an int, once it is saved. A read returns a
+    `ReadResult`. `AsyncClient` has the same methods, for asyncio.
+    """
 
     def __init__(self, connecting: Connecting) -> None:
         self._threads: dict[Process, _LoopThread] = {}
@@ -48,12 +58,12 @@ class Client(Methods[int, ReadResult]):
 
     @property
     def embedding_width(self) -> int:
-        """That of the model that is serving now. In a graph with types, the widest one's."""
+        """The width of the serving model's embeddings: the greatest of any vertex type."""
         return self._client.embedding_width
 
     @property
     def backlog(self) -> Backlog:
-        """What is in flight now."""
+        """The bytes of writes, and the number of reads, that are in flight now."""
         return self._client.backlog
 
     def seen(self) -> str:
@@ -91,7 +101,7 @@ class Client(Methods[int, ReadResult]):
         return self._client._type_widths
 
     @property
-    def _thread(self) -> "_LoopThread":
+    def _thread(self) -> _LoopThread:
         process = this_process()
         if process not in self._threads:
             thread = _LoopThread()
@@ -156,12 +166,12 @@ class _LoopThread:
             self._thread.join(timeout_s)
             del _running[self]
 
-    def _submit(self, call: Call[Result]) -> Outcome[Result]:
-        outcome: Outcome[Result] = Outcome()
+    def _submit(self, call: Call[Result]) -> ThreadOutcome[Result]:
+        outcome: ThreadOutcome[Result] = ThreadOutcome()
         self._loop.call_soon_threadsafe(self._begin, call, outcome)
         return outcome
 
-    def _begin(self, call: Call[Result], outcome: Outcome[Result]) -> None:
+    def _begin(self, call: Call[Result], outcome: ThreadOutcome[Result]) -> None:
         task = self._loop.create_task(call)
         self._calls.add(task)
         task.add_done_callback(lambda _: outcome.settle(task.result))

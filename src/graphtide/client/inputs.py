@@ -9,13 +9,13 @@ from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Updates
 
 
-class Table(Protocol):
+class ArrowTable(Protocol):
     """Whatever speaks Arrow's stream interface: its own tables, and pandas' or Polars' frames."""
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object: ...
 
 
-def as_updates(given: Updates | Table, schema: Schema) -> Updates:
+def as_updates(given: Updates | ArrowTable, schema: Schema) -> Updates:
     """Anything that is not a table is passed on, for `check` to judge."""
     if not hasattr(given, "__arrow_c_stream__"):
         return given

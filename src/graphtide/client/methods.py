@@ -3,13 +3,16 @@
 They check and copy what they are given, and hand it to the two that each client has of its own.
 """
 
+# Annotations stay as written, or `help` would spell out `ArrayLike` in hundreds of characters.
+from __future__ import annotations
+
 import numbers
 from abc import ABC, abstractmethod
 from typing import Generic, NamedTuple, TypedDict, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
 
-from graphtide.client.inputs import Table, as_updates
+from graphtide.client.inputs import ArrowTable, as_updates
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
 from graphtide.protocol.errors import InvalidInput
@@ -51,18 +54,18 @@ class Methods(ABC, Generic[Position, Result]):
 
     @property
     def feature_width(self) -> int:
-        """In a graph with types, the widest one's. `schema` has each."""
+        """How many features a vertex has: the most of any type. `schema` has each type's."""
         return self.schema.width
 
     @property
     def embedding_widths(self) -> dict[str, int]:
-        """Of each type to which the serving model gives one. Empty in a graph without types."""
+        """The width of each vertex type's embeddings, if it has any. Empty without types."""
         types = zip(self.schema.vertex_types, self._type_widths, strict=True)
         return {each.name: width for each, width in types if width}
 
     def write(
         self,
-        updates: Updates | Table,
+        updates: Updates | ArrowTable,
         *,
         writer: str | None = None,
         sequence: int | None = None,
@@ -70,7 +73,10 @@ class Methods(ABC, Generic[Position, Result]):
     ) -> Position:
         """Save one batch, and return its position. It may be an Arrow table or a data frame.
 
-        Repeating a `writer` and `sequence` returns the first position, and applies nothing.
+        To retry safely after a crash of your own, name the batch with a `writer` and a `sequence`.
+        Repeating that pair returns the first position, and applies nothing. `timeout` is in
+        seconds, and 30 by default. The other methods that write take these three as `options`.
+
         Raises `InvalidInput` or `Overloaded` if nothing was applied, or else `OutcomeUnknown`.
         """
         batch = check(as_updates(updates, self.schema), self.schema)
@@ -131,7 +137,10 @@ class Methods(ABC, Generic[Position, Result]):
     ) -> Result:
         """The embeddings of `ids`, none older than `at_least` or than this client has seen.
 
-        Raises `Unavailable` if there are no such rows to be had within the timeout.
+        Pass a write's position as `at_least` to see that write. In a graph with types, `type` names
+        that of the ids. The `ReadResult` has `embeddings`, `positions` and `stale` for each id.
+
+        Raises `Unavailable` if there are no such rows within `timeout` seconds, 30 by default.
         """
         number = vertex_type_number(type, self.schema)
         checked = check_ids(ids, self.schema, number)

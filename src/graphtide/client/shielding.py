@@ -12,7 +12,7 @@ from typing import Generic, TypeVar
 Result = TypeVar("Result")
 
 
-class Outcome(Generic[Result]):
+class ThreadOutcome(Generic[Result]):
     """What one thread's call returned or raised, for another that may have stopped waiting."""
 
     def __init__(self) -> None:
@@ -32,6 +32,6 @@ class Outcome(Generic[Result]):
 
 def shielded(call: Callable[[], Result]) -> Result:
     """Make the call on a new thread. It goes to its end even if the caller is interrupted."""
-    outcome = Outcome[Result]()
+    outcome = ThreadOutcome[Result]()
     _thread.start_new_thread(outcome.settle, (call,))  # `Thread.start` waits on an `Event`
     return outcome.wait()

@@ -16,7 +16,7 @@ from graphtide.cluster.settings import (
     NodeRole,
     NodeSettings,
 )
-from graphtide.cluster.supervisor import Plan
+from graphtide.cluster.supervisor import SupervisorPlan
 from graphtide.gateway.config import DEFAULT_PORT, GatewayConfig
 from graphtide.log.config import ServerConfig
 from graphtide.node.proxy.config import ProxyConfig
@@ -65,7 +65,9 @@ def supervised(
 ) -> list[str]:
     """Write the plan of a supervisor that keeps these commands running, and return its own."""
     run.create()
-    write_private(run.plan, msgspec.json.encode(Plan(name, str(data), commands, sorted(cpus))))
+    write_private(
+        run.plan, msgspec.json.encode(SupervisorPlan(name, str(data), commands, sorted(cpus)))
+    )
     return [sys.executable, "-m", "graphtide.cluster.supervisor", str(run.path)]
 
 

@@ -51,7 +51,7 @@ from graphtide.snapshots.saving import open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 
 if TYPE_CHECKING:
-    from graphtide.cluster.new_tables import NewTables
+    from graphtide.cluster.table_rollout import NewTables
 
 FAREWELL_S = 5.0  # for which retiring replicas still answer clients that have not heard
 
@@ -190,7 +190,7 @@ class _Replacement:
         return topology if topology == wanted else None
 
     async def _design(self, wish: Wish, topology: Topology) -> Design:
-        from graphtide.cluster.new_tables import NewTables, TableRows
+        from graphtide.cluster.table_rollout import NewTables, TableRows
         from graphtide.model.files import as_accepted, load_model, read_program
 
         serving = Design.of(topology.serving)

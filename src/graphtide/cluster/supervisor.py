@@ -36,7 +36,7 @@ SETTLE_S = 1.0
 
 
 @dataclass(frozen=True)
-class Plan:
+class SupervisorPlan:
     """The JSON file in a run folder that tells its supervisor what to do."""
 
     node: str
@@ -188,7 +188,7 @@ def _end(children: list[Child], grace_s: float) -> None:
 def main() -> None:
     """Supervise the node whose run folder is named on the command line."""
     run = RunFolder(Path(sys.argv[1]))
-    plan = Plan(**json.loads(run.plan.read_bytes()))
+    plan = SupervisorPlan(**json.loads(run.plan.read_bytes()))
     if plan.cpus:
         os.sched_setaffinity(0, plan.cpus)
     log_as_json(plan.node, "supervisor")

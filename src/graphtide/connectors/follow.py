@@ -46,7 +46,7 @@ class Connector(Protocol):
 
 
 @dataclass(frozen=True)
-class Options:
+class FollowOptions:
     batch_rows: int
     rows_per_s: float | None = None
     dead_letters: Path | None = None
@@ -55,7 +55,7 @@ class Options:
 
 
 def follow(
-    connection: AbstractAsyncContextManager[Log], mapping: Mapping, options: Options
+    connection: AbstractAsyncContextManager[Log], mapping: Mapping, options: FollowOptions
 ) -> None:
     """Ends only by raising. Whatever ends it, the next call goes on from the right place."""
     with ExitStack() as stack:
@@ -75,7 +75,7 @@ def follow(
 
 @contextmanager
 def open_destination(
-    connection: AbstractAsyncContextManager[Log], options: Options
+    connection: AbstractAsyncContextManager[Log], options: FollowOptions
 ) -> Iterator[Destination]:
     """Connects to the cluster from a new thread."""
     loop, connected = asyncio.new_event_loop(), AsyncExitStack()

@@ -58,7 +58,11 @@ class Budget(NamedTuple):
     least_additions: int = 0
 
     def intake(self, graph: Partition) -> Intake:
-        """Half of the numbers, since it is announced one window ahead."""
+        """What the next window may bring: `size_bytes`, and additions for half of the free numbers.
+
+        Only half, because peers hear this limit one window ahead, and the window in between may
+        use up the other half.
+        """
         additions = max(self.least_additions, (self.numbers - len(graph.ids)) // 2)
         return Intake(self.size_bytes, additions)
 
@@ -264,7 +268,11 @@ class Worker:
             self._due_audit = passed._replace(position=plan.end)
 
     def audit(self) -> None:
-        """Check a stripe of the vertices, if the last window passed a mark. The next reports."""
+        """Audit one stripe of the vertices, if the last window applied a request for that.
+
+        The log carries such requests, so all workers audit at one position. They exchange their
+        findings as the next window begins, and the report is then added to `audits`.
+        """
         mark, self._due_audit = self._due_audit, None
         if mark:
             self._audit = StripeAudit(mark, self.graph, self.layers, self._read_own)

@@ -100,7 +100,7 @@ class _Reading(NamedTuple):
     counters: _Counts
 
 
-class Totals:
+class ReplicaTotals:
     """What each replica has done since its first sample. Plain sums would fall at a restart."""
 
     def __init__(self) -> None:
@@ -133,7 +133,7 @@ def _counts(worker: WorkerStatus) -> _Counts:
     return counts
 
 
-def cluster_metrics(sample: Sample, totals: Totals) -> bytes:
+def cluster_metrics(sample: Sample, totals: ReplicaTotals) -> bytes:
     seen = overview(sample, None)
     gauges = [*_of_log(sample), *_of_replicas(sample, seen), *_of_relays(seen.relays)]
     return _render([*gauges, *_of_files(sample), *_of_totals(sample, totals)])
@@ -276,7 +276,7 @@ def _of_relays(relays: RelaysOverview) -> Iterator[Metric]:
     yield _gauge("relay_pause_seconds", about, relays.longest_pause_s)
 
 
-def _of_totals(sample: Sample, totals: Totals) -> Iterator[Metric]:
+def _of_totals(sample: Sample, totals: ReplicaTotals) -> Iterator[Metric]:
     kept = [(n, values) for n, values in totals.by_replica.items() if sample.topology.replica(n)]
     for measures, labels in (_COUNTERS, ("replica",)), (_PHASE_COUNTERS, ("replica", "phase")):
         for name, _, about in measures:

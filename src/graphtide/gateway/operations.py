@@ -9,7 +9,12 @@ from starlette.responses import PlainTextResponse, Response
 
 from graphtide.gateway.backend import Backend
 from graphtide.gateway.data import json_response
-from graphtide.gateway.metrics import Totals, cluster_metrics, connection_metrics, worker_metrics
+from graphtide.gateway.metrics import (
+    ReplicaTotals,
+    cluster_metrics,
+    connection_metrics,
+    worker_metrics,
+)
 from graphtide.gateway.monitor import Monitor
 from graphtide.gateway.overview import overview
 from graphtide.node.listener import CONNECTIONS
@@ -26,7 +31,7 @@ class OperationsEndpoints:
     def __init__(self, backend: Backend, monitor: Monitor) -> None:
         self._backend = backend
         self._monitor = monitor
-        self._totals = Totals()
+        self._totals = ReplicaTotals()
 
     async def health(self, _: Request) -> Response:
         return PlainTextResponse("up\n")

@@ -24,15 +24,15 @@ T = TypeVar("T")
 
 
 @dataclass
-class Room:
+class ReadRoom:
     budget: ByteBudget = field(default_factory=lambda: ByteBudget(ROOM_BYTES))
     slow_bytes: int = 0  # of the budget, held by reads that have taken over `PROMPT_S`
 
 
 @dataclass
 class Rooms:
-    medium: Room = field(default_factory=Room)
-    large: Room = field(default_factory=Room)
+    medium: ReadRoom = field(default_factory=ReadRoom)
+    large: ReadRoom = field(default_factory=ReadRoom)
     paused_reads: int = 0  # that have dropped their rows, and are to begin again
 
 

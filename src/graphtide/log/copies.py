@@ -8,7 +8,7 @@ from graphtide.log.connection import SYSTEM_USER, Log, NoAnswer
 from graphtide.log.nats.server.presence import inquire
 from graphtide.log.nats.server.raft import caught_up_nodes
 from graphtide.log.nats.server.verification import verified_nodes
-from graphtide.log.nats.streams import COPIES, ORDER, REGISTRY, SHARDS, STREAMS, Stream
+from graphtide.log.nats.streams import COPIES, ORDER, REGISTRY, SHARDS, STREAMS, NatsStream
 from graphtide.log.nats.streams import StreamHealth as StreamHealth
 from graphtide.log.rpc import if_answered
 from graphtide.protocol.access import Access, Address
@@ -63,7 +63,7 @@ async def stream_health(log: Log) -> dict[str, StreamHealth | None]:
     return {stream.name: answer for stream, answer in zip(STREAMS, answers, strict=True)}
 
 
-async def _health(log: Log, stream: Stream) -> StreamHealth | None:
+async def _health(log: Log, stream: NatsStream) -> StreamHealth | None:
     """A follower that is only just storing the newest record is not current, so look again."""
     now = asyncio.get_running_loop().time
     deadline_s = now() + _CATCH_UP_S
@@ -74,7 +74,7 @@ async def _health(log: Log, stream: Stream) -> StreamHealth | None:
         await asyncio.sleep(_CATCH_UP_S / 10)
 
 
-async def _create(log: Log, stream: Stream) -> None:
+async def _create(log: Log, stream: NatsStream) -> None:
     while True:
         try:
             await stream.create(log)

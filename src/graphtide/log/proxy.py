@@ -13,7 +13,7 @@ from graphtide.log.connection import SYSTEM_USER, USERS, Log, endpoint_of
 from graphtide.log.nats.link import HANDSHAKE_S, Link
 from graphtide.log.nats.proxy import wire
 from graphtide.log.nats.proxy.appends import Appends
-from graphtide.log.nats.proxy.connection import Caller, Connection
+from graphtide.log.nats.proxy.connection import AcceptedConnection, Connection
 from graphtide.log.nats.proxy.guest import Guest
 from graphtide.log.nats.proxy.parties import Parties
 from graphtide.protocol.access import Address
@@ -56,7 +56,7 @@ class Proxy:
                 self._parties.shed()
             raise AnotherCluster
 
-    async def attend(self, caller: Caller) -> None:
+    async def attend(self, caller: AcceptedConnection) -> None:
         """Serve one connection to its end. Nothing that a caller sends is logged."""
         if (connection := await Connection.accept(caller, self._tls)) is None:
             return
@@ -70,7 +70,7 @@ class Proxy:
             caller.release()
             connection.close()
 
-    async def _converse(self, caller: Caller, connection: Connection) -> None:
+    async def _converse(self, caller: AcceptedConnection, connection: Connection) -> None:
         if self._tls:
             connection.send(self._info)
         line = await connection.read_line()

@@ -22,7 +22,7 @@ from graphtide.log.cuts import Trimmed, read_log_start
 from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
 from graphtide.log.nats.streams import PATIENCE_S, RECORD_BATCH_KEY, SHARDS, Refused, as_record
-from graphtide.log.shared_requests import Group
+from graphtide.log.shared_requests import RequestGroup
 from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.events import happens_within
@@ -94,7 +94,7 @@ class _Queued:
             self.timeout.reschedule(asyncio.get_running_loop().time() + self.wait.left_s)
 
 
-_RecordBatch = Group[_Queued, Location | None]
+_RecordBatch = RequestGroup[_Queued, Location | None]
 
 
 def _is_held(record_batch: _RecordBatch) -> bool:
@@ -148,7 +148,7 @@ class Uploader:
             record_batch.close()
         if record_batch is None or not record_batch.is_open:
             store = functools.partial(self._store_in_turn, in_crowd=hold_s >= MOST_HOLD_S)
-            record_batch, self._record_batch_bytes = Group(store, hold_s), 0
+            record_batch, self._record_batch_bytes = RequestGroup(store, hold_s), 0
         elif not hold_s:
             asyncio.get_running_loop().call_soon(record_batch.hurry)
         self._record_batch, self._record_batch_bytes = (

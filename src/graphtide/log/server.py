@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from graphtide.log.config import ServerConfig
-from graphtide.log.nats.server.presence import Neighbours
+from graphtide.log.nats.server.presence import OtherLogNodes
 from graphtide.log.nats.server.supervision import LogServer
 
 
@@ -13,4 +13,4 @@ async def serve(config: ServerConfig, place: str, in_child: Callable[[], None]) 
     `place` is as in `graphtide.log.places`. `in_child` is called in each process that is started,
     and must see that it dies with this one.
     """
-    await LogServer(config, await Neighbours.listen(config), place, in_child).run()
+    await LogServer(config, await OtherLogNodes.listen(config), place, in_child).run()

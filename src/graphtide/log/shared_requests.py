@@ -10,7 +10,7 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
-class Group(Generic[Item, Result]):
+class RequestGroup(Generic[Item, Result]):
     """Items that are sent together, once: after `hold_s`, or as soon as the group is hurried.
 
     With no hold, that is in the next turn of the event loop. Items may join until `send` closes the
@@ -18,7 +18,7 @@ class Group(Generic[Item, Result]):
     """
 
     def __init__(
-        self, send: Callable[["Group[Item, Result]"], Awaitable[Result]], hold_s: float
+        self, send: Callable[["RequestGroup[Item, Result]"], Awaitable[Result]], hold_s: float
     ) -> None:
         self.items: list[Item] = []
         self.is_open = True
@@ -50,7 +50,7 @@ class Group(Generic[Item, Result]):
                 self._sending.cancel()
 
     async def _send_after(
-        self, send: Callable[["Group[Item, Result]"], Awaitable[Result]], hold_s: float
+        self, send: Callable[["RequestGroup[Item, Result]"], Awaitable[Result]], hold_s: float
     ) -> Result:
         if hold_s:
             await happens_within(self._hurried, hold_s)

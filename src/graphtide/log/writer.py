@@ -39,7 +39,7 @@ from graphtide.log.open_writes import OpenWrites, Turns
 from graphtide.log.record_batches import Uploader, Wait
 from graphtide.log.sequencer.state import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.sequencer_client import ask
-from graphtide.log.shared_requests import Group
+from graphtide.log.shared_requests import RequestGroup
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.updates import count_additions
@@ -72,7 +72,7 @@ class _Gate:
         self._room = ANY_ROOM
         self._reason = self._reason_to_wait = ""
         self._log = log
-        self._commits: dict[Location, Group[Claim, Answer | None]] = {}  # not yet sent
+        self._commits: dict[Location, RequestGroup[Claim, Answer | None]] = {}  # not yet sent
         self._open = asyncio.Event()
         self._told_to_wait = False
         self._is_enquiring = False
@@ -124,7 +124,9 @@ class _Gate:
             commit = functools.partial(
                 Commit, location, seen_ms=self.clock.heard_ms, is_streamed=is_streamed
             )
-            group = self._commits[location] = Group(lambda own: self.ask(commit(own.close())), 0)
+            group = self._commits[location] = RequestGroup(
+                lambda own: self.ask(commit(own.close())), 0
+            )
             asyncio.get_running_loop().call_soon(self._commits.pop, location, None)
         answer, place = await group.join(claim)
         return answer.outcomes[place] if answer else None

@@ -17,7 +17,7 @@ import safetensors.numpy
 
 from graphtide.model.checking import schema_of, shapes_of
 from graphtide.model.lowering import lower
-from graphtide.model.mending import mended
+from graphtide.model.migrations import migrated
 from graphtide.model.program import Program
 from graphtide.model.steps import Aggregate, Aggregator, Chain, Relu, Step, program_of
 from graphtide.model.weights import Model
@@ -91,7 +91,7 @@ def _read(data: bytes) -> Program:
         raise InvalidInput(f"the model's description is wrong: {error}") from error
     if tensors:
         raise InvalidInput(f"the model has tensors that it does not use: {sorted(tensors)}")
-    return mended(described) if isinstance(described, Program) else program_of(described)
+    return migrated(described) if isinstance(described, Program) else program_of(described)
 
 
 def _save(described: Program | Chain) -> bytes:

@@ -21,7 +21,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Literal, Self
 
-from graphtide.node.stalls import Stalls
+from graphtide.node.stalled_clients import Stalls
 from graphtide.protocol.tls import as_server
 
 MAX_CLIENTS = 4096  # or half of the descriptors that the process may have

@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.flatbuffers import Table, root
+from graphtide.protocol.flatbuffers import FlatbufferTable, root
 from graphtide.protocol.unused_columns import watched
 
 MAX_SCHEMA_BYTES = 4_000_000  # of names and other metadata, counted each time that they are used
@@ -75,7 +75,7 @@ def _narrowed(table: pa.Table, columns: Collection[str]) -> pa.Table:
     )
 
 
-def _messages(body: bytes) -> Iterator[tuple[Table, memoryview]]:
+def _messages(body: bytes) -> Iterator[tuple[FlatbufferTable, memoryview]]:
     """Each with the bytes of its buffers."""
     rest = memoryview(body)
     while rest:
@@ -102,7 +102,7 @@ class _Claims:
         self._array_bytes = 0
         self._dictionary_bytes = 0
 
-    def add(self, message: Table, buffers: memoryview) -> None:
+    def add(self, message: FlatbufferTable, buffers: memoryview) -> None:
         self._add_metadata(message, 4)
         kind, header = message.number(1, "B"), message.table(2)
         if header and kind == _SCHEMA:
@@ -121,7 +121,7 @@ class _Claims:
             raise ValueError("a message is neither a schema nor a batch")
         _require_room(self._array_bytes + self._dictionary_bytes)
 
-    def _add_schema(self, schema: Table) -> None:
+    def _add_schema(self, schema: FlatbufferTable) -> None:
         self._add_metadata(schema, 2)
         parents = [(schema, 1)]
         while parents:
@@ -133,7 +133,7 @@ class _Claims:
                 self._add_metadata(field, 6)
                 parents.append((field, 5))
 
-    def _add_metadata(self, owner: Table, field: int) -> None:
+    def _add_metadata(self, owner: FlatbufferTable, field: int) -> None:
         for pair in owner.tables(field):
             self._add_to_schema(pair.length(0) + pair.length(1))
 
@@ -142,7 +142,7 @@ class _Claims:
         if self._schema_bytes > MAX_SCHEMA_BYTES:
             raise InvalidInput(f"its schema would take more than {MAX_SCHEMA_BYTES:,} bytes")
 
-    def _batch_bytes(self, batch: Table, buffers: memoryview) -> int:
+    def _batch_bytes(self, batch: FlatbufferTable, buffers: memoryview) -> int:
         is_compressed = batch.table(3) is not None
         self.is_plain &= not is_compressed
         buffers_of_views = sum(_size(count) for [count] in batch.structs(4, "<q"))

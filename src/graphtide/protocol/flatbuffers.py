@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 
-class Table(NamedTuple):
+class FlatbufferTable(NamedTuple):
     """Fields are asked for by their numbers. One that is absent is 0, empty or None."""
 
     data: memoryview
@@ -18,17 +18,17 @@ class Table(NamedTuple):
         at = self._place(field)
         return at and self._read(layout, at)
 
-    def table(self, field: int) -> "Table | None":
+    def table(self, field: int) -> "FlatbufferTable | None":
         at = self._place(field)
-        return Table(self.data, self._follow(at)) if at else None
+        return FlatbufferTable(self.data, self._follow(at)) if at else None
 
     def length(self, field: int) -> int:
         """Of a string or a vector."""
         at = self._place(field)
         return at and self._read("<I", self._follow(at))
 
-    def tables(self, field: int) -> Iterator["Table"]:
-        return (Table(self.data, self._follow(at)) for at in self._elements(field, 4))
+    def tables(self, field: int) -> Iterator["FlatbufferTable"]:
+        return (FlatbufferTable(self.data, self._follow(at)) for at in self._elements(field, 4))
 
     def structs(self, field: int, layout: str) -> Iterator[tuple[int, ...]]:
         places = self._elements(field, struct.calcsize(layout))
@@ -52,5 +52,5 @@ class Table(NamedTuple):
         return int(struct.unpack_from(layout, self.data, at)[0])
 
 
-def root(data: memoryview) -> Table:
-    return Table(data, struct.unpack_from("<I", data)[0])
+def root(data: memoryview) -> FlatbufferTable:
+    return FlatbufferTable(data, struct.unpack_from("<I", data)[0])

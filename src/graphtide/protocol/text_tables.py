@@ -39,7 +39,7 @@ _NULLS = ["", "NULL", "null", "\\N"]
 _NUMBER = re.compile(r"\s*[-+]?\.?\d[\d.]*(e[-+]?\d+)?\s*", re.I)
 
 
-class Layout(NamedTuple):
+class TextLayout(NamedTuple):
     """Without a header, columns are named by their numbers, from 1."""
 
     names: list[str]
@@ -66,7 +66,7 @@ def refuse_unreadable(head: bytes) -> None:
         raise InvalidInput("it is neither Parquet nor text in UTF-8. If it is UTF-16, convert it")
 
 
-def layout_of(path: Path, expected: Collection[str]) -> Layout:
+def layout_of(path: Path, expected: Collection[str]) -> TextLayout:
     """A header is the first line with one of the `expected` names, which are in lower case."""
     with open_bytes(path) as file:
         refuse_unreadable(head := file.read(_HEAD_BYTES))
@@ -80,7 +80,7 @@ def layout_of(path: Path, expected: Collection[str]) -> Layout:
         cells, separator = _split(lines[number])
         if _is_header(cells, expected) and (separator != _SPACES or _fits(cells, lines, number)):
             has_rows = number < plain[-1] or len(head) == _HEAD_BYTES
-            return Layout(cells, separator, number + 1, has_header=True, has_rows=has_rows)
+            return TextLayout(cells, separator, number + 1, has_header=True, has_rows=has_rows)
         if (
             len(cells) > 1
             and _NUMBER.fullmatch(cells[0])
@@ -91,14 +91,14 @@ def layout_of(path: Path, expected: Collection[str]) -> Layout:
             # NumPy's `savetxt` writes the header as a comment.
             names, _ = _split(lines[number - 1].lstrip("#% ") if number else "")
             if len(names) == len(cells) and _is_header(names, expected):
-                return Layout(names, separator, number, has_header=True)
+                return TextLayout(names, separator, number, has_header=True)
             names = [str(each + 1) for each in range(len(cells))]
-            return Layout(names, separator, number, has_header=False)
+            return TextLayout(names, separator, number, has_header=False)
     cells, separator = _split(lines[plain[0]])
-    return Layout(cells, separator, plain[0] + 1, has_header=True)
+    return TextLayout(cells, separator, plain[0] + 1, has_header=True)
 
 
-def read_text(path: Path, layout: Layout, columns: list[str]) -> Iterator[pa.Table]:
+def read_text(path: Path, layout: TextLayout, columns: list[str]) -> Iterator[pa.Table]:
     """Those columns, as bytes. Comments and blank lines are left out. Raises PyArrow's errors."""
     is_spaced = layout.separator == _SPACES
     names = ["line"] if is_spaced else [str(each) for each in range(len(layout.names))]
@@ -137,7 +137,7 @@ def read_text(path: Path, layout: Layout, columns: list[str]) -> Iterator[pa.Tab
             yield pa.Table.from_arrays(cells, columns)
 
 
-def _refuse_stray_quotes(path: Path, layout: Layout) -> None:
+def _refuse_stray_quotes(path: Path, layout: TextLayout) -> None:
     """Arrow takes all that follows a quote for one cell, rows and all, even if it is not closed."""
     csv.field_size_limit(max(csv.field_size_limit(), _BLOCK_BYTES))
     with io.TextIOWrapper(open_bytes(path), "latin-1", newline="") as file:

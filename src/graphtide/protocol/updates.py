@@ -4,6 +4,8 @@ A `Batch` is valid by construction: `check` and `decode` are the only ways in fr
 both apply the same rules, so whatever a client accepts no reader of the log refuses.
 """
 
+from __future__ import annotations  # keeps the signatures in `help` short
+
 import functools
 import struct
 from collections.abc import Iterator

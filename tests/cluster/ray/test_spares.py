@@ -5,7 +5,7 @@ from graphtide.cluster.ray.spares import (
     HEARTBEATS_PER_TRY,
     MOST_TRIES,
     REMEMBERED_HEARTBEATS,
-    Spares,
+    RaySpares,
 )
 from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.status import WorkerStatus
@@ -20,7 +20,7 @@ class Cluster:
     """Of one worker, which begins on machine `a`."""
 
     def __init__(self) -> None:
-        self.pool, self.spares = WorkerPool([PlacedWorker("first", "a", 0)]), Spares()
+        self.pool, self.spares = WorkerPool([PlacedWorker("first", "a", 0)]), RaySpares()
 
     def beat(self, holder: str = "", fault: Fault | None = None, has_room: bool = True) -> str:
         """The worker on that host holds the assignment. Returns all workers' hosts afterwards."""
@@ -59,7 +59,7 @@ def test_so_does_one_that_asks_to_be_replaced_and_whose_answers_come_too_late() 
 
 def test_none_is_started_after_a_silence_of_all_or_for_a_worker_that_has_restarted() -> None:
     def is_wanted(before: dict[str, str], after: dict[str, str]) -> bool:
-        spares, held = Spares(), Assignment(0, 0)
+        spares, held = RaySpares(), Assignment(0, 0)
         for answers in (before, {}, {}, after):
             spares.note(
                 [

@@ -9,7 +9,7 @@ from graphtide.log.config import ServerConfig
 from graphtide.log.nats.server import presence
 from graphtide.log.nats.server.disk import LogDisk
 from graphtide.log.nats.server.gate import Gatekeeper
-from graphtide.log.nats.server.presence import Neighbours
+from graphtide.log.nats.server.presence import OtherLogNodes
 from graphtide.log.nats.server.quorum import Presence, Question, StoredGroup
 from graphtide.protocol.datagrams import SignedDatagrams
 from tests.client.fakes import on_loop
@@ -30,7 +30,7 @@ async def test_a_silent_peer_is_looked_up_again(monkeypatch) -> None:
     config = ServerConfig(
         node="log-0", token="t", folder="", port=0, route_port=port, peers=(("log-1", port),)
     )
-    neighbours = await Neighbours.listen(config)
+    neighbours = await OtherLogNodes.listen(config)
     resolving = asyncio.create_task(neighbours.keep_resolving())
     await asyncio.sleep(0)
     for address in "127.0.80.1", "127.0.80.2":
@@ -53,7 +53,7 @@ async def test_a_node_that_has_been_replaced_is_not_taken_for_its_successor() ->
     for port, peer in (own, successor), (successor, own), (replaced, own):
         name, peers = "log-0" if port == own else "log-1", (("127.0.0.1", peer),)
         config = ServerConfig(node=name, token="t", folder="", port=0, route_port=port, peers=peers)
-        nodes[port] = name, await Neighbours.listen(config)
+        nodes[port] = name, await OtherLogNodes.listen(config)
     resolving = [asyncio.create_task(each.keep_resolving()) for _, each in nodes.values()]
     heard = []
     async with asyncio.timeout(30):
@@ -75,7 +75,7 @@ class Member:
     async def start(cls, name: str, port: int, *peer_ports: int) -> "Member":
         own, peers = cls(), tuple(("127.0.0.1", each) for each in peer_ports)
         config = ServerConfig(node=name, token="t", folder="", port=0, route_port=port, peers=peers)
-        own.neighbours = await Neighbours.listen(config)
+        own.neighbours = await OtherLogNodes.listen(config)
         own.resolving = asyncio.create_task(own.neighbours.keep_resolving())
         own.presence = Presence(name, 0, False, False, {}, {}, frozenset(), heartbeat=port << 40)
         return own

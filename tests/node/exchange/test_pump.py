@@ -9,7 +9,7 @@ import pytest
 from graphtide.dataflow.exchange.rounds import END, Chunk
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES
 from graphtide.node.exchange import pump
-from graphtide.node.exchange.link import HEADER, Link, LinkBroken
+from graphtide.node.exchange.link import HEADER, LinkBroken, PeerLink
 from graphtide.node.exchange.pump import Alarm, Pump
 
 
@@ -18,7 +18,7 @@ class Rig:
 
     def __init__(self, links):
         ours, self.theirs = zip(*(socket.socketpair() for _ in range(links)), strict=True)
-        self.links = [Link(peer, each) for peer, each in enumerate(ours)]
+        self.links = [PeerLink(peer, each) for peer, each in enumerate(ours)]
         self.alarm = Alarm()
         self.pump = Pump(self.links, self.alarm)
         self.pump.begin(1)

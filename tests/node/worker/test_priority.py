@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from graphtide.node.worker import process
-from graphtide.node.worker.priority import DataflowThread, Usage, is_starved
+from graphtide.node.worker.priority import CpuTimes, DataflowThread, is_starved
 
 PATIENCE_S = 60
 
@@ -25,8 +25,8 @@ PATIENCE_S = 60
     ],
 )
 def test_only_other_programs_starve_a_dataflow_that_has_work(ran, waited, reads, expected):
-    before = Usage(clock=100, ran=50, waited=5, process_ran=70)
-    assert is_starved(before, Usage(101, 50 + ran, 5 + waited, 70 + ran + reads)) is expected
+    before = CpuTimes(clock=100, ran=50, waited=5, process_ran=70)
+    assert is_starved(before, CpuTimes(101, 50 + ran, 5 + waited, 70 + ran + reads)) is expected
 
 
 def niceness():

@@ -27,10 +27,10 @@ from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.model.files import load_model, stand_in
-from graphtide.node.reads.connections import Connection, Server
-from graphtide.node.reads.openssl import Functions
+from graphtide.node.reads.connections import ReadConnection, Server
+from graphtide.node.reads.openssl import OpenSslFunctions
 from graphtide.node.reads.source import ViewSource
-from graphtide.node.reads.threads import Ownership, ReadThreads
+from graphtide.node.reads.threads import OwnedIds, ReadThreads
 from graphtide.node.relay.server import RelayServer
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.protocol import reads, updates
@@ -132,7 +132,7 @@ class Transport(asyncio.Transport):
 def _converse(server: Server, greeting: bytes, data: bytes) -> bool:
     """Without the exact greeting, the only answer is a refusal."""
     caller: Any = SimpleNamespace(admit=lambda: True)
-    connection, transport = Connection(server, caller), Transport()
+    connection, transport = ReadConnection(server, caller), Transport()
     connection.connection_made(transport)
     for piece in (data[: len(data) // 2], data[len(data) // 2 :]):
         connection.data_received(piece)
@@ -191,9 +191,9 @@ def worker_port() -> Target:
     """After the greeting, which is checked as a relay's is, the read threads have the socket."""
     replica = Replica(load_model(stand_in(SCHEMA.width)), 2, 0)
     worker, ended = replica.workers[0], SimpleQueue[Any]()
-    ownership = Ownership(UNKEYED.multipliers, 2, 0)
+    ownership = OwnedIds(UNKEYED.multipliers, 2, 0)
     threads = ReadThreads(
-        ownership, SCHEMA.width, 1, Functions(), lambda *it: ended.put(it[0]), ended.put
+        ownership, SCHEMA.width, 1, OpenSslFunctions(), lambda *it: ended.put(it[0]), ended.put
     )
     ViewSource(worker.reader, np.zeros(1), threads)
     replica.log.batches.append(samples.batch(40))

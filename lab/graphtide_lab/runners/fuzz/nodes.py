@@ -21,7 +21,7 @@ from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.model.files import load_model, read_program, save_program, stand_in
-from graphtide.node.exchange.link import HEADER, Link, LinkBroken
+from graphtide.node.exchange.link import HEADER, LinkBroken, PeerLink
 from graphtide.node.exchange.pump import Alarm, Pump
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.formats import UnknownFormat
@@ -46,7 +46,7 @@ def exchange_frames() -> Target:
         with ours:
             with theirs:
                 theirs.sendall(data)
-            pump = Pump([Link(0, ours)], alarm)
+            pump = Pump([PeerLink(0, ours)], alarm)
             pump.begin(1)
             try:
                 while pump.is_busy:

@@ -21,12 +21,18 @@ from graphtide.protocol.reads import STALE, UNPROVEN
 
 
 class ReadResult(NamedTuple):
-    """One row for each id asked for, in the same order."""
+    """What a read returns: one row for each of its n ids, in the same order.
 
-    embeddings: Float32s  # [n, width]
-    positions: Int64s  # [n]: each row is exact for the batches up to its position
-    stale: Bools  # [n]: the row may lack a batch acknowledged over 2 s before the read began
-    model: str  # the name of the one model that all the rows came from
+    embeddings   float32 [n, width]
+    positions    int64 [n]: each row is exact for the batches up to its position
+    stale        bool [n]: the row may lack a batch acknowledged over 2 s before the read began
+    model        the name of the one model that all the rows came from
+    """
+
+    embeddings: Float32s
+    positions: Int64s
+    stale: Bools
+    model: str
 
 
 class Read(NamedTuple):

@@ -10,8 +10,8 @@ import time
 from abc import ABC, abstractmethod
 from typing import NamedTuple, Self, cast
 
-from graphtide.client.read.lost_time import LostTime
-from graphtide.client.read.overload import BUSY_FOR_S, Backlog
+from graphtide.client.read.frozen_clocks import FrozenClockDetector
+from graphtide.client.read.overload import BUSY_FOR_S, ConnectionBacklog
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
 from graphtide.protocol.connecting import open_tcp
@@ -54,8 +54,8 @@ class _Attempt(asyncio.Protocol):
     cancelled at the last moment.
     """
 
-    def __init__(self, channel: "Channel") -> None:
-        self.channel: Channel | None = channel
+    def __init__(self, channel: "ServerChannel") -> None:
+        self.channel: ServerChannel | None = channel
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         if self.channel:
@@ -72,7 +72,7 @@ class _Attempt(asyncio.Protocol):
             self.channel.data_received(data)
 
 
-class Channel(ABC):
+class ServerChannel(ABC):
     """Hears from each of its successive connections, as their protocol would."""
 
     def __init__(self, address: Address, greeting: Greeting, pacer: Pacer, retry_s: float) -> None:
@@ -80,11 +80,11 @@ class Channel(ABC):
         self.address = address
         self.trouble: str | None = CONNECTING  # why there is no working connection
         self.tried = asyncio.Event()  # the first attempt to connect has ended, either way
-        self.backlog = Backlog()
+        self.backlog = ConnectionBacklog()
         self._clock_s = -math.inf  # the server's, in its last answer
         self.heard_s = -math.inf  # when anything last came
         self._clock_offset_s = math.inf  # the server's clock less ours, or a little below that
-        self._lost_time = LostTime()
+        self._frozen_clock = FrozenClockDetector()
         self._connected_s = 0.0
         self._greeting = greeting
         self._pacer = pacer
@@ -158,7 +158,7 @@ class Channel(ABC):
 
     def _judge_clock(self, asked_s: float) -> int:
         """The mark that the server's clock earns its last answer. Call it for every answer."""
-        return self._lost_time.judge(self._clock_s, asked_s, time.monotonic())
+        return self._frozen_clock.judge(self._clock_s, asked_s, time.monotonic())
 
     def _count_silence(self, checks: int = 1) -> None:
         """To be called every `checks` times `CHECK_INTERVAL_S` while an answer is due."""
@@ -180,7 +180,7 @@ class Channel(ABC):
         self._attempt.channel = self._transport = None
         self._silent_checks = 0
         self._received.clear()
-        self.backlog, self._clock_offset_s = Backlog(), math.inf
+        self.backlog, self._clock_offset_s = ConnectionBacklog(), math.inf
         self._greeted.set()
         self._ended.set()
         self._forget_connection()

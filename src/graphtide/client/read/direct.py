@@ -14,10 +14,10 @@ from itertools import accumulate
 import numpy as np
 
 from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting
-from graphtide.client.read.lookup import Counters, Lookup, ReplicaSet
+from graphtide.client.read.lookup import Lookup, LookupCounters, ReplicaSet
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.pacing import Pacer
-from graphtide.client.read.replicas import Part, Replicas
+from graphtide.client.read.replicas import PartitionRead, Replicas
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Float64s
 from graphtide.protocol.reads import MAX_IDS, PROMISE_S
@@ -31,7 +31,7 @@ class DirectRoute:
     """Never gives a row below its own minimum positions, which rise with each row that it gives."""
 
     def __init__(
-        self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: Counters
+        self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: LookupCounters
     ) -> None:
         self.min_positions = MinPositions(replica_set.workers)
         self._token = token
@@ -150,7 +150,7 @@ class _PendingRequest:
     """The parts of one lookup."""
 
     def __init__(self, lookup: Lookup, min_positions: MinPositions) -> None:
-        self.missing: dict[Part, slice] = {}  # with where their rows go
+        self.missing: dict[PartitionRead, slice] = {}  # with where their rows go
         self._lookup = lookup
         self._min_positions = min_positions
         counts = np.bincount(lookup.owners).tolist()
@@ -159,18 +159,18 @@ class _PendingRequest:
                 rows = slice(start, min(start + MAX_IDS, stop))
                 min_position = max(lookup.at_least, min_positions[partition])
                 request = partition, lookup.ids[rows], min_position, lookup.deadline
-                part = Part(*request, self._deliver, self._stop_expecting)
+                part = PartitionRead(*request, self._deliver, self._stop_expecting)
                 self.missing[part] = rows
         self._expected = set(self.missing)  # those that are not held up
 
-    def give_up(self) -> list[Part]:
+    def give_up(self) -> list[PartitionRead]:
         """The parts that are still missing. They are let go of, since they refer back to this."""
         parts = list(self.missing)
         self.missing.clear()
         self._expected.clear()
         return parts
 
-    def _deliver(self, part: Part, position: int, mark: int, embeddings: Float32s) -> None:
+    def _deliver(self, part: PartitionRead, position: int, mark: int, embeddings: Float32s) -> None:
         self._min_positions.lift(part.partition, position)
         lookup, rows = self._lookup, self.missing.pop(part)
         lookup.embeddings[rows] = embeddings.reshape(len(part.ids), -1)
@@ -178,7 +178,7 @@ class _PendingRequest:
         lookup.marks[rows] = mark
         self._stop_expecting(part)
 
-    def _stop_expecting(self, part: Part) -> None:
+    def _stop_expecting(self, part: PartitionRead) -> None:
         self._expected.discard(part)
         if not self._expected:
             self._lookup.on_progress()

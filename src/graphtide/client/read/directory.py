@@ -32,7 +32,7 @@ _RETRY_PAUSE_S = 0.5
 logger = logging.getLogger(__name__)
 
 
-class Directory:
+class ReadDirectory:
     """Follows the registry from when it is made. Its attributes are set by the first `changed`."""
 
     replica_sets: dict[State, ReplicaSet]

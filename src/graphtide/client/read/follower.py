@@ -14,9 +14,9 @@ from typing import Self
 import numpy as np
 
 from graphtide.client.read.bundle import ReadResult
-from graphtide.client.read.directory import Directory
-from graphtide.client.read.lookup import Counters, ReplicaSet
-from graphtide.client.read.reader import Reader
+from graphtide.client.read.directory import ReadDirectory
+from graphtide.client.read.lookup import LookupCounters, ReplicaSet
+from graphtide.client.read.reader import ReplicaSetReader
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import AnotherCluster
 
@@ -27,11 +27,15 @@ class _HandedOver(Exception):
     """The reader that had a read has been replaced."""
 
 
-class Follower:
+class ReplicaSetFollower:
     """Made by `start`. `reader` is the current one."""
 
     def __init__(
-        self, directory: Directory, token: str, reader: Reader, counters: Counters
+        self,
+        directory: ReadDirectory,
+        token: str,
+        reader: ReplicaSetReader,
+        counters: LookupCounters,
     ) -> None:
         self.reader = reader
         self.counters = counters
@@ -41,9 +45,9 @@ class Follower:
         self._following.add_done_callback(_report_failure)
 
     @classmethod
-    async def start(cls, directory: Directory, token: str) -> Self:
+    async def start(cls, directory: ReadDirectory, token: str) -> Self:
         """Waits until the cluster has replicas. From now on the directory is ours to close."""
-        counters = Counters()
+        counters = LookupCounters()
         try:
             await directory.changed()
             return cls(directory, token, await _ready_reader(directory, token, counters), counters)
@@ -51,18 +55,18 @@ class Follower:
             directory.close()
             raise
 
-    def forked(self, directory: Directory) -> "Follower":
+    def forked(self, directory: ReadDirectory) -> "ReplicaSetFollower":
         """A follower for a forked child, on its own loop. It starts from all that this one knows.
 
         So it reads at once, even if the log is unreachable, and never behind what was read here.
         """
         directory.workers, directory.relays = self._directory.workers, self._directory.relays
         directory.placement = self._directory.placement
-        counters = Counters()
-        reader = Reader(self._token, self.reader.replica_set, counters, directory.recent)
+        counters = LookupCounters()
+        reader = ReplicaSetReader(self._token, self.reader.replica_set, counters, directory.recent)
         reader.min_positions.adopt(self.reader.min_positions.encode())
         reader.set_servers(directory.workers, directory.relays, directory.placement)
-        return Follower(directory, self._token, reader, counters)
+        return ReplicaSetFollower(directory, self._token, reader, counters)
 
     async def read(
         self,
@@ -111,8 +115,10 @@ def _report_failure(following: asyncio.Task[None]) -> None:
         logger.error("from now on, reads go to the servers last heard of", exc_info=failure)
 
 
-async def _ready_reader(directory: Directory, token: str, counters: Counters) -> Reader:
-    reader = Reader(token, directory.replica_sets["serving"], counters, directory.recent)
+async def _ready_reader(
+    directory: ReadDirectory, token: str, counters: LookupCounters
+) -> ReplicaSetReader:
+    reader = ReplicaSetReader(token, directory.replica_sets["serving"], counters, directory.recent)
     reader.set_servers(directory.workers, directory.relays, directory.placement)
     try:
         await reader.meet_workers()

@@ -10,7 +10,7 @@ from typing import Generic, Protocol, TypeVar
 
 import numpy as np
 
-from graphtide.client.read.channel import GIBBERISH, Channel, Greeting
+from graphtide.client.read.channel import GIBBERISH, Greeting, ServerChannel
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol import reads
 from graphtide.protocol.access import Address
@@ -24,27 +24,27 @@ RECONNECT_DELAY_S = 0.1
 Tag = TypeVar("Tag")
 
 
-class Listener(Protocol[Tag]):
+class LinkListener(Protocol[Tag]):
     """Whoever sends reads on a link, each with a tag of its choosing."""
 
-    def answered(self, link: "Link[Tag]", tag: Tag, rows: Float32s) -> None:
+    def answered(self, link: "WorkerLink[Tag]", tag: Tag, rows: Float32s) -> None:
         """The rows came, flattened. They are at the link's position, and have its mark."""
 
-    def expired(self, link: "Link[Tag]", tag: Tag) -> None:
+    def expired(self, link: "WorkerLink[Tag]", tag: Tag) -> None:
         """The worker came to the read after its deadline, as far as it can tell."""
 
-    def lost(self, link: "Link[Tag]", tags: list[Tag]) -> None:
+    def lost(self, link: "WorkerLink[Tag]", tags: list[Tag]) -> None:
         """The connection ended, and these reads will never be answered."""
 
-    def changed(self, link: "Link[Tag]") -> None:
+    def changed(self, link: "WorkerLink[Tag]") -> None:
         """One of the link's public attributes is new, or its watch has ended."""
 
 
-class Link(Channel, Generic[Tag]):
+class WorkerLink(ServerChannel, Generic[Tag]):
     """Reads are answered in the order in which they were sent."""
 
     def __init__(
-        self, address: Address, greeting: Greeting, pacer: Pacer, listener: Listener[Tag]
+        self, address: Address, greeting: Greeting, pacer: Pacer, listener: LinkListener[Tag]
     ) -> None:
         super().__init__(address, greeting, pacer, RECONNECT_DELAY_S)
         self.position = UNPUBLISHED

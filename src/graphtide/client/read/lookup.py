@@ -51,7 +51,7 @@ class Lookup:
 
 
 @dataclass(slots=True)
-class Counters:
+class LookupCounters:
     """What a client or a relay was asked for, and what it asked of others."""
 
     reads: int = 0

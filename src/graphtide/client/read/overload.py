@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from graphtide.client.read.lookup import Counters, ReplicaSet
+from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.errors import Unavailable
@@ -24,7 +24,7 @@ RATE_MEMORY_S = 0.25
 ESTIMATE_LASTS_S = 0.002
 
 
-class Backlog:
+class ConnectionBacklog:
     """The ids in flight on one connection, and how fast they are being answered.
 
     Only time with ids in flight counts, so a client that is new, or was idle, is not taken to have
@@ -61,8 +61,8 @@ class Backlog:
         self._counted_s = now_s
 
 
-class Admission:
-    """`waits_s` gives `Backlog.wait_s` of the server that each partition would be asked at.
+class ReadAdmission:
+    """`waits_s` gives `ConnectionBacklog.wait_s` of the server that has each partition.
 
     A backlog includes reads that were given up, so `awaits_few` says whether, with so many
     more ids, callers would wait for at most `FEW_IDS` in all.
@@ -72,7 +72,7 @@ class Admission:
         self,
         replica_set: ReplicaSet,
         pacer: Pacer,
-        counters: Counters,
+        counters: LookupCounters,
         waits_s: Callable[[float], Float64s],
         awaits_few: Callable[[int], bool] = lambda more: False,
     ) -> None:

@@ -13,12 +13,12 @@ import numpy as np
 
 from graphtide.client.read.bundle import Bundle, Read, ReadResult, fail
 from graphtide.client.read.direct import MEETING_S, Addresses
-from graphtide.client.read.lookup import Counters, ReplicaSet
-from graphtide.client.read.overload import FEW_IDS, Admission
+from graphtide.client.read.lookup import LookupCounters, ReplicaSet
+from graphtide.client.read.overload import FEW_IDS, ReadAdmission
 from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.relayed import RelayedRoute
-from graphtide.client.read.teams import UNKNOWN_PLACEMENT, Placement
+from graphtide.client.read.teams import UNKNOWN_PLACEMENT, RelayPlacement
 from graphtide.client.read.unproven import UnprovenRows
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Int64s
@@ -37,11 +37,11 @@ class _Gathering:
     ids: int = 0
 
 
-class Reader:
+class ReplicaSetReader:
     """Belongs to the loop that it was made on."""
 
     def __init__(
-        self, token: str, replica_set: ReplicaSet, counters: Counters, recent: RecentPositions
+        self, token: str, replica_set: ReplicaSet, counters: LookupCounters, recent: RecentPositions
     ) -> None:
         self.replica_set = replica_set
         self._counters = counters
@@ -49,7 +49,7 @@ class Reader:
         self._unproven = UnprovenRows(recent, self._gather)
         self._pacer = Pacer(self._depart)
         self._route = RelayedRoute(token, replica_set, self._pacer, counters)
-        self._admission = Admission(
+        self._admission = ReadAdmission(
             replica_set, self._pacer, counters, self._route.waits_s, self._awaits_few
         )
         self.min_positions = self._route.direct.min_positions
@@ -66,7 +66,7 @@ class Reader:
         self,
         workers: Addresses,
         relays: Sequence[Address],
-        placement: Placement = UNKNOWN_PLACEMENT,
+        placement: RelayPlacement = UNKNOWN_PLACEMENT,
     ) -> None:
         """Read from these workers from now on, by way of the relays if there are any."""
         self._has_relays = bool(relays)

@@ -31,14 +31,14 @@ _WITHIN_S = PROMISE_S * (1 - 2 * CLOCK_RATE_SLACK)  # both our clock and the log
 logger = logging.getLogger(__name__)
 
 
-class Bounds(NamedTuple):
+class FreshnessBounds(NamedTuple):
     """For one read. A row between these positions is fresh unless the log's clock stood still."""
 
     stale_below: float
     fresh_from: float
 
 
-UNKNOWN = Bounds(math.inf, math.inf)
+UNKNOWN = FreshnessBounds(math.inf, math.inf)
 
 
 class _Answer(NamedTuple):
@@ -63,13 +63,15 @@ class RecentPositions:
         self._patient_until_s = math.inf
         self._is_closed = False
 
-    def bounds(self, began_s: float) -> Bounds:
+    def bounds(self, began_s: float) -> FreshnessBounds:
         """By the first answer that was asked for within 2 s of the read, if there is one yet."""
         then_s, earlier = began_s - _WITHIN_S, LogClock()
         for answer in self._answers:
             if answer.asked_s >= then_s:
                 run_s = (answer.clock.heard_ms - earlier.latest_ms(then_s)) / 1000
-                return Bounds(answer.position(answer.asked_s - then_s), answer.position(run_s))
+                return FreshnessBounds(
+                    answer.position(answer.asked_s - then_s), answer.position(run_s)
+                )
             earlier = answer.clock
         self._renew(is_awaited=True)
         return UNKNOWN
@@ -80,7 +82,7 @@ class RecentPositions:
             self._renewal_s = _RENEWAL_S
             self._renew(is_awaited=True)
 
-    async def learn(self, began_s: float, deadline: float) -> Bounds:
+    async def learn(self, began_s: float, deadline: float) -> FreshnessBounds:
         """`bounds`, after waiting a little for the log if need be."""
         until_s = time.monotonic() + SHARE_OF_TIMEOUT * (deadline - time.monotonic())
         for _ in range(2):  # a question from before a pause of this process gets too old an answer

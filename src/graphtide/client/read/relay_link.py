@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from graphtide.client.read.channel import GIBBERISH, Channel, Greeting
+from graphtide.client.read.channel import GIBBERISH, Greeting, ServerChannel
 from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
@@ -30,7 +30,7 @@ class Receiver(NamedTuple):
     ended: Callable[[bool], None]  # with whether that is because the connection was lost
 
 
-class RelayLink(Channel):
+class RelayLink(ServerChannel):
     """A relay that is asked, and then brings no row of any read for too long, is shunned.
 
     That covers one that is paused, or cut off from the workers, and not one that has a slow worker.

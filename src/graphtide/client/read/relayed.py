@@ -29,7 +29,7 @@ from graphtide.client.read import teams
 from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting
 from graphtide.client.read.detours import Detours, Silences
 from graphtide.client.read.direct import DirectRoute
-from graphtide.client.read.lookup import MISSING, Counters, Lookup, ReplicaSet
+from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
 from graphtide.client.read.overload import BUSY_FOR_S
 from graphtide.client.read.pacing import Pacer
 from graphtide.client.read.relay_link import CHECKS_AT_ONCE, Receiver, RelayLink
@@ -84,7 +84,7 @@ class RelayedRoute:
     """Shares the direct route's minimum positions, so either may follow the other."""
 
     def __init__(
-        self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: Counters
+        self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: LookupCounters
     ) -> None:
         self.direct = DirectRoute(token, replica_set, pacer, counters)
         self._greeting = Greeting.to(
@@ -109,7 +109,7 @@ class RelayedRoute:
         self._loop = asyncio.get_running_loop()
         self._checking = False
 
-    def set_relays(self, relays: Sequence[Address], placement: teams.Placement) -> None:
+    def set_relays(self, relays: Sequence[Address], placement: teams.RelayPlacement) -> None:
         """Use these relays from now on. All clients must be given them in the same order."""
         if (relays, placement) != (self._relays, self._placement):
             self._relays, self._placement = relays, placement

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from graphtide.client.read.channel import CONNECTING, Greeting
-from graphtide.client.read.link import Link
+from graphtide.client.read.link import WorkerLink
 from graphtide.client.read.pacing import Pacer
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -21,18 +21,18 @@ IDLE_AFTER_S = 5.0  # a partition that is not being read is not watched, which s
 
 
 @dataclass(eq=False, slots=True)
-class Part:
+class PartitionRead:
     """Ids that one partition owns, on their way to being answered."""
 
     partition: int
     ids: Int64s
     min_position: int
     deadline: float  # by `time.monotonic`
-    deliver: Callable[["Part", int, int, Float32s], None]  # position, mark, flattened rows
-    hold_up: Callable[["Part"], None]  # told that the answer will not come promptly
+    deliver: Callable[["PartitionRead", int, int, Float32s], None]  # position, mark, flattened rows
+    hold_up: Callable[["PartitionRead"], None]  # told that the answer will not come promptly
     done: bool = False  # answered, or no longer wanted
     sent_back: bool = False  # an answer was passed over for the trailing replica's
-    asked: list["Link[Part]"] = field(default_factory=list)  # those yet to answer
+    asked: list["WorkerLink[PartitionRead]"] = field(default_factory=list)  # those yet to answer
 
 
 class Replicas:
@@ -40,10 +40,10 @@ class Replicas:
 
     def __init__(self, greetings: dict[int, Greeting], pacer: Pacer) -> None:
         """`greetings` are by replica. The first is used when there is nothing to choose."""
-        self.links: dict[int, Link[Part]] = {}  # by replica
+        self.links: dict[int, WorkerLink[PartitionRead]] = {}  # by replica
         self._greetings = greetings
         self._pacer = pacer
-        self._held_up: dict[Part, None] = {}  # oldest first
+        self._held_up: dict[PartitionRead, None] = {}  # oldest first
         self._used_s = time.monotonic()
 
     def set_addresses(self, addresses: dict[int, Address]) -> None:
@@ -53,7 +53,7 @@ class Replicas:
             if replica in old and old[replica].address == addresses.get(replica):
                 self.links[replica] = old.pop(replica)
             elif replica in addresses:
-                self.links[replica] = Link(addresses[replica], greeting, self._pacer, self)
+                self.links[replica] = WorkerLink(addresses[replica], greeting, self._pacer, self)
         for link in old.values():
             link.close()
 
@@ -66,7 +66,7 @@ class Replicas:
         link = self._best(0)
         return link.backlog.wait_s(now_s) if link else 0.0
 
-    def submit(self, part: Part) -> None:
+    def submit(self, part: PartitionRead) -> None:
         """See the part through, until it is delivered or abandoned."""
         if part.done or any(not link.late for link in part.asked):
             self._held_up.pop(part, None)
@@ -85,20 +85,22 @@ class Replicas:
             self._watch()
             part.hold_up(part)
 
-    def abandon(self, part: Part) -> None:
+    def abandon(self, part: PartitionRead) -> None:
         """Stop trying."""
         part.done = True
         self._held_up.pop(part, None)
 
-    def explain(self, part: Part) -> str:
+    def explain(self, part: PartitionRead) -> str:
         """Why the part has no answer, for an error's message."""
         states = [
             "{}:{}: {}".format(*link.address, _state(link, part)) for link in self.links.values()
         ]
         return f"partition {part.partition} ({'; '.join(states) or 'it has no worker'})"
 
-    def answered(self, link: Link[Part], part: Part, rows: Float32s) -> None:
-        """See `Listener`."""
+    def answered(
+        self, link: WorkerLink[PartitionRead], part: PartitionRead, rows: Float32s
+    ) -> None:
+        """See `LinkListener`."""
         part.asked.remove(link)
         if part.done:
             return
@@ -108,20 +110,20 @@ class Replicas:
             self.abandon(part)
             part.deliver(part, link.position, link.mark, rows)
 
-    def expired(self, link: Link[Part], part: Part) -> None:
-        """See `Listener`."""
+    def expired(self, link: WorkerLink[PartitionRead], part: PartitionRead) -> None:
+        """See `LinkListener`."""
         part.asked.remove(link)
         self.submit(part)
 
-    def lost(self, link: Link[Part], parts: list[Part]) -> None:
-        """See `Listener`."""
+    def lost(self, link: WorkerLink[PartitionRead], parts: list[PartitionRead]) -> None:
+        """See `LinkListener`."""
         for part in parts:
             part.asked.remove(link)
         for part in [*parts, *self._held_up]:
             self.submit(part)
 
-    def changed(self, link: Link[Part]) -> None:
-        """See `Listener`."""
+    def changed(self, link: WorkerLink[PartitionRead]) -> None:
+        """See `LinkListener`."""
         for part in [*self._held_up, *(link.unanswered() if link.late else ())]:
             self.submit(part)
         in_use = time.monotonic() - self._used_s < IDLE_AFTER_S
@@ -132,7 +134,7 @@ class Replicas:
         for link in self.links.values():
             link.watch()
 
-    def _best(self, min_position: int) -> Link[Part] | None:
+    def _best(self, min_position: int) -> WorkerLink[PartitionRead] | None:
         best = None
         for link in self.links.values():
             if link.position >= min_position and (best is None or _rank(link) < _rank(best)):
@@ -144,7 +146,7 @@ class Replicas:
     def _is_connecting(self) -> bool:
         return any(link.trouble == CONNECTING for link in self.links.values())
 
-    def _send_back(self, link: Link[Part], part: Part) -> bool:
+    def _send_back(self, link: WorkerLink[PartitionRead], part: PartitionRead) -> bool:
         """Whether to pass over an answer, which showed that another worker is the better choice."""
         best = self._best(part.min_position)
         if best is None or best.stale:
@@ -162,7 +164,7 @@ class Replicas:
         return True
 
 
-def _is_worth_asking(link: Link[Part], part: Part) -> bool:
+def _is_worth_asking(link: WorkerLink[PartitionRead], part: PartitionRead) -> bool:
     now_s = time.monotonic()
     if link.full or link in part.asked or part.deadline < now_s:
         return False
@@ -170,13 +172,13 @@ def _is_worth_asking(link: Link[Part], part: Part) -> bool:
     return not any(now_s < each.backlog.busy_until_s for each in part.asked)
 
 
-def _rank(link: Link[Part]) -> tuple[bool, float, bool, int]:
+def _rank(link: WorkerLink[PartitionRead]) -> tuple[bool, float, bool, int]:
     """Lower is better. Of two stale workers, the less stale is wanted, not the trailing one."""
     wait_s, is_slow = link.backlog.wait_s(time.monotonic()), link.late or link.full
     return link.stale, wait_s, is_slow, -link.position if link.stale else link.position
 
 
-def _state(link: Link[Part], part: Part) -> str:
+def _state(link: WorkerLink[PartitionRead], part: PartitionRead) -> str:
     if link.trouble is not None:
         return link.trouble
     if link.position < 0:

@@ -36,14 +36,14 @@ _ANY_PORT = 9
 Team = Sequence[Address]
 
 
-class Placement(NamedTuple):
+class RelayPlacement(NamedTuple):
     """What a client knows of the machines, besides their addresses."""
 
     own_host: str | None = None  # as the relays on its machine name it
     worker_cores: int = 1  # of the smallest worker
 
 
-UNKNOWN_PLACEMENT = Placement()
+UNKNOWN_PLACEMENT = RelayPlacement()
 
 
 def team_size(relays: int, workers: int) -> int:
@@ -57,7 +57,7 @@ def stretches(
     relays: Sequence[Address],
     workers: int,
     chance: random.Random,
-    placement: Placement = UNKNOWN_PLACEMENT,
+    placement: RelayPlacement = UNKNOWN_PLACEMENT,
 ) -> list[list[Address]]:
     """For each stretch, the relays that take it, in the order that one client is to try them.
 

@@ -8,7 +8,7 @@ the most crowded of those.
 import math
 from typing import NamedTuple
 
-from graphtide.cluster.capacity.work import Demand, Work
+from graphtide.cluster.capacity.work import Demand, WorkerLoad
 
 IDLE_BYTES = 530e6  # of a machine whose worker stands by: the system, the code and the kernels
 UPKEEP_CORES = 0.15  # of each core, at any load: heartbeats, rounds, snapshots. From fleets' runs
@@ -29,7 +29,7 @@ class Price(NamedTuple):
         return self.fixed + self.per_column * width
 
 
-# By the field of `Work` that counts the items. Hubs' state is in the price of a vertex.
+# By the field of `WorkerLoad` that counts the items. Hubs' state is in the price of a vertex.
 MEMORY_BYTES = {"vertices": Price(520, 20), "arcs": Price(14), "mirrors": Price(90, 8.7)}
 # What `graphtide.dataflow.reserve` counts for them: rows to undo, a snapshot and a dump.
 RESERVED_BYTES = {"vertices": Price(100, 16), "arcs": Price(8), "mirrors": Price(32, 4)}
@@ -45,24 +45,24 @@ CPU_SECONDS = {
 }
 
 
-def total(work: Work, widths: Work, prices: dict[str, Price]) -> float:
+def total(work: WorkerLoad, widths: WorkerLoad, prices: dict[str, Price]) -> float:
     """What the work costs at these prices."""
     amounts, width_of = work._asdict(), widths._asdict()
     return sum(float(amounts[name] * price.at(width_of[name])) for name, price in prices.items())
 
 
-def reserved_bytes(work: Work, widths: Work) -> float:
+def reserved_bytes(work: WorkerLoad, widths: WorkerLoad) -> float:
     kept = min(work.vertices + work.mirrors, KEPT_FOR_AN_OWNED * work.vertices)
     return float(total(work, widths, RESERVED_BYTES) + kept * KEPT_BYTES.at(int(widths.mirrors)))
 
 
-def widths_by_layer(demand: Demand) -> list[Work]:
+def widths_by_layer(demand: Demand) -> list[WorkerLoad]:
     """For each kind of item, the width of the stand-in for which it costs about the same.
 
     At width w, each of its two rows has 4w bytes, an arc changes 2w words of state, and an update
     has 3w^2 multiplications. Attention's words were measured to cost about twice as much.
     """
-    plain, model = Work._make([demand.width] * len(Work._fields)), demand.model
+    plain, model = WorkerLoad._make([demand.width] * len(WorkerLoad._fields)), demand.model
     if model is None:
         return [plain] * 2
     widths = []

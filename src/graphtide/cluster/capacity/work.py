@@ -33,7 +33,7 @@ class Demand(NamedTuple):
     model: Cost | None = None
 
 
-class Work(NamedTuple):
+class WorkerLoad(NamedTuple):
     """Of one worker."""
 
     vertices: float
@@ -46,15 +46,15 @@ class Work(NamedTuple):
     ids_per_second: float
 
 
-_IDLE = Work._make([0.0] * len(Work._fields))
+_IDLE = WorkerLoad._make([0.0] * len(WorkerLoad._fields))
 
 
-def work(demand: Demand, workers: int, window_s: float) -> Work:
+def work(demand: Demand, workers: int, window_s: float) -> WorkerLoad:
     """With a window every `window_s`, in which a vertex sends each layer's row at most once."""
-    return Work._make(np.sum(work_by_layer(demand, workers, window_s), axis=0).tolist())
+    return WorkerLoad._make(np.sum(work_by_layer(demand, workers, window_s), axis=0).tolist())
 
 
-def work_by_layer(demand: Demand, workers: int, window_s: float) -> list[Work]:
+def work_by_layer(demand: Demand, workers: int, window_s: float) -> list[WorkerLoad]:
     """The first layer's has what belongs to none."""
     counts, degrees = _degree_classes(demand)
     needed, received = _mirrors_by_class(demand, workers)

@@ -40,7 +40,7 @@ _FAREWELL_INTERVALS = 3  # and then for those whose answer was lost to ask again
 logger = logging.getLogger(__name__)
 
 
-class Standing:
+class LoaderStates:
     """What is known of the loaders. No I/O, and time is an argument."""
 
     def __init__(self, orders: Orders) -> None:
@@ -189,10 +189,10 @@ class Standing:
 
 
 async def coordinate(
-    registry: Registry, orders: Orders, watch: Callable[[Standing], None]
-) -> Standing:
+    registry: Registry, orders: Orders, watch: Callable[[LoaderStates], None]
+) -> LoaderStates:
     """Return once every partition is saved. `watch` is called often, and may raise to give up."""
-    standing, log = Standing(orders), registry.log
+    standing, log = LoaderStates(orders), registry.log
 
     def answer(message: Message) -> None:
         try:
@@ -215,7 +215,7 @@ async def coordinate(
 
 
 async def _follow(
-    registry: Registry, standing: Standing, watch: Callable[[Standing], None]
+    registry: Registry, standing: LoaderStates, watch: Callable[[LoaderStates], None]
 ) -> None:
     while standing.failure is None and not standing.has_saved():
         watch(standing)
@@ -225,7 +225,7 @@ async def _follow(
         standing.notice_silence(time.monotonic())
 
 
-async def _bid_farewell(standing: Standing, loaders: int) -> None:
+async def _bid_farewell(standing: LoaderStates, loaders: int) -> None:
     """A loader that is not told of the failure would go on waiting for a coordinator."""
     deadline_s = time.monotonic() + _FAREWELL_S
     while not standing.has_told_all() and time.monotonic() < deadline_s:  # noqa: ASYNC110

@@ -16,7 +16,7 @@ from graphtide.cluster.backup_writers import drop_earlier_writers
 from graphtide.cluster.graph_files import find_pieces
 from graphtide.cluster.inventory import find_list
 from graphtide.cluster.loading.assembly import assemble
-from graphtide.cluster.loading.coordinator import Standing, coordinate
+from graphtide.cluster.loading.coordinator import LoaderStates, coordinate
 from graphtide.cluster.loading.loader import Part, load_part
 from graphtide.cluster.loading.messages import SILENCE_S, Orders
 from graphtide.cluster.loading.pool import processes
@@ -65,7 +65,7 @@ class Load(NamedTuple):
             )
             jobs = [pool.submit(load_part, self.access, part, SILENCE_S) for part in parts]
 
-            def check(_: Standing) -> None:
+            def check(_: LoaderStates) -> None:
                 for job in filter(Future.done, jobs):
                     raise ClusterError(f"a loader has ended early: {job.exception()}")
 
@@ -75,7 +75,7 @@ class Load(NamedTuple):
         """With loaders that someone else starts, within `timeout_s`."""
         deadline_s = time.monotonic() + timeout_s
 
-        def check(standing: Standing) -> None:
+        def check(standing: LoaderStates) -> None:
             if time.monotonic() > deadline_s and (missing := standing.missing()):
                 raise ClusterError(f"{len(missing)} loaders never came, from part {missing[0]} on")
 
@@ -97,8 +97,8 @@ class Load(NamedTuple):
 
         asyncio.run(self._run(save))
 
-    def _from_loaders(self, loaders: int, check: Callable[[Standing], None]) -> None:
-        def watch(standing: Standing) -> None:
+    def _from_loaders(self, loaders: int, check: Callable[[LoaderStates], None]) -> None:
+        def watch(standing: LoaderStates) -> None:
             check(standing)
             self.progress(min(standing.done(), 1.0))
 

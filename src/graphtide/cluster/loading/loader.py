@@ -222,7 +222,7 @@ class _Loader:
             if self._writers:
                 await restore_writers(Registry(self._log), orders.layout.number, self._writers)
             split_ranks = Ranks(np.frombuffer(sources.split_ids, np.int64).copy())
-            source = shuffle.Source(self._token, orders.layout, spill, split_ranks)
+            source = shuffle.ShuffleSource(self._token, orders.layout, spill, split_ranks)
             self._serving.enter_context(source.serving(self._listener))
             await self._build(orders, sources, split_ranks.ids)
             bulletin.has_saved = True

@@ -73,7 +73,7 @@ def slices_of(partition: int, workers: int, rows: int) -> list[tuple[int, int]]:
     return list(pairwise(partition * buckets + i * buckets // count for i in range(count + 1)))
 
 
-class Source(NamedTuple):
+class ShuffleSource(NamedTuple):
     """What a loader hands out."""
 
     token: str

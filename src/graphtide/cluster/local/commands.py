@@ -21,6 +21,7 @@ import msgspec
 from graphtide.cluster import bootstrap
 from graphtide.cluster.bootstrap import Report, report_nothing
 from graphtide.cluster.config import ClusterConfig, Node, load_config, save_config
+from graphtide.cluster.copy_identity import separate_from_original
 from graphtide.cluster.layout import PLACER, WATCHDOG, ClusterFolder
 from graphtide.cluster.local import processes
 from graphtide.cluster.local.copies import Arrival, leave_original_its_address, require_separable
@@ -37,7 +38,6 @@ from graphtide.cluster.locks import exclusive, is_held, taking_turns
 from graphtide.cluster.ray import launch
 from graphtide.cluster.ray.pool_file import load_pool
 from graphtide.cluster.replacement import Wish, replace_replicas
-from graphtide.cluster.separation import separate_from_original
 from graphtide.cluster.settings import GATEWAY, LOOPBACK
 from graphtide.cluster.status import ClusterStatus, NodeStatus, Roster, survey
 from graphtide.gateway.config import Certificate

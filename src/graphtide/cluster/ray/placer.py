@@ -19,7 +19,7 @@ from graphtide.cluster.layout import PLACER, ClusterFolder
 from graphtide.cluster.ray.actors import RayCluster, actor_name, joined
 from graphtide.cluster.ray.placement import Absences, Machine, PlacedWorker, Size, place_relays
 from graphtide.cluster.ray.pool_file import load_pool, save_pool
-from graphtide.cluster.ray.spares import Spares
+from graphtide.cluster.ray.spares import RaySpares
 from graphtide.cluster.settings import NodeSettings
 from graphtide.log.connection import Log
 from graphtide.log.copies import LogNodes
@@ -56,7 +56,7 @@ class Placer:
         self._ray = ray
         self._pool = load_pool(folder)
         self._absences = Absences()
-        self._spares = Spares()
+        self._spares = RaySpares()
         self._requests = ReplacementRequests()
         self._has_room = True  # for every replica's own workers
         self._shunned_until: dict[str, float] = {}

@@ -19,7 +19,7 @@ MOST_TRIES = 3
 SILENT_HEARTBEATS = 2  # in a row, which is as long as a spare gives a holder to answer
 
 
-class Spares:
+class RaySpares:
     """Follows the stragglers from one heartbeat to the next."""
 
     def __init__(self) -> None:

@@ -10,7 +10,7 @@ from confluent_kafka import Message, murmur2
 
 from graphtide.connectors.kafka.debezium import (
     KEY_CHANGE_HEADERS,
-    Change,
+    DebeziumChange,
     DebeziumDecoder,
     Truncation,
 )
@@ -29,7 +29,7 @@ class Unprovable(SourceError):
     """Going on from this record could give a wrong graph, and nothing excuses that."""
 
 
-class Changes:
+class DebeziumChanges:
     """`accept` raises, unless the user has accepted the loss for which it is given the reason."""
 
     def __init__(
@@ -78,7 +78,7 @@ class Changes:
             yield change.key, self._decoder.replace_edges(None, change.row, discarded)[0]
             discarded.clear()
 
-    def _check_key(self, record: Message, change: Change, memo: Memo) -> None:
+    def _check_key(self, record: Message, change: DebeziumChange, memo: Memo) -> None:
         key: Any = record.key()
         if self._partitions > 1 and murmur2(key, self._partitions) != self._partition:
             raise Unprovable(
@@ -98,7 +98,7 @@ class Changes:
                 "the topic's entries key_is_deferrable = false"
             )
 
-    def _snapshot_after(self, change: Change, before: int | None) -> int | None:
+    def _snapshot_after(self, change: DebeziumChange, before: int | None) -> int | None:
         if change.snapshot is None:
             return CHANGES
         if before not in (None, change.snapshot):

@@ -33,7 +33,7 @@ from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import reread
 from graphtide.connectors.kafka.losses import ACCEPT_LOSS, Loss, places_in
 from graphtide.connectors.kafka.names import name_topic
-from graphtide.connectors.kafka.partition import Group, Partition
+from graphtide.connectors.kafka.partition import ConsumerGroup, KafkaPartition
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Mapping, has_edges, keeps_state
 from graphtide.connectors.sources import admit
@@ -83,13 +83,13 @@ class KafkaSource:
                 "each key's row. Follow the topic from its beginning into an empty cluster"
             )
         accepted_losses = places_in(self._settings.pop(ACCEPT_LOSS, ""))
-        self._partitions: dict[tuple[Any, Any], Partition] = {}  # by topic and number
+        self._partitions: dict[tuple[Any, Any], KafkaPartition] = {}  # by topic and number
         self._opening: dict[Key, int] = {}  # the group's offsets, until ours are read
         self._set_aside: set[Key] = set()  # assigned, but not opened for want of a leader
-        self._unsettled = deque[Partition]()
+        self._unsettled = deque[KafkaPartition]()
         self._polled = deque[Message]()  # and not yet given to their partitions
         self._consumer: Consumer | None = None
-        self._current: Partition | None = None  # that is at work. Never one during a poll.
+        self._current: KafkaPartition | None = None  # that is at work. Never one during a poll.
         self._keep_alive_due_s = self._watch_due_s = 0.0
         self._refusal: KafkaError | None = None
         self._has_logged_in = False
@@ -99,7 +99,7 @@ class KafkaSource:
             raise SourceError(_described(error)) from error
         self._has_logged_in = True
         self._topics.on_wait = self._watch_leaders
-        self._group = Group(
+        self._group = ConsumerGroup(
             self._settings["group.id"],
             destination,
             {each: name_topic(each, mapping, self._topics, destination) for each in self._entries},
@@ -257,13 +257,13 @@ class KafkaSource:
         )
         (consumer.incremental_assign if is_cooperative else consumer.assign)(starts)
 
-    def _open(self, committed: list[TopicPartition]) -> dict[Key, Partition]:
+    def _open(self, committed: list[TopicPartition]) -> dict[Key, KafkaPartition]:
         """All or none. One message names all that have lost records, to spare a start for each."""
         opened, losses = {}, list[Loss]()
         with ExitStack() as failure:
             for each in committed:
                 try:
-                    partition = Partition(self._group, each, self._entries[each.topic])
+                    partition = KafkaPartition(self._group, each, self._entries[each.topic])
                 except Loss as loss:
                     losses.append(loss)
                 else:

@@ -25,7 +25,7 @@ class Truncation(InvalidInput):
     """All the table's rows were deleted, and no record names them."""
 
 
-class Change(NamedTuple):
+class DebeziumChange(NamedTuple):
     key: bytes  # the values of its columns, as JSON with commas between
     key_form: int  # a hash of all else in the key's bytes that decides its partition
     row: Row | None  # None for a delete or a tombstone
@@ -58,7 +58,7 @@ class DebeziumDecoder:
         self._edges = [RowMapper([each]) for each in entries if isinstance(each, Edges)]
         self._vertices = [RowMapper([each]) for each in entries if isinstance(each, Vertices)]
 
-    def read(self, key: bytes | None, value: bytes | None) -> Change:
+    def read(self, key: bytes | None, value: bytes | None) -> DebeziumChange:
         """Raises `InvalidInput`."""
         envelope = _TOMBSTONE if value is None else parsed(_ENVELOPE, value)
         envelope = envelope.payload or envelope
@@ -75,9 +75,9 @@ class DebeziumDecoder:
             refuse_marked(row or {}, False, self._unjudged)
         except InvalidInput as error:
             row, problem = None, InvalidInput(f"{error}, or list it in the entry's `ignore`")
-        return Change(values, form, row, snapshot, problem)
+        return DebeziumChange(values, form, row, snapshot, problem)
 
-    def set_vertices(self, change: Change, out: BatchBuilder) -> list[InvalidInput]:
+    def set_vertices(self, change: DebeziumChange, out: BatchBuilder) -> list[InvalidInput]:
         """Add all that is valid. Returns what is wrong with the rest."""
         problems = []
         for mapper in self._vertices:

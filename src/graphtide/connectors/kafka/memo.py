@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import msgspec
 import xxhash
 
-from graphtide.connectors.kafka.samples import Sample
+from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.mapping import Edges, Entry, Vertices, key_of
 from graphtide.connectors.streams import OffsetBookmark, SourceError
 from graphtide.protocol.schema import Schema
@@ -24,11 +24,11 @@ class FirstRead(NamedTuple):
 class Memo(NamedTuple):
     mapping: bytes  # its `digest_of`. It is empty if an earlier release made the bookmark.
     partitions: int  # that the topic had at first, or 0 if that is not known
-    sample: Sample | None = None  # of the last record that was read
+    sample: RecordSample | None = None  # of the last record that was read
     excused_until: int = 0  # what compaction removes before this offset was accepted as lost
     # The rest is only for Debezium.
     first_read: FirstRead | None = None  # None unless the partition was read from its start
-    snapshot: int | None = None  # as `Change.snapshot`, or `CHANGES`, or None before either
+    snapshot: int | None = None  # as in `DebeziumChange`, or `CHANGES`, or None before either
     key_form: int | None = None
     total: bytes = b""  # the sum of `KeyedState`
 
@@ -38,7 +38,7 @@ def read_memo(stored: Any) -> Memo:
         return msgspec.convert(stored, Memo)
     fields = stored or [0]
     sample = fields[_EARLIER_SAMPLE] if len(fields) > _EARLIER_SAMPLE else None
-    return Memo(b"", fields[0], sample and Sample(*sample))
+    return Memo(b"", fields[0], sample and RecordSample(*sample))
 
 
 def in_order(entries: list[Entry], schema: Schema) -> list[Entry]:

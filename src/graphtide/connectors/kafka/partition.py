@@ -10,7 +10,7 @@ from typing import Any
 from confluent_kafka import Message, TopicPartition
 
 from graphtide.connectors.exactly_once import Overtaken
-from graphtide.connectors.kafka.changes import NEW_TOPIC, Changes, Unprovable
+from graphtide.connectors.kafka.changes import NEW_TOPIC, DebeziumChanges, Unprovable
 from graphtide.connectors.kafka.compaction import GapReader
 from graphtide.connectors.kafka.earlier_records import KeepAlive
 from graphtide.connectors.kafka.formats import decoder_for, is_from_a_table, needs_inserts
@@ -24,7 +24,7 @@ from graphtide.connectors.kafka.memo import (
     read_memo,
     require_mapping,
 )
-from graphtide.connectors.kafka.samples import Sample
+from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.kafka.topics import Key, Topics
 from graphtide.connectors.mapping import Entry, has_edges, keeps_state
 from graphtide.connectors.streams import (
@@ -41,7 +41,7 @@ _BY_HAND = 'Set the group\'s offset to what the graph holds, and give start = "c
 
 
 @dataclass(frozen=True)
-class Group:
+class ConsumerGroup:
     """What all the partitions of a member share."""
 
     name: str
@@ -56,10 +56,12 @@ class Group:
     keep_alive: KeepAlive = lambda: None
 
 
-class Partition:
+class KafkaPartition:
     """Make all that are assigned, then `begin` each. So one that is refused lets none begin."""
 
-    def __init__(self, group: Group, committed: TopicPartition, entries: list[Entry]) -> None:
+    def __init__(
+        self, group: ConsumerGroup, committed: TopicPartition, entries: list[Entry]
+    ) -> None:
         self._group, self._committed = group, committed
         self._key = topic, number = committed.topic, committed.partition
         self._name = f"{topic}[{number}]"
@@ -84,7 +86,9 @@ class Partition:
             failure.pop_all()
         if self._is_debezium:
             partitions = self._memo.partitions
-            self._changes = Changes(self._entries, number, partitions, self._state, self._accept)
+            self._changes = DebeziumChanges(
+                self._entries, number, partitions, self._state, self._accept
+            )
         else:
             self._decode = decoder_for(entries)
 
@@ -297,7 +301,10 @@ class Partition:
         if memo.sample and memo.sample.is_replaced(group.gaps, self._key, self.stream.applied[0]):
             raise another_source(self._name)
         if self._unsampled is not None:
-            self._memo, self._unsampled = memo._replace(sample=Sample.of(self._unsampled)), None
+            self._memo, self._unsampled = (
+                memo._replace(sample=RecordSample.of(self._unsampled)),
+                None,
+            )
 
     def _require_no_return(self, offset: int) -> None:
         if offset < self._next:

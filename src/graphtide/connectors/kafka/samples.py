@@ -15,14 +15,14 @@ from graphtide.connectors.kafka.topics import Key
 SHORT_OFFSETS = 2**32
 
 
-class Sample(NamedTuple):
+class RecordSample(NamedTuple):
     short_offset: int  # only as much of it as a bookmark has room for
     digest: int
 
     @staticmethod
-    def of(record: Message) -> "Sample":
+    def of(record: Message) -> "RecordSample":
         content = msgspec.msgpack.encode([record.timestamp()[1], record.key(), record.value()])
-        return Sample((record.offset() or 0) % SHORT_OFFSETS, xxhash.xxh32_intdigest(content))
+        return RecordSample((record.offset() or 0) % SHORT_OFFSETS, xxhash.xxh32_intdigest(content))
 
     def is_replaced(self, reader: GapReader, key: Key, near: int) -> bool:
         """Whether something else has its offset. Retention and compaction only leave it empty."""
@@ -32,5 +32,5 @@ class Sample(NamedTuple):
         if (error := found.error()) and error.code() != KafkaError._PARTITION_EOF:
             return False
         if found.offset() == offset:
-            return not error and Sample.of(found) != self
+            return not error and RecordSample.of(found) != self
         return reader.whole_until(key, offset) > offset  # then a transaction ends there

@@ -12,7 +12,7 @@ import msgspec
 from psycopg import sql
 
 from graphtide.connectors.postgres.connection import Database
-from graphtide.connectors.postgres.tables import Table, bare_name
+from graphtide.connectors.postgres.tables import MappedTable, bare_name
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
 from graphtide.protocol.errors import Error
@@ -62,7 +62,7 @@ class ShapeChanged(Error):
     """The graph may no longer be in step with the tables, so they must be compared."""
 
 
-class Part(NamedTuple):
+class TablePart(NamedTuple):
     """A mapped table, or one of its partitions."""
 
     name: str
@@ -79,14 +79,14 @@ class Key(NamedTuple):
     since_xid: int
 
 
-class Checksums(NamedTuple):
+class ShapeChecksums(NamedTuple):
     """What a bookmark has room for."""
 
     parts: int
     columns: int
     publication: int
 
-    def differences(self, other: "Checksums") -> list[str]:
+    def differences(self, other: "ShapeChecksums") -> list[str]:
         causes = (
             "a table or partition was truncated, rewritten, attached, detached or dropped",
             "a mapped column or its key was altered",
@@ -95,19 +95,19 @@ class Checksums(NamedTuple):
         return [cause for cause, a, b in zip(causes, self, other, strict=True) if a != b]
 
 
-class Shape(NamedTuple):
+class TableShape(NamedTuple):
     oids: list[int | None]  # that the mapping's names stand for
-    parts: dict[int, Part]
+    parts: dict[int, TablePart]
     columns: list[str]
     keys: list[Key]
     publication: list[str]
     left_out: list[tuple[str, str]]  # a mapped table, and an unmapped one that inherits from it
 
-    def checksums(self) -> Checksums:
+    def checksums(self) -> ShapeChecksums:
         facts = sorted(self._versions().items()), (self.columns, self.keys), self.publication
-        return Checksums(*(checksum(msgspec.json.encode(each)) for each in facts))
+        return ShapeChecksums(*(checksum(msgspec.json.encode(each)) for each in facts))
 
-    def difference(self, newer: "Shape") -> str:
+    def difference(self, newer: "TableShape") -> str:
         """In words. Empty if there is none that matters."""
         parts = self.parts | newer.parts
         changed = self._versions().items() ^ newer._versions().items()
@@ -127,8 +127,8 @@ class Shape(NamedTuple):
         return {oid: part.version for oid, part in self.parts.items()}
 
 
-class Catalogue:
-    def __init__(self, database: Database, publication: str, tables: list[Table]) -> None:
+class TableCatalogue:
+    def __init__(self, database: Database, publication: str, tables: list[MappedTable]) -> None:
         self.database = database
         self.tables = tables
         named = {entry.table or "": table.oid for table in tables for entry in table.mapper.entries}
@@ -141,10 +141,10 @@ class Catalogue:
             publication=publication,
         )
 
-    def shape(self) -> Shape:
+    def shape(self) -> TableShape:
         """Raises `SourceError` if some changes would never be sent."""
         [(text,)] = self.database.execute(self._query, prepare=True)
-        shape = msgspec.json.decode(text, type=Shape)
+        shape = msgspec.json.decode(text, type=TableShape)
         for (name, oid), found in zip(self._oids.items(), shape.oids, strict=True):
             if found != oid:
                 raise SourceError(
@@ -165,7 +165,7 @@ class Catalogue:
             )
         return shape
 
-    def require_unchanged(self, old: Shape) -> Shape:
+    def require_unchanged(self, old: TableShape) -> TableShape:
         """The shape now. Raises `ShapeChanged`, unless it has only gained empty partitions."""
         if (new := self.shape()) == old:
             return old

@@ -9,13 +9,13 @@ import logging
 from typing import NamedTuple
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
-from graphtide.connectors.postgres.catalogue import Catalogue, Shape, ShapeChanged
+from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue, TableShape
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.pgoutput import lsn_text
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.snapshots import await_flush, current_snapshot, is_running
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums, added, differences
-from graphtide.connectors.postgres.tables import Table, read_rows, reading
+from graphtide.connectors.postgres.tables import MappedTable, read_rows, reading
 from graphtide.connectors.streams import SourceError, Stream
 from graphtide.log.messages import checksum
 
@@ -25,14 +25,16 @@ logger = logging.getLogger(__name__)
 class Comparison(NamedTuple):
     """The tables at one moment, wound back to the bookmark."""
 
-    shape: Shape
+    shape: TableShape
     lsn: int  # of that moment
     rows: Sums  # that the bookmark should have
     truncated: set[int]  # the tables whose truncation the slot will send
     suspects: set[str]  # what the slot shows that could explain another sum
 
 
-def require_same_history(slot: Slot, tables: list[Table], stream: Stream, log_end: int) -> None:
+def require_same_history(
+    slot: Slot, tables: list[MappedTable], stream: Stream, log_end: int
+) -> None:
     """A database that was put back to an earlier state gives the same LSNs to other changes.
 
     Its slot is then no further than that state. So from there to the bookmark, the last change
@@ -56,7 +58,7 @@ def require_same_history(slot: Slot, tables: list[Table], stream: Stream, log_en
 
 
 def require_same_rows(
-    catalogue: Catalogue, slot: Slot, stream: Stream, cause: str, accepted: str | None
+    catalogue: TableCatalogue, slot: Slot, stream: Stream, cause: str, accepted: str | None
 ) -> Comparison:
     """And put the new shape in the memo. Raises `SourceError`, or `ShapeChanged` to try again."""
     logger.info("comparing the tables with what was followed, since %s", cause)
@@ -81,7 +83,7 @@ def require_same_rows(
     return found
 
 
-def _compare(catalogue: Catalogue, slot: Slot, stream: Stream) -> Comparison:
+def _compare(catalogue: TableCatalogue, slot: Slot, stream: Stream) -> Comparison:
     database, tables = catalogue.database, catalogue.tables
     with reading(database, tables):
         snapshot, shape = current_snapshot(database), catalogue.shape()
@@ -108,7 +110,7 @@ def _compare(catalogue: Catalogue, slot: Slot, stream: Stream) -> Comparison:
     return Comparison(shape, snapshot.lsn, rows, truncated, suspects)
 
 
-def _difference(tables: list[Table], causes: list[str], code: str) -> str:
+def _difference(tables: list[MappedTable], causes: list[str], code: str) -> str:
     return (
         f"the rows of {', '.join(table.name for table in tables)} are no longer those that were "
         f"followed: {'; '.join(causes)}. Undo that, or follow a new slot into an empty cluster. To "

@@ -18,12 +18,18 @@ from psycopg import sql
 
 from graphtide.connectors.exactly_once import SMALL_BATCH_ROWS
 from graphtide.connectors.mapping import has_edges
-from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
+from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
 from graphtide.connectors.postgres.memo import memo_of, remember
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.soft_deletes import markers_among, refuse_soft_delete
 from graphtide.connectors.postgres.sums import NO_ROWS, added
-from graphtide.connectors.postgres.tables import Table, check_published, publish, read_rows, reading
+from graphtide.connectors.postgres.tables import (
+    MappedTable,
+    check_published,
+    publish,
+    read_rows,
+    reading,
+)
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.sources import NotAdmitted, admit, list_sources, require_beside
 from graphtide.connectors.streams import (
@@ -57,7 +63,7 @@ logger = logging.getLogger(__name__)
 class FirstCopy:
     def __init__(
         self,
-        catalogue: Catalogue,
+        catalogue: TableCatalogue,
         slot: Slot,
         stream: Stream,
         destination: Destination,
@@ -160,7 +166,7 @@ class FirstCopy:
             self._destination.sync_dead_letters()
         remember(self._stream, copy=_digest(digests), shape=shape.checksums(), rows=rows)
 
-    def _batches(self, table: Table, most: int) -> Iterator[tuple[bytes, int]]:
+    def _batches(self, table: MappedTable, most: int) -> Iterator[tuple[bytes, int]]:
         """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
         out = BatchBuilder(self._destination.schema)
         most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)

@@ -11,7 +11,12 @@ from msgspec import convert
 from msgspec.structs import replace
 
 from graphtide.connectors.postgres.bounds import is_outside
-from graphtide.connectors.postgres.catalogue import Catalogue, Checksums, Shape, ShapeChanged
+from graphtide.connectors.postgres.catalogue import (
+    ShapeChanged,
+    ShapeChecksums,
+    TableCatalogue,
+    TableShape,
+)
 from graphtide.connectors.postgres.memo import Memo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
 from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, Transaction, lsn_text
@@ -19,7 +24,7 @@ from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
 from graphtide.connectors.postgres.survey import Survey, SurveyNeeded
-from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.postgres.vertex_tables import VertexTable, vertex_tables
 from graphtide.connectors.rows import Row, RowMapper
 from graphtide.connectors.streams import Offset, Stream
@@ -38,14 +43,14 @@ class PartitionUnknown(Error):
         self.commit_lsn = commit_lsn
 
 
-class Follower:
+class SlotFollower:
     """For one connection. Any call may raise `ShapeChanged`, before the bookmark passes that."""
 
     def __init__(
         self,
-        catalogue: Catalogue,
+        catalogue: TableCatalogue,
         stream: Stream,
-        shape: Shape,
+        shape: TableShape,
         compared_lsn: int,
         oldest_xid: int | None,
     ) -> None:
@@ -75,7 +80,7 @@ class Follower:
         stream.check_source = self.check_shape
         stream.finish_memo = self._name_waiting_commit
 
-    def redo_if_keys_differ(self, splits: list[tuple[int, Checksums | None]]) -> None:
+    def redo_if_keys_differ(self, splits: list[tuple[int, ShapeChecksums | None]]) -> None:
         """Keys decide what is set aside, so under others it is not known what has been applied.
 
         Until those transactions end, the memo fits no keys, and so a successor redoes them too.
@@ -287,13 +292,18 @@ class Follower:
         return is_settled or transaction.commit_lsn >= self._keyed_lsn
 
     def _map(
-        self, offset: Offset, table: Table, mapper: RowMapper, old: Row | None, new: Row | None
+        self,
+        offset: Offset,
+        table: MappedTable,
+        mapper: RowMapper,
+        old: Row | None,
+        new: Row | None,
     ) -> None:
         try:
             mapper.change(old, new, self._stream.out)
         except InvalidInput as error:
             self._reject(offset, table, str(error), table.as_record(old, new))
 
-    def _reject(self, offset: Offset, table: Table, reason: str, record: bytes) -> None:
+    def _reject(self, offset: Offset, table: MappedTable, reason: str, record: bytes) -> None:
         where = f"change {offset[1] % _REDONE + 1} of the commit at {lsn_text(offset[0])}"
         self._stream.reject(where, reason, record, table.name)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from graphtide.connectors.postgres.catalogue import Checksums
+from graphtide.connectors.postgres.catalogue import ShapeChecksums
 from graphtide.connectors.postgres.sums import NO_ROWS, Sums
 from graphtide.connectors.streams import Stream
 
@@ -15,7 +15,7 @@ class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     mapping: int = 0  # a checksum of its entries
     copy: int = 0  # the digest of the staged copy; until there is one, the claim on the slot's name
-    shape: Checksums | None = None  # under which `rows` is known to be right
+    shape: ShapeChecksums | None = None  # under which `rows` is known to be right
     rows: Sums = NO_ROWS
     commit_lsn: int = 0  # of the last transaction that changed a mapped table
     commit_us: int = 0
@@ -26,7 +26,7 @@ def memo_of(stream: Stream) -> Memo:
     return msgspec.convert(stream.memo or (), Memo)
 
 
-def split_transactions(stream: Stream) -> list[tuple[int, Checksums | None]]:
+def split_transactions(stream: Stream) -> list[tuple[int, ShapeChecksums | None]]:
     """The LSNs of those that may have been applied in part, each with its shape at the time."""
     ends = (stream.applied, stream.first_memo), (stream.bookmarked, stream.memo)
     return [(lsn, msgspec.convert(memo or (), Memo).shape) for (lsn, count), memo in ends if count]

@@ -11,7 +11,7 @@ from contextlib import nullcontext
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.pgoutput import Change, Transaction
 from graphtide.connectors.postgres.snapshots import await_visibility
-from graphtide.connectors.postgres.survey import FoundRow, Survey, SurveyNeeded, Vertex
+from graphtide.connectors.postgres.survey import FoundRow, Survey, SurveyedVertex, SurveyNeeded
 from graphtide.connectors.postgres.tables import find_rows, reading
 from graphtide.connectors.postgres.vertex_tables import VertexTable
 from graphtide.connectors.rows import Row, is_unchanged
@@ -81,7 +81,7 @@ def other_rows(
     kept them. Raises `SurveyNeeded`.
     """
     if transaction.commit_lsn < survey.end_lsn:
-        keys = {each: (transaction.xid, Vertex(loser.type, each)) for each in ids}
+        keys = {each: (transaction.xid, SurveyedVertex(loser.type, each)) for each in ids}
         left = survey.rows_left
         return {vertex: left[key] for vertex, key in keys.items() if key in left}
     if await_visibility(database, transaction.xid):

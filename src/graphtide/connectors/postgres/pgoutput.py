@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import Row
 from graphtide.connectors.streams import Offset
 
@@ -37,14 +37,14 @@ class Change(msgspec.Struct, gc=False):
 
     transaction: Transaction
     offset: Offset
-    table: Table
+    table: MappedTable
     old: Row | None = None
     new: Row | None = None
     lacks_old_row: bool = False  # then `old` has at most a key
     is_doubtful: bool = False  # that is so only if it is from an earlier transaction's partition
     key_of: tuple[int, ...] = ()  # if `old` came as a whole row: the partitions whose key it may be
     partition: int | None = None  # if it was announced with this change
-    truncated: tuple[Table, ...] = ()  # if it is a truncation: `table`, and any others
+    truncated: tuple[MappedTable, ...] = ()  # if it is a truncation: `table`, and any others
 
     def checksum(self) -> int:
         """What it adds to the sum of the checksums of its table's rows."""
@@ -71,7 +71,7 @@ class _Key(NamedTuple):
 class Decoder:
     """For the messages of one connection, in order."""
 
-    def __init__(self, tables: list[Table]) -> None:
+    def __init__(self, tables: list[MappedTable]) -> None:
         self.transaction: Transaction | None = None  # that is being received
         self._changes = 0  # in it so far
         self._tables = {table.oid: table for table in tables}
@@ -117,7 +117,7 @@ class Decoder:
         self._read_rows(message, change)
         return change
 
-    def _mapped_tables(self, message: bytes) -> tuple[Table, ...]:
+    def _mapped_tables(self, message: bytes) -> tuple[MappedTable, ...]:
         """Only a truncation may have several."""
         if message[0] != _TRUNCATE:
             table = self._tables.get(_uint32(message, 1)[0])

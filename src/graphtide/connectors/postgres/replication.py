@@ -14,16 +14,16 @@ import msgspec
 import psycopg
 
 from graphtide.connectors.mapping import Mapping
-from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
+from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
 from graphtide.connectors.postgres.comparison import require_same_history, require_same_rows
 from graphtide.connectors.postgres.connection import Database, connect, is_passing, read_url
 from graphtide.connectors.postgres.first_copy import FirstCopy
-from graphtide.connectors.postgres.follower import Follower, PartitionUnknown
+from graphtide.connectors.postgres.follower import PartitionUnknown, SlotFollower
 from graphtide.connectors.postgres.memo import memo_of, remember, split_transactions
 from graphtide.connectors.postgres.pgoutput import lsn_number
 from graphtide.connectors.postgres.slot import Slot
 from graphtide.connectors.postgres.survey import SurveyNeeded, take_survey
-from graphtide.connectors.postgres.tables import Table, check_published, find_tables
+from graphtide.connectors.postgres.tables import MappedTable, check_published, find_tables
 from graphtide.connectors.streams import Destination, OtherSource, SourceError, Stream
 from graphtide.log.messages import checksum
 from graphtide.protocol.errors import InvalidInput
@@ -98,7 +98,7 @@ class PostgresSource:
         if not self._take_turn(slot):
             return
         tables = find_tables(database, self._sources)
-        catalogue = Catalogue(database, self._slot, tables)
+        catalogue = TableCatalogue(database, self._slot, tables)
         # Later it only warns: a new partition is rarely given its identity in the same breath.
         if (lack := catalogue.shape().lack_of_old_rows()) and not self._has_streamed:
             raise SourceError(lack)
@@ -124,7 +124,7 @@ class PostgresSource:
         self._is_standing_by = not is_free
         return is_free
 
-    def _open_stream(self, origin: bytes, tables: list[Table]) -> Stream:
+    def _open_stream(self, origin: bytes, tables: list[MappedTable]) -> Stream:
         """Under another mapping, a delete would remove what was never added."""
         writer, source = f"postgres/{self._slot}", f"the slot {self._slot}"
         refusal = SourceError(
@@ -144,20 +144,20 @@ class PostgresSource:
         remember(stream, mapping=mapping)
         return stream
 
-    def _check_shape(self, catalogue: Catalogue, slot: Slot, stream: Stream) -> Follower:
+    def _check_shape(self, catalogue: TableCatalogue, slot: Slot, stream: Stream) -> SlotFollower:
         """Returns one for a shape under which the graph is in step with the tables."""
         shape, known = catalogue.shape(), memo_of(stream).shape
         check_published(catalogue.database, self._slot, catalogue.tables)
         causes = known.differences(shape.checksums()) if known else ["the bookmark has no sum"]
         if not (cause := self._doubt or "; ".join(causes)):
-            return Follower(catalogue, stream, shape, 0, slot.oldest_xid())
+            return SlotFollower(catalogue, stream, shape, 0, slot.oldest_xid())
         found = require_same_rows(catalogue, slot, stream, cause, self._accepted)
         if found.shape.publication != shape.publication:  # which is the one that was checked
             raise ShapeChanged(shape.difference(found.shape))
         self._doubt = ""
-        return Follower(catalogue, stream, found.shape, found.lsn, slot.oldest_xid())
+        return SlotFollower(catalogue, stream, found.shape, found.lsn, slot.oldest_xid())
 
-    def _receive(self, slot: Slot, follower: Follower, stream: Stream) -> None:
+    def _receive(self, slot: Slot, follower: SlotFollower, stream: Stream) -> None:
         confirm_due_s = 0.0
         most_messages = 4 * self._destination.sender.batch_rows  # a row may take three
         while True:
@@ -173,7 +173,7 @@ class PostgresSource:
             stream.flush()
 
 
-def _entries(tables: list[Table]) -> list[list[str]]:
+def _entries(tables: list[MappedTable]) -> list[list[str]]:
     """All that decides which edges and features a row has."""
     return sorted(
         [

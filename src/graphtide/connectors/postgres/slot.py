@@ -11,7 +11,7 @@ from psycopg.errors import error_from_result
 
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.pgoutput import Change, Decoder, lsn_number, lsn_text
-from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.streams import SourceError
 from graphtide.log.messages import checksum
 from graphtide.protocol.polling import readable
@@ -76,7 +76,7 @@ class Slot:
             WHERE slot_name = %s AND database = current_database()"""
         self._database.execute(drop, [self.name])
 
-    def peek(self, tables: list[Table], end_lsn: int) -> Iterator[Change]:
+    def peek(self, tables: list[MappedTable], end_lsn: int) -> Iterator[Change]:
         """The changes that it holds and that were committed before `end_lsn`. It keeps them."""
         query = """SELECT data FROM pg_logical_slot_peek_binary_changes(%s, %s::pg_lsn, NULL,
             'proto_version', '1', 'publication_names', %s)"""

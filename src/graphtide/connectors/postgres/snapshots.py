@@ -20,7 +20,7 @@ _CURRENT = """
 """
 
 
-class Snapshot(NamedTuple):
+class TransactionSnapshot(NamedTuple):
     next_xid: int
     running: frozenset[int]
     lsn: int  # all that it sees was committed before this
@@ -35,9 +35,9 @@ def is_older(xid: int, other: int) -> bool:
     return (xid - other) % _XIDS >= _XIDS // 2
 
 
-def current_snapshot(database: Database) -> Snapshot:
+def current_snapshot(database: Database) -> TransactionSnapshot:
     [(next_xid, running, lsn)] = database.execute(_CURRENT)
-    return Snapshot(next_xid, frozenset(xid % _XIDS for xid in running), lsn_number(lsn))
+    return TransactionSnapshot(next_xid, frozenset(xid % _XIDS for xid in running), lsn_number(lsn))
 
 
 def await_visibility(database: Database, xid: int) -> bool:

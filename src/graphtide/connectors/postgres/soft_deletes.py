@@ -9,14 +9,14 @@ from collections.abc import Iterable
 from functools import cache
 
 from graphtide.connectors.mapping import Edges
-from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import Row
 from graphtide.connectors.streams import BadRecord
 from graphtide.protocol.change_markers import refuse_marked, rule_for
 from graphtide.protocol.errors import InvalidInput
 
 
-def markers_among(columns: Iterable[str], table: Table) -> list[str]:
+def markers_among(columns: Iterable[str], table: MappedTable) -> list[str]:
     """Those that the mapping neither uses nor ignores, if the table holds edges."""
     marking, entries = list(filter(_is_marker, columns)), table.mapper.entries
     if not marking or not any(isinstance(entry, Edges) for entry in entries):
@@ -25,7 +25,7 @@ def markers_among(columns: Iterable[str], table: Table) -> list[str]:
     return sorted(set(marking) - known)
 
 
-def refuse_soft_delete(row: Row, table: Table) -> None:
+def refuse_soft_delete(row: Row, table: MappedTable) -> None:
     """Raises `BadRecord`, which no dead-letter file takes."""
     for name in markers_among(row, table):
         try:

@@ -9,10 +9,14 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
-from graphtide.connectors.postgres.catalogue import Catalogue, ShapeChanged
+from graphtide.connectors.postgres.catalogue import ShapeChanged, TableCatalogue
 from graphtide.connectors.postgres.pgoutput import Change
 from graphtide.connectors.postgres.slot import Slot
-from graphtide.connectors.postgres.snapshots import Snapshot, await_flush, current_snapshot
+from graphtide.connectors.postgres.snapshots import (
+    TransactionSnapshot,
+    await_flush,
+    current_snapshot,
+)
 from graphtide.connectors.postgres.tables import find_rows, reading
 from graphtide.connectors.postgres.vertex_tables import VertexTable
 from graphtide.connectors.rows import Row
@@ -26,14 +30,16 @@ _Cells = tuple[VertexTable, tuple[tuple[str, bytes | None], ...]]
 _Step = tuple[int, _Cells, int]  # a transaction, a row, and 1 if that came or -1 if it went
 
 
-class Vertex(NamedTuple):
+class SurveyedVertex(NamedTuple):
     type: int
     id: bytes
 
 
 class Survey(NamedTuple):
     end_lsn: int  # it covers the transactions from the bookmark that were committed before this
-    rows_left: dict[tuple[int, Vertex], FoundRow]  # by transaction, for vertices that it changed
+    rows_left: dict[
+        tuple[int, SurveyedVertex], FoundRow
+    ]  # by transaction, for vertices that it changed
 
 
 class SurveyNeeded(Error):
@@ -43,7 +49,7 @@ class SurveyNeeded(Error):
 
 
 def take_survey(
-    catalogue: Catalogue,
+    catalogue: TableCatalogue,
     sources: Collection[VertexTable],
     slot: Slot,
     first_lsn: int,
@@ -53,7 +59,7 @@ def take_survey(
     end_lsn, vertices = _losers(catalogue, sources, slot, first_lsn, needed_lsn)
     snapshot, rows = _present_rows(catalogue, sources, vertices)
     await_flush(catalogue.database, snapshot.lsn)
-    histories: dict[Vertex, list[_Step]] = defaultdict(list)
+    histories: dict[SurveyedVertex, list[_Step]] = defaultdict(list)
     for change in slot.peek(catalogue.tables, snapshot.lsn):
         for vertex, found, step in _steps(change, sources):
             if vertex in vertices:
@@ -67,14 +73,14 @@ def take_survey(
 
 
 def _losers(
-    catalogue: Catalogue,
+    catalogue: TableCatalogue,
     sources: Collection[VertexTable],
     slot: Slot,
     first_lsn: int,
     needed_lsn: int,
-) -> tuple[int, set[Vertex]]:
+) -> tuple[int, set[SurveyedVertex]]:
     """The vertices that lose a row before some LSN, and that LSN."""
-    end_lsn, vertices = needed_lsn + 1, set[Vertex]()
+    end_lsn, vertices = needed_lsn + 1, set[SurveyedVertex]()
     for change in slot.peek(catalogue.tables, current_snapshot(catalogue.database).lsn):
         lsn = change.transaction.commit_lsn
         if lsn >= first_lsn and (lsn < end_lsn or len(vertices) < MOST_VERTICES):
@@ -85,22 +91,22 @@ def _losers(
 
 
 def _present_rows(
-    catalogue: Catalogue, sources: Collection[VertexTable], vertices: set[Vertex]
-) -> tuple[Snapshot, dict[Vertex, Counter[_Cells]]]:
-    database, rows = catalogue.database, defaultdict[Vertex, Counter[_Cells]](Counter)
+    catalogue: TableCatalogue, sources: Collection[VertexTable], vertices: set[SurveyedVertex]
+) -> tuple[TransactionSnapshot, dict[SurveyedVertex, Counter[_Cells]]]:
+    database, rows = catalogue.database, defaultdict[SurveyedVertex, Counter[_Cells]](Counter)
     with reading(database, catalogue.tables):
         snapshot, shape = current_snapshot(database), catalogue.shape()
         for source in sources:
             ids = [each.id for each in vertices if each.type == source.type]
             for row in find_rows(database, source.table, source.entry.id, ids):
-                rows[Vertex(source.type, row[source.entry.id])][_cells(source, row)] += 1
+                rows[SurveyedVertex(source.type, row[source.entry.id])][_cells(source, row)] += 1
     if difference := shape.difference(catalogue.shape()):  # they may not have been of one moment
         raise ShapeChanged(difference)
     return snapshot, rows
 
 
 def _rows_left(
-    rows: Counter[_Cells], history: list[_Step], snapshot: Snapshot
+    rows: Counter[_Cells], history: list[_Step], snapshot: TransactionSnapshot
 ) -> dict[int, FoundRow]:
     """By transaction, the newest that one vertex had after it. `rows` are those of the snapshot."""
     for xid, cells, step in history:
@@ -118,14 +124,14 @@ def _rows_left(
 
 def _steps(
     change: Change, sources: Collection[VertexTable]
-) -> Iterator[tuple[Vertex, FoundRow, int]]:
+) -> Iterator[tuple[SurveyedVertex, FoundRow, int]]:
     """An update whose old row lacks the id is taken to have kept it."""
     for source in sources:
         column = source.entry.id
         if source.table is change.table and (change.old is None or column in change.old):
             for row, step in (change.old, -1), (change.new, 1):
                 if row and row.get(column):
-                    yield Vertex(source.type, row[column]), (source, row), step
+                    yield SurveyedVertex(source.type, row[column]), (source, row), step
 
 
 def _cells(source: VertexTable, row: Row) -> _Cells:

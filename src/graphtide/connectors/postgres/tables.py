@@ -42,7 +42,7 @@ _NUMBER = re.compile(rb"\d+(\.\d+)?(e[-+]?\d+)?")
 
 
 @dataclass(frozen=True)
-class Table:
+class MappedTable:
     name: str  # as the mapping has it
     oid: int
     rows: sql.Composed  # to select from or publish: with its partitions, but not what inherits it
@@ -89,9 +89,9 @@ def bare_name(name: str) -> str:
     return _ONLY.sub("", name)
 
 
-def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Table]:
+def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[MappedTable]:
     """Each once, however many ways the mapping names it. Raises `SourceError`."""
-    tables: dict[int, Table] = {}
+    tables: dict[int, MappedTable] = {}
     for name, entries in sources.items():
         if not (found := database.execute(_TABLE, [bare_name(name)]).fetchone()):
             raise SourceError(f"there is no table {name}")
@@ -103,7 +103,7 @@ def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Tab
             )
         rows = sql.SQL("{}" if is_partitioned else "ONLY {}")
         unmapped = frozenset(columns) - set(mapper.columns)
-        tables[oid] = Table(
+        tables[oid] = MappedTable(
             name,
             oid,
             rows.format(sql.Identifier(schema, own_name)),
@@ -115,7 +115,7 @@ def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[Tab
     return [replace(table, lane=lanes[oid]) for oid, table in tables.items()]
 
 
-def publish(database: Database, publication: str, tables: list[Table]) -> None:
+def publish(database: Database, publication: str, tables: list[MappedTable]) -> None:
     """Unless the tables' owner has done so."""
     if not database.execute(
         "SELECT FROM pg_publication WHERE pubname = %s", [publication]
@@ -125,7 +125,7 @@ def publish(database: Database, publication: str, tables: list[Table]) -> None:
         database.execute(command.format(sql.Identifier(publication), listed))
 
 
-def check_published(database: Database, publication: str, tables: list[Table]) -> None:
+def check_published(database: Database, publication: str, tables: list[MappedTable]) -> None:
     published = {oid for (oid,) in database.execute(_PUBLISHED_WHOLE, [publication])}
     if missing := [table.name for table in tables if table.oid not in published]:
         raise SourceError(
@@ -135,7 +135,9 @@ def check_published(database: Database, publication: str, tables: list[Table]) -
 
 
 @contextmanager
-def reading(database: Database, tables: list[Table], snapshot: str | None = None) -> Iterator[None]:
+def reading(
+    database: Database, tables: list[MappedTable], snapshot: str | None = None
+) -> Iterator[None]:
     """A transaction that sees one moment, and in which no table can be rewritten.
 
     A table that was rewritten after that moment, and before this had its lock, would look empty.
@@ -152,7 +154,7 @@ def reading(database: Database, tables: list[Table], snapshot: str | None = None
 
 
 def read_rows(
-    database: Database, table: Table, count: int, more_columns: Collection[str] = ()
+    database: Database, table: MappedTable, count: int, more_columns: Collection[str] = ()
 ) -> Iterator[list[Row]]:
     """So many at a time, within `reading`. There is at least one list."""
     names = [*table.mapper.columns, *more_columns]
@@ -168,7 +170,7 @@ def read_rows(
     database.execute("CLOSE copied")
 
 
-def find_rows(database: Database, table: Table, column: str, ids: list[bytes]) -> list[Row]:
+def find_rows(database: Database, table: MappedTable, column: str, ids: list[bytes]) -> list[Row]:
     """Those that have one of these ids. Another table's may be too large for the column."""
     bits = table.bits.get(column, 63)
     digits = (each for each in ids if each.isdigit() and len(each) < 20)
@@ -185,7 +187,7 @@ def _rounded(cell: bytes | None) -> bytes | None:
     return cell and _NUMBER.sub(lambda found: array("f", [float(found[0])]).tobytes(), cell)
 
 
-def _select(table: Table, names: list[str]) -> sql.Composed:
+def _select(table: MappedTable, names: list[str]) -> sql.Composed:
     listed = sql.SQL(", ").join(map(sql.Identifier, names))
     return sql.SQL("SELECT {} FROM {}").format(listed, table.rows)
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from graphtide.connectors.mapping import Vertices
-from graphtide.connectors.postgres.tables import Table
+from graphtide.connectors.postgres.tables import MappedTable
 from graphtide.connectors.rows import RowMapper
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import vertex_type_number
@@ -13,13 +13,13 @@ from graphtide.protocol.type_names import vertex_type_number
 class VertexTable:
     """A table, as one entry of the mapping reads it."""
 
-    table: Table
+    table: MappedTable
     entry: Vertices
     type: int
     mapper: RowMapper  # of that entry alone
 
 
-def vertex_tables(tables: list[Table], schema: Schema) -> dict[tuple[int, int], VertexTable]:
+def vertex_tables(tables: list[MappedTable], schema: Schema) -> dict[tuple[int, int], VertexTable]:
     """By the table's oid, and the entry's place among that table's."""
     return {
         (table.oid, number): VertexTable(

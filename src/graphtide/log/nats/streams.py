@@ -79,7 +79,7 @@ class _Confirmation(msgspec.Struct):
 
 
 @dataclass(frozen=True)
-class Stream:
+class NatsStream:
     """A stream holds the subjects under its name, and its leader announces each new record."""
 
     name: str
@@ -231,10 +231,10 @@ def as_record(message: Message) -> Record:
     return Record(int(message.header("Nats-Sequence")), message.header("Nats-Subject"), message)
 
 
-SHARDS = tuple(Stream(f"shard{index}") for index in range(3))  # batches, in no order
-ORDER = Stream("order")  # cuts
-CHECKPOINTS = Stream("checkpoints")  # the sequencer's state, in parts
-REGISTRY = Stream("registry")
+SHARDS = tuple(NatsStream(f"shard{index}") for index in range(3))  # batches, in no order
+ORDER = NatsStream("order")  # cuts
+CHECKPOINTS = NatsStream("checkpoints")  # the sequencer's state, in parts
+REGISTRY = NatsStream("registry")
 STREAMS = (*SHARDS, ORDER, CHECKPOINTS, REGISTRY)
 
 RECORD_BATCH_KEY, CUT_KEY, PART_KEY, BARRIER_KEY = "parcel", "cut", "part", "barrier"

@@ -32,7 +32,7 @@ _MOST_NAMED = 8
 _OUTAGE = "no replica has all its workers, and the backlog is at its limit"
 
 
-class Member(Protocol):
+class PartitionHolder(Protocol):
     """What admission needs to know of the worker that holds a partition."""
 
     @property
@@ -65,7 +65,7 @@ class Admission:
         self._most_additions = ANY_ROOM  # that `_additions` may reach
         self._limit = "the workers were near a limit when they last reported"
         self._measured_additions = 0  # that had been applied when that limit was reported
-        self._members: Mapping[tuple[int, int], Member] = {}
+        self._members: Mapping[tuple[int, int], PartitionHolder] = {}
         self._cores = 1  # of the smallest worker, which sets the pace of a replay
         self._restarts = Counter[tuple[int, int]]()  # since the replica last caught up
         self._recoveries: dict[tuple[int, int], deque[float]] = {}  # the times of the last few
@@ -108,7 +108,7 @@ class Admission:
         self.workers = workers
         self._forget_others()
 
-    def note_members(self, members: Mapping[tuple[int, int], Member]) -> None:
+    def note_members(self, members: Mapping[tuple[int, int], PartitionHolder]) -> None:
         """These processes hold the replicas' partitions now."""
         for assignment, member in members.items():
             if self._members.get(assignment, member).incarnation != member.incarnation:

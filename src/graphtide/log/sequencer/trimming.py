@@ -13,7 +13,7 @@ import msgspec
 
 from graphtide.log.connection import Log
 from graphtide.log.cuts import LOG_START_KEY, LogStart, as_log_start, locate
-from graphtide.log.nats.streams import ORDER, SHARDS, Stream
+from graphtide.log.nats.streams import ORDER, SHARDS, NatsStream
 from graphtide.log.registry import Registry
 from graphtide.log.sequencer.checkpoints import save_state
 from graphtide.log.sequencer.state import SequencerState
@@ -42,7 +42,7 @@ async def trim(log: Log, state: SequencerState, safe_position: int) -> LogStart:
     return new
 
 
-async def trim_in_steps(log: Log, stream: Stream, sequence: int) -> None:
+async def trim_in_steps(log: Log, stream: NatsStream, sequence: int) -> None:
     """Drop the records before `sequence`, and let writes through in between. Raises `NoAnswer`."""
     health = await stream.health(log)
     records = health.last_sequence + 1 - health.first_sequence

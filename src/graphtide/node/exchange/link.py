@@ -28,7 +28,7 @@ class LinkBroken(Exception):
     """The round cannot be finished, and the epoch is over."""
 
 
-class Link:
+class PeerLink:
     """The connection to `peer`, and the frames for it, which a `Pump` moves."""
 
     def __init__(self, peer: int, connection: Connection) -> None:

@@ -13,7 +13,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from graphtide.dataflow.exchange.rounds import Round
-from graphtide.node.exchange.link import Link, LinkBroken
+from graphtide.node.exchange.link import LinkBroken, PeerLink
 from graphtide.node.exchange.pump import Alarm, Pump
 from graphtide.node.exchange.secure_socket import Connection
 
@@ -41,7 +41,7 @@ class Mesh:
         # Each worker starts with the peer after it, so that they do not all start with one.
         self._turn = lambda peer: (peer < index, peer)
         self._links = [
-            Link(peer, connections[peer]) for peer in sorted(connections, key=self._turn)
+            PeerLink(peer, connections[peer]) for peer in sorted(connections, key=self._turn)
         ]
         self._alarm = Alarm()
         self._pump = Pump(self._links, self._alarm)

@@ -15,7 +15,7 @@ import numpy as np
 from graphtide.dataflow.exchange.rounds import END, Chunk, Round
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES
 from graphtide.node.exchange import transfer as columns
-from graphtide.node.exchange.link import HEADER, ROUND_NUMBERS, Link, LinkBroken
+from graphtide.node.exchange.link import HEADER, ROUND_NUMBERS, LinkBroken, PeerLink
 from graphtide.node.exchange.secure_socket import Connection, SecureSocket
 from graphtide.node.exchange.transfer import Transfer, move
 from graphtide.node.reads import openssl
@@ -49,7 +49,7 @@ class Alarm:
 class Pump:
     """One thread calls every method. Chunks that it receives are parts of larger arrays."""
 
-    def __init__(self, links: Sequence[Link], alarm: Alarm) -> None:
+    def __init__(self, links: Sequence[PeerLink], alarm: Alarm) -> None:
         self.sent_bytes = self.received_bytes = 0  # since it was made, as is the next
         self.slept_s = 0.0
         self._links, count = links, len(links)
@@ -64,7 +64,7 @@ class Pump:
             np.zeros(columns.STATUS_CELLS, np.int64),
             np.zeros(2, np.int64),
             np.empty(ARENA_BYTES, np.uint8),
-            openssl.functions() if any(sessions) else openssl.Functions(),
+            openssl.functions() if any(sessions) else openssl.OpenSslFunctions(),
         )
         self._transfer.links[:, columns.DESCRIPTOR] = [link.connection.fileno() for link in links]
         self._transfer.links[:, columns.SESSION] = sessions

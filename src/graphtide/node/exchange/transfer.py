@@ -14,7 +14,7 @@ import numpy as np
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import load_word
-from graphtide.node.reads.openssl import Functions, move_records
+from graphtide.node.reads.openssl import OpenSslFunctions, move_records
 from graphtide.node.reads.system_calls import (
     clock_gettime,
     errno_location,
@@ -54,7 +54,7 @@ class Transfer(NamedTuple):
     status: Int64s
     scratch: Int64s  # [2]
     arena: Bytes
-    openssl: Functions
+    openssl: OpenSslFunctions
 
 
 @inline

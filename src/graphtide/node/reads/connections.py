@@ -24,7 +24,7 @@ MAX_UNSENT_BYTES = 256 * 1024
 logger = logging.getLogger(__name__)
 
 
-class Request(NamedTuple):
+class ReadRequest(NamedTuple):
     """A read, or with no ids, a watch."""
 
     ids: bytearray
@@ -58,15 +58,15 @@ class Server(ABC):
         self._next_beat: asyncio.TimerHandle | None = None
         self._pause_s = 0.0
         self._refusals = 0
-        self._clients: set[Connection] = set()
-        self._strangers: set[Connection] = set()  # they have yet to greet
-        self._recent_reads: dict[Connection, int] = {}  # since the last beat
-        self._unsent: dict[Connection, list[bytes]] = {}
+        self._clients: set[ReadConnection] = set()
+        self._strangers: set[ReadConnection] = set()  # they have yet to greet
+        self._recent_reads: dict[ReadConnection, int] = {}  # since the last beat
+        self._unsent: dict[ReadConnection, list[bytes]] = {}
 
     async def start(self, host: str, port: int = 0) -> int:
         """Listen, and return the port."""
         self._listener = Listener.at(self._port, host, port)
-        self._listener.start(lambda caller: caller.attach(Connection(self, caller), self._tls))
+        self._listener.start(lambda caller: caller.attach(ReadConnection(self, caller), self._tls))
         self._beat()
         return int(self._listener.address[1])
 
@@ -84,11 +84,11 @@ class Server(ABC):
         """Why a greeting that names this assignment is to be refused, if it is."""
 
     @abstractmethod
-    def _welcome(self, connection: "Connection", replica: int) -> None:
+    def _welcome(self, connection: "ReadConnection", replica: int) -> None:
         """Send a new client a status."""
 
     @abstractmethod
-    def _serve(self, connection: "Connection") -> None:
+    def _serve(self, connection: "ReadConnection") -> None:
         """A client may have a request that can be taken."""
 
     def _beat(self) -> None:
@@ -98,7 +98,7 @@ class Server(ABC):
         self._pause_s = next_pause_s(self._pause_s, rates, self._costs)
         self.pause_ms = pause_to_ask_ms(self._pause_s)
 
-    def _next_request(self, connection: "Connection") -> Request | None:
+    def _next_request(self, connection: "ReadConnection") -> ReadRequest | None:
         """Take the connection's next whole request, unless its answers are piling up."""
         if connection.congested or len(connection.unserved) < REQUEST.size:
             return None
@@ -111,10 +111,10 @@ class Server(ABC):
             return None
         if count:
             self._recent_reads[connection] = self._recent_reads.get(connection, 0) + 1
-        return Request(connection.take(size)[REQUEST.size :], number, eager, deadline)
+        return ReadRequest(connection.take(size)[REQUEST.size :], number, eager, deadline)
 
     def _answer(
-        self, connection: "Connection", kind: Answer, number: int, flags: int, body: bytes = b""
+        self, connection: "ReadConnection", kind: Answer, number: int, flags: int, body: bytes = b""
     ) -> None:
         header = ANSWER.pack(kind, flags, self.pause_ms, len(body), number, time.monotonic())
         if not self._unsent:
@@ -127,32 +127,32 @@ class Server(ABC):
         for connection, parts in unsent.items():
             connection.send(b"".join(parts))
 
-    def _opened(self, connection: "Connection") -> None:
+    def _opened(self, connection: "ReadConnection") -> None:
         self._strangers.add(connection)
 
-    def _forget(self, connection: "Connection") -> None:
+    def _forget(self, connection: "ReadConnection") -> None:
         self._clients.discard(connection)
         self._strangers.discard(connection)
 
-    def _hang_up(self, connection: "Connection") -> None:
+    def _hang_up(self, connection: "ReadConnection") -> None:
         self._forget(connection)
         connection.transport.abort()
 
-    def _refuse(self, connection: "Connection", reason: str) -> None:
+    def _refuse(self, connection: "ReadConnection", reason: str) -> None:
         self._refusals += 1
         log_refusal(self._refusals, reason)
         connection.send(b"".join([*self._unsent.pop(connection, ()), reads.encode_refusal(reason)]))
         self._forget(connection)
         connection.finish()
 
-    def _attend(self, connection: "Connection") -> None:
+    def _attend(self, connection: "ReadConnection") -> None:
         """Look at a connection again, since it has sent more or can take more."""
         if connection in self._strangers and len(connection.unserved) >= GREETING.size:
             self._greet(connection)
         if connection in self._clients and connection.unserved:
             self._serve(connection)
 
-    def _greet(self, connection: "Connection") -> None:
+    def _greet(self, connection: "ReadConnection") -> None:
         greeting = bytes(connection.take(GREETING.size))
         _, _, replica, partition = GREETING.unpack(greeting)
         objection = reads.objection_to(greeting, self._digest)
@@ -166,7 +166,7 @@ class Server(ABC):
             self._welcome(connection, replica)
 
 
-class Connection(asyncio.Protocol):
+class ReadConnection(asyncio.Protocol):
     """One socket, and its flow control in both directions."""
 
     transport: asyncio.Transport

@@ -52,7 +52,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
 }
 
 
-class Functions(NamedTuple):
+class OpenSslFunctions(NamedTuple):
     """Their addresses, for kernels. A cluster without TLS needs none."""
 
     read: int = 0
@@ -103,7 +103,9 @@ class Session:
 
 
 @inline
-def move_records(openssl: Functions, function: int, session: int, address: int, size: int) -> int:
+def move_records(
+    openssl: OpenSslFunctions, function: int, session: int, address: int, size: int
+) -> int:
     """Read or write until that would block. Returns how many bytes, or -1 if TLS has ended."""
     moved = 0
     while moved < size:
@@ -118,9 +120,9 @@ def move_records(openssl: Functions, function: int, session: int, address: int, 
     return moved
 
 
-def functions() -> Functions:
+def functions() -> OpenSslFunctions:
     names = ("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error")
-    return Functions(*(ctypes.cast(_library()[name], c_void_p).value or 0 for name in names))
+    return OpenSslFunctions(*(ctypes.cast(_library()[name], c_void_p).value or 0 for name in names))
 
 
 @functools.cache

@@ -21,7 +21,7 @@ from graphtide.node.reads.pausing import next_pause_s, pause_to_ask_ms, worker_c
 from graphtide.node.reads.threads import (
     MAX_DESCRIPTOR,
     Ending,
-    Ownership,
+    OwnedIds,
     ReadCounters,
     ReadThreads,
 )
@@ -100,10 +100,10 @@ class ReadServer:
         self._pause_s = self._announced_s = 0.0
         self._refusals = 0
         self.threads = ReadThreads(
-            Ownership(partitioner.multipliers, workers, self._partition),
+            OwnedIds(partitioner.multipliers, workers, self._partition),
             width,
             cores,
-            openssl.functions() if self._tls_context else openssl.Functions(),
+            openssl.functions() if self._tls_context else openssl.OpenSslFunctions(),
             on_end=lambda *ended: self._loop.call_soon_threadsafe(self._end, *ended),
             on_failure=lambda error: self._loop.call_soon_threadsafe(_crash, error),
         )

@@ -23,7 +23,7 @@ from graphtide.kernels.compiling import c_function, typed_kernel
 from graphtide.kernels.threads import Work
 from graphtide.model.weights import Model
 from graphtide.node.reads import system_calls as libc
-from graphtide.node.reads.threads import Call, ReadThreads
+from graphtide.node.reads.threads import ReadThreads, SourceCall
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.reads import UNPUBLISHED
 
@@ -37,7 +37,7 @@ class _Context(NamedTuple):
 
     gate: Int64s
     fresh_until_s: Float64s  # [1]
-    call: Call
+    call: SourceCall
     cursor: Int64s
     vertices: Int64s
     scratch: Scratch
@@ -82,12 +82,12 @@ class ViewSource:
 def compile_source(model: Model) -> None:
     """Compile its kernels for this model, or load them from the cache."""
     worker = Worker(model, 0, 1, None)
-    context = _context(worker.reader, np.zeros(1), Call.empty(model.output_width))
+    context = _context(worker.reader, np.zeros(1), SourceCall.empty(model.output_width))
     worker.reader.on_publish = lambda it: _reading(_Cell(it).pointer_type, context.pointer_type)
     run_together([worker.window(EmptyFeed())])
 
 
-def _context(reader: Reader, fresh_until_s: Float64s, call: Call) -> _Cell:
+def _context(reader: Reader, fresh_until_s: Float64s, call: SourceCall) -> _Cell:
     space = np.zeros(1, np.int64), np.zeros_like(call.ids), reader.empty_scratch()
     return _Cell(_Context(reader.gate, fresh_until_s, call, *space))
 

@@ -29,7 +29,7 @@ from graphtide.kernels.lanes import address_of, padded
 from graphtide.kernels.threads import compare_and_swap, fence, fetch_add
 from graphtide.node import tuning
 from graphtide.node.reads import system_calls as libc
-from graphtide.node.reads.openssl import Functions, move_records
+from graphtide.node.reads.openssl import OpenSslFunctions, move_records
 from graphtide.protocol.arrays import Float32s, Float64s, Int32s, Int64s
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.reads import (
@@ -115,7 +115,7 @@ class ReadCounters:
     refusals: int = 0  # of connections
 
 
-class Call(NamedTuple):
+class SourceCall(NamedTuple):
     """One thread's question to the source, and the answer."""
 
     ids: Int64s
@@ -129,7 +129,7 @@ class Call(NamedTuple):
         return cls(ids, rows, np.full(1, UNPUBLISHED), np.full(1, -np.inf))
 
 
-class Ownership(NamedTuple):
+class OwnedIds(NamedTuple):
     """Which ids are served: those that a partitioner's multipliers give to this partition."""
 
     multipliers: tuple[np.uint64, ...]
@@ -142,8 +142,8 @@ class _Shared(NamedTuple):
 
     epoll: int
     stop: int  # a descriptor
-    openssl: Functions
-    ownership: Ownership
+    openssl: OpenSslFunctions
+    ownership: OwnedIds
     width: int
     control: NDArray[Any]  # [1]
     totals: Int64s  # by `_TURNS` and so on
@@ -156,7 +156,7 @@ class _Shared(NamedTuple):
 class _Space(NamedTuple):
     """One thread's working space."""
 
-    call: Call
+    call: SourceCall
     context: Int64s  # [1], for the source
     folded: Int64s  # [1]: the ids of this turn
     event: Int32s
@@ -170,10 +170,10 @@ class ReadThreads:
 
     def __init__(
         self,
-        ownership: Ownership,
+        ownership: OwnedIds,
         width: int,
         cores: int,
-        openssl: Functions,
+        openssl: OpenSslFunctions,
         on_end: Callable[[int, Ending], object],
         on_failure: Callable[[Exception], object],
     ) -> None:
@@ -200,7 +200,8 @@ class ReadThreads:
         """Until this is called, once, nothing is published.
 
         `function.address` is of C's `int f(argument, context, count)`. It is given each thread's
-        own context, and answers the first `count` ids, which may be none, of that thread's `Call`.
+        own context, and answers the first `count` ids, which may be none, of that thread's
+        `SourceCall`.
         """
         for space, context in zip(self._spaces, contexts, strict=True):
             space.context[0] = context
@@ -263,13 +264,17 @@ class ReadThreads:
 
 def compile_threads() -> None:
     """Compile their kernel, or load it from the cache."""
-    threads = ReadThreads(Ownership(UNKEYED.multipliers, 1, 0), 1, 0, Functions(), print, print)
+    threads = ReadThreads(
+        OwnedIds(UNKEYED.multipliers, 1, 0), 1, 0, OpenSslFunctions(), print, print
+    )
     os.eventfd_write(threads._stop, 1)
     _serve(threads._shared, _empty_space(1))
     threads.close()
 
 
-def _share(epoll: int, stop: int, openssl: Functions, ownership: Ownership, width: int) -> _Shared:
+def _share(
+    epoll: int, stop: int, openssl: OpenSslFunctions, ownership: OwnedIds, width: int
+) -> _Shared:
     control = np.zeros(1, _CONTROL)
     control["core_share"] = 1.0
     return _Shared(
@@ -300,7 +305,9 @@ def _most_answer_floats(width: int) -> int:
 def _empty_space(width: int) -> _Space:
     context, folded, clock, counts = (np.zeros(size, np.int64) for size in (1, 1, 2, _MOST_READS))
     answers = np.zeros(_most_answer_floats(width), np.float32)
-    return _Space(Call.empty(width), context, folded, np.zeros(4, np.int32), clock, counts, answers)
+    return _Space(
+        SourceCall.empty(width), context, folded, np.zeros(4, np.int32), clock, counts, answers
+    )
 
 
 @inline

@@ -11,7 +11,7 @@ import signal
 import msgspec
 import uvloop
 
-from graphtide.client.read.directory import Directory
+from graphtide.client.read.directory import ReadDirectory
 from graphtide.log.connection import connect
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering
@@ -35,7 +35,7 @@ async def _run(config: RelayConfig) -> None:
     log = await connect(config.log_urls, config.token)
     registry, name = Registry(log), relay_name(config.node, config.number)
     description = await wait_for_description(registry)
-    directory = Directory(registry, description.partitioner)
+    directory = ReadDirectory(registry, description.partitioner)
     server = RelayServer(config.token)
     await _follow_once(directory, server)
     port = await server.start(config.host, config.port)
@@ -69,12 +69,12 @@ async def _run(config: RelayConfig) -> None:
     server.close()
 
 
-async def _follow(directory: Directory, server: RelayServer) -> None:
+async def _follow(directory: ReadDirectory, server: RelayServer) -> None:
     while True:
         await _follow_once(directory, server)
 
 
-async def _follow_once(directory: Directory, server: RelayServer) -> None:
+async def _follow_once(directory: ReadDirectory, server: RelayServer) -> None:
     await directory.changed()
     server.set_workers(directory.replica_sets.values(), directory.workers)
 

@@ -18,9 +18,9 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.client.read.direct import Addresses, DirectRoute
-from graphtide.client.read.lookup import MISSING, Counters, Lookup, ReplicaSet
+from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
 from graphtide.client.read.pacing import Pacer
-from graphtide.node.reads.connections import Connection, Server
+from graphtide.node.reads.connections import ReadConnection, Server
 from graphtide.node.reads.pausing import RELAY_COSTS
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.reads import (
@@ -52,7 +52,7 @@ WORKER_BUSY_FOR_S = 0.25  # after its last word of that
 
 
 class _Read(NamedTuple):
-    connection: Connection
+    connection: ReadConnection
     ticket: int
     ids: bytearray
     eager: bool
@@ -67,13 +67,13 @@ class RelayServer(Server):
 
     def __init__(self, token: str) -> None:
         super().__init__(token, RELAY_COSTS, "relay")
-        self.counters = Counters()
+        self.counters = LookupCounters()
         self._token = token
         self._desks: dict[int, _Desk] = {}  # by the replica set's first replica
-        self._desk_of: dict[Connection, _Desk] = {}
+        self._desk_of: dict[ReadConnection, _Desk] = {}
         self.open_ids = 0
-        self._open_reads: Counter[Connection] = Counter()
-        self._kept_waiting: dict[Connection, None] = {}  # for want of room; the longest first
+        self._open_reads: Counter[ReadConnection] = Counter()
+        self._kept_waiting: dict[ReadConnection, None] = {}  # for want of room; the longest first
         self._behind_s = 0.0  # about how long this loop has lately been running late
         self._next_tick = self._loop.call_soon(self._tick, time.monotonic(), time.thread_time())
 
@@ -112,11 +112,11 @@ class RelayServer(Server):
             return "this is a relay"
         return None if replica in self._desks else f"this relay knows of no replica {replica}"
 
-    def _welcome(self, connection: Connection, replica: int) -> None:
+    def _welcome(self, connection: ReadConnection, replica: int) -> None:
         self._desk_of[connection] = self._desks[replica]
         self._answer(connection, Answer.STATUS, 0, 0)
 
-    def _forget(self, connection: Connection) -> None:
+    def _forget(self, connection: ReadConnection) -> None:
         super()._forget(connection)
         self._desk_of.pop(connection, None)
         self._kept_waiting.pop(connection, None)
@@ -149,12 +149,12 @@ class RelayServer(Server):
         self._behind_s = min(max(self._behind_s, 0.0), 2 * BUSY_AFTER_S)
         self._next_tick = self._loop.call_later(TICK_S, self._tick, now_s + TICK_S, has_run_s)
 
-    def _flags(self, connection: Connection) -> int:
+    def _flags(self, connection: ReadConnection) -> int:
         desk = self._desk_of.get(connection)
         has_busy_worker = desk and time.monotonic() - desk.pacer.busy_s < WORKER_BUSY_FOR_S
         return BUSY if has_busy_worker or self.is_busy else 0
 
-    def _serve(self, connection: Connection) -> None:
+    def _serve(self, connection: ReadConnection) -> None:
         while self.open_ids < MAX_OPEN_IDS:
             if (request := self._next_request(connection)) is None:
                 return
@@ -190,7 +190,7 @@ class _Desk:
     """Gathers the reads for one replica set."""
 
     def __init__(
-        self, token: str, replica_set: ReplicaSet, counters: Counters, send: _Send
+        self, token: str, replica_set: ReplicaSet, counters: LookupCounters, send: _Send
     ) -> None:
         self.pacer = Pacer(self._depart)
         self.route = DirectRoute(token, replica_set, self.pacer, counters)

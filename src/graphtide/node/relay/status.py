@@ -5,7 +5,7 @@ from contextlib import aclosing
 
 import msgspec
 
-from graphtide.client.read.lookup import Counters
+from graphtide.client.read.lookup import LookupCounters
 from graphtide.log.connection import Log, NoAnswer
 from graphtide.log.registry import Registry
 from graphtide.metadata.relays import status_subject, watch_relays
@@ -18,7 +18,7 @@ class RelayStatus(msgspec.Struct, kw_only=True):
     name: str
     host: str
     pause_ms: int = 0  # that it asks of its clients
-    counters: Counters | None = None  # since it started
+    counters: LookupCounters | None = None  # since it started
     connections: Connections | None = None
     open_ids: int = 0  # taken from clients, and not yet answered
     is_busy: bool = False  # reads queue for its own core

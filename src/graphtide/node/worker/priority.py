@@ -25,7 +25,7 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
-class Usage(NamedTuple):
+class CpuTimes(NamedTuple):
     """Running totals, in seconds."""
 
     clock: float
@@ -34,9 +34,9 @@ class Usage(NamedTuple):
     process_ran: float  # all threads
 
 
-def is_starved(before: Usage, after: Usage) -> bool:
+def is_starved(before: CpuTimes, after: CpuTimes) -> bool:
     """Waiting behind the worker's own reads does not count: that is what the niceness is for."""
-    spent = Usage._make(now - then for then, now in zip(before, after, strict=True))
+    spent = CpuTimes._make(now - then for then, now in zip(before, after, strict=True))
     behind_others_s = spent.waited - (spent.process_ran - spent.ran)
     return behind_others_s > max(STARVED_RATIO * spent.ran, spent.clock / 2)
 
@@ -55,7 +55,7 @@ class DataflowThread:
         self._niced_ids = self._niced.native_ids + self._helpers.native_ids
         self.native_ids = self._niced_ids + self._normal.native_ids  # of all that run the dataflow
         self._run_queues = threads.RunQueues()
-        self._last = Usage(time.monotonic(), 0.0, 0.0, time.process_time())
+        self._last = CpuTimes(time.monotonic(), 0.0, 0.0, time.process_time())
         self._insist_until_s = 0.0
         self._is_insisting = False
 
@@ -78,7 +78,7 @@ class DataflowThread:
         if now_s - self._last.clock >= LOOK_EVERY_S:
             ran_s = sum(map(threads.cpu_s, self._niced_ids))
             waited_s = sum(map(self._run_queues.waited_s, self._niced_ids))
-            usage = Usage(now_s, ran_s, waited_s, time.process_time())
+            usage = CpuTimes(now_s, ran_s, waited_s, time.process_time())
             if now_s >= self._insist_until_s and is_starved(self._last, usage):
                 logger.warning("other programs keep the cores busy: computing at normal priority")
                 self._insist_until_s = now_s + INSIST_FOR_S

@@ -65,7 +65,7 @@ from graphtide.node.worker.read_share import keep_sharing_cores
 from graphtide.node.worker.restore import Loading, fetch_start
 from graphtide.node.worker.snapshots import Pace, Schedule, Snapshotter, time_of_day_s
 from graphtide.node.worker.status import STATUS_SUBJECT, WorkerStatus, encode_status
-from graphtide.node.worker.stragglers.diagnosis import Verdict
+from graphtide.node.worker.stragglers.diagnosis import FaultTracker
 from graphtide.node.worker.stragglers.loading import watch_loading
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_as_spare
 from graphtide.node.worker.stragglers.usage import UsageMeter
@@ -100,7 +100,7 @@ class WorkerProcess:
         self._requests = ReplacementRequests()
         self._assignment: Assignment | None = None
         self._loading = Loading()
-        self._loading_verdict: Verdict | None = None
+        self._loading_verdict: FaultTracker | None = None
         self._running: _Running | None = None
         self._topology: Topology | None = None
         self._is_compared = True
@@ -160,7 +160,7 @@ class WorkerProcess:
         )
         model_file = as_accepted(await read_model(self._registry, replica.model))
         model = load_model(model_file, self._description.schema.feature_limit)
-        verdict = self._loading_verdict = Verdict(workers, time.monotonic())
+        verdict = self._loading_verdict = FaultTracker(workers, time.monotonic())
         watched = self._log, ownership, self._loading, self._thread, verdict, config.token
         others = self._kernels.child_cpu_s, server.threads.native_ids
         watching = tasks.create_task(watch_loading(*watched, *others))

@@ -79,7 +79,7 @@ def is_replaced(cluster, monkeypatch, has_route, is_over, failures=100):
 
     async def hold(log):
         machine.set("holder")
-        own, verdict = ownership_of(0), diagnosis.Verdict(1, 0.0)
+        own, verdict = ownership_of(0), diagnosis.FaultTracker(1, 0.0)
         await loading.watch_loading(log, own, Loading(failures=failures), None, verdict, "")
 
     async def run():

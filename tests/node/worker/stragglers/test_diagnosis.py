@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.node.worker.freshness import boot_time_s
 from graphtide.node.worker.stragglers import diagnosis
-from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals, diagnose
+from graphtide.node.worker.stragglers.diagnosis import Fault, FaultTracker, Vitals, diagnose
 from graphtide.node.worker.stragglers.links import _TCP_INFO, Counts, LogLinkWatch, trouble_between
-from graphtide.node.worker.stragglers.usage import Totals, denied_s
+from graphtide.node.worker.stragglers.usage import UsageTotals, denied_s
 from graphtide.node.worker.stragglers.watch import even_sample
 from graphtide.node.worker.view import ServedView
 
@@ -193,7 +193,7 @@ def course(faults, takeovers=None, lag_s=5.0, workers=8, is_recovering=False):
 
     The replica is fresh in a second whose diagnosis is `WELL`.
     """
-    verdict, named, asked = Verdict(workers, 0.0), [], []
+    verdict, named, asked = FaultTracker(workers, 0.0), [], []
     for second, fault in enumerate(faults):
         if cause := (takeovers or {}).get(second):
             verdict.note_takeover(cause, second)
@@ -251,7 +251,7 @@ def test_segments_that_were_resent_only_because_the_peer_was_busy_were_not_lost(
 
 
 def test_waiting_behind_a_workers_own_reads_is_not_starvation():
-    behind_reads = Totals(3, 3, 0, 3, 0.5, 2.5, 0, 0)
+    behind_reads = UsageTotals(3, 3, 0, 3, 0.5, 2.5, 0, 0)
     assert denied_s(behind_reads) == 0
     assert denied_s(behind_reads._replace(process_ran=0.5)) == 2.5
-    assert denied_s(Totals(3, 3, 0, 8, 8, 0, 16, 0)) == 16  # eight cores, on a crowded host
+    assert denied_s(UsageTotals(3, 3, 0, 8, 8, 0, 16, 0)) == 16  # eight cores, on a crowded host

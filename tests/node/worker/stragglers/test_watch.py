@@ -14,7 +14,7 @@ from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading
 from graphtide.node.worker.stragglers import diagnosis, links, loading, messages, watch
-from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, Vitals
+from graphtide.node.worker.stragglers.diagnosis import Fault, FaultTracker, Vitals
 from graphtide.node.worker.stragglers.messages import ReplacementRequests, answering_with_vitals
 from graphtide.node.worker.stragglers.watch import StragglerWatch
 from tests.log.rig import LogCluster
@@ -157,7 +157,7 @@ def test_a_lone_worker_does_not_wait_for_witnesses_from_a_replica_that_has_retir
 
 def test_a_worker_that_cannot_load_and_reaches_no_living_peer_asks_to_be_replaced(cluster):
     async def watch_beside_a_living_peer(log):
-        own, failing, verdict = ownership_of(0), Loading(failures=1), Verdict(3, 0.0)
+        own, failing, verdict = ownership_of(0), Loading(failures=1), FaultTracker(3, 0.0)
         assert not await loading._is_cut_off(log, own, "token")  # they are down
         with answering_with_vitals(log, "w1", lambda: Vitals(node="w1")):
             await loading.watch_loading(log, own, failing, DataflowThread(), verdict, "token")
@@ -171,7 +171,9 @@ def test_a_worker_whose_thread_hangs_before_it_has_loaded_asks_to_be_replaced(cl
     thread.submit(is_thawed.wait)
 
     def start(log):
-        return [loading.watch_loading(log, ownership_of(0), Loading(), thread, Verdict(3, 0), "")]
+        return [
+            loading.watch_loading(log, ownership_of(0), Loading(), thread, FaultTracker(3, 0), "")
+        ]
 
     try:
         assert request_of(cluster, 0, start) == Fault("hung", True)
@@ -181,7 +183,7 @@ def test_a_worker_whose_thread_hangs_before_it_has_loaded_asks_to_be_replaced(cl
 
 def test_a_worker_that_reaches_its_peers_and_never_its_snapshot_is_named(cluster, monkeypatch):
     monkeypatch.setattr(links, "probe", AsyncMock(return_value={"127.0.0.3": None}))
-    own, failing, verdict = ownership_of(0), Loading(failures=100), Verdict(3, 0.0)
+    own, failing, verdict = ownership_of(0), Loading(failures=100), FaultTracker(3, 0.0)
 
     async def watch_beside_a_living_peer():
         async with cluster.connected() as log:

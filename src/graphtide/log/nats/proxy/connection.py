@@ -11,7 +11,7 @@ _LAST_WORDS_S = 0.1
 _PIECE_BYTES = 1 << 20
 
 
-class Caller(Protocol):
+class AcceptedConnection(Protocol):
     """A connection that a listener has accepted, and counts until it is released."""
 
     host: str
@@ -40,7 +40,7 @@ class Connection:
         self._read_bytes = self._finished_bytes = 0
 
     @classmethod
-    async def accept(cls, caller: Caller, tls: ssl.SSLContext | None) -> Self | None:
+    async def accept(cls, caller: AcceptedConnection, tls: ssl.SSLContext | None) -> Self | None:
         """None if the handshake fails."""
         reader, writers = _CountingReader(), list[asyncio.StreamWriter]()
         protocol = asyncio.StreamReaderProtocol(reader, lambda _, writer: writers.append(writer))

@@ -20,7 +20,7 @@ _REGISTRY_PLACES, _REGISTRY_LOST_S = 32, 0.1
 _SEQUENCER_PLACES, _SEQUENCER_LOST_S = 2048, 0.3
 
 
-class Member(Protocol):
+class PartyMember(Protocol):
     """A guest's connection."""
 
     @property
@@ -40,7 +40,7 @@ class Lane(NamedTuple):
 class Party:
     to_registry: Lane
     to_sequencer: Lane
-    members: set[Member] = field(default_factory=set)
+    members: set[PartyMember] = field(default_factory=set)
     rested_s: float = 0.0  # until when it reads no more of the registry
 
     def note_answer(self, size_bytes: int, now_s: float) -> None:
@@ -57,7 +57,7 @@ class Parties:
         self._sequencer = asyncio.Semaphore(_SEQUENCER_PLACES)
 
     @contextlib.contextmanager
-    def joined(self, role: Role, host: str, member: Member) -> Iterator[Party]:
+    def joined(self, role: Role, host: str, member: PartyMember) -> Iterator[Party]:
         """It belongs to its party for as long as the block runs."""
         party = self._parties[role, host] = self._parties.get((role, host)) or self._new_party()
         party.members.add(member)
@@ -78,7 +78,7 @@ class Parties:
             totals[largest] -= size_bytes
             member.drop()
 
-    def _sizes(self, party: Party) -> list[tuple[int, Member]]:
+    def _sizes(self, party: Party) -> list[tuple[int, PartyMember]]:
         sizes = [(each.held_bytes + self._connection_bytes, each) for each in party.members]
         return sorted(sizes, key=lambda each: each[0])
 

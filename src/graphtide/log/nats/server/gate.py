@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 
 from graphtide.log.nats.server.disk import TRUST_FILE, LogDisk
-from graphtide.log.nats.server.presence import Neighbours
+from graphtide.log.nats.server.presence import OtherLogNodes
 from graphtide.log.nats.server.quorum import (
     META_GROUP,
     NO_ENTRY,
@@ -31,7 +31,7 @@ class Gatekeeper:
     """Keeps the gate of the server's present or next run. Keep `run` running."""
 
     def __init__(
-        self, disk: LogDisk, neighbours: Neighbours, peer_count: int, question: Question
+        self, disk: LogDisk, neighbours: OtherLogNodes, peer_count: int, question: Question
     ) -> None:
         self.gate = RejoinGate(peer_count, question)
         self.login = RouteLogin.proposed()  # the one to use, whenever the gate is open

@@ -52,7 +52,7 @@ async def inquire(address: Address, token: str) -> Presence | None:
     return None
 
 
-class Neighbours:
+class OtherLogNodes:
     """The other log nodes. Made by `listen`."""
 
     def __init__(self, config: ServerConfig) -> None:
@@ -70,7 +70,7 @@ class Neighbours:
         self._addresses: dict[Address, Any] = {}
 
     @classmethod
-    async def listen(cls, config: ServerConfig) -> "Neighbours":
+    async def listen(cls, config: ServerConfig) -> "OtherLogNodes":
         """Bind the port. Nothing is sent unless `keep_resolving` runs."""
         neighbours = cls(config)
         await neighbours._socket.bind(config.host, config.route_port)

@@ -39,7 +39,7 @@ from graphtide.log.nats.server.output import (
     one_line_pipe,
     without_floods,
 )
-from graphtide.log.nats.server.presence import SILENCE_S, Neighbours
+from graphtide.log.nats.server.presence import SILENCE_S, OtherLogNodes
 from graphtide.log.nats.server.quorum import (
     META_GROUP,
     Backtracking,
@@ -94,7 +94,11 @@ class LogServer:
     """One node's server, over all its restarts."""
 
     def __init__(
-        self, config: ServerConfig, neighbours: Neighbours, place: str, in_child: Callable[[], None]
+        self,
+        config: ServerConfig,
+        neighbours: OtherLogNodes,
+        place: str,
+        in_child: Callable[[], None],
     ) -> None:
         self._config, self._place, self._in_child = config, place, in_child
         self._url = f"{config.host}:{config.port}"

@@ -3,7 +3,8 @@ way.
 
 A holder gives way if it is silent, if it is a straggler, or if its machine is in two replicas.
 The silent go first: a living holder still answers reads, and its replica is stale without them.
-A spare tests itself first. If it fails, it takes only a silent holder's place that is neglected.
+A spare tests its own fitness first. One that fails the test still replaces a silent holder, but
+only after the other spares have had time to, and none has.
 
 The decisions are in `rules`. Another's assignment, or one that nobody has had, is first reserved,
 so that of many nodes that want it, those who lose the race need only choose again.

@@ -211,7 +211,7 @@ def _usual(others: Sequence[Vitals], measure: Callable[[Vitals], float]) -> floa
     return median_high(list(map(measure, others)) or [0.0])
 
 
-class Verdict:
+class FaultTracker:
     """One worker's diagnoses over time. A fault has to last before anything comes of it.
 
     Once a straggler has been replaced, its replica is on probation until it has been fresh. If the

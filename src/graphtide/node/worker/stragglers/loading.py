@@ -16,7 +16,7 @@ from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.restore import Loading
 from graphtide.node.worker.stragglers import links, messages
 from graphtide.node.worker.stragglers.bucket import is_cut_off_from_bucket
-from graphtide.node.worker.stragglers.diagnosis import Fault, Verdict, are_most
+from graphtide.node.worker.stragglers.diagnosis import Fault, FaultTracker, are_most
 from graphtide.node.worker.stragglers.usage import HangTest
 from graphtide.node.worker.stragglers.watch import LOOK_EVERY_S, PEER_PROBES, some_of
 
@@ -26,7 +26,7 @@ async def watch_loading(
     ownership: Ownership,
     loading: Loading,
     thread: DataflowThread,
-    verdict: Verdict,
+    verdict: FaultTracker,
     token: str,
     child_cpu_s: Callable[[], float] = float,
     read_thread_ids: Sequence[int] = (),

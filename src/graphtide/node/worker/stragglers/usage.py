@@ -24,7 +24,7 @@ SIGN_OF_LIFE = 0.001  # of a core. A thread that only looks whether another is d
 SIGN_OF_COMPILING = 0.02  # of a core
 
 
-class Totals(NamedTuple):
+class UsageTotals(NamedTuple):
     """Running totals. All but the bytes and the rounds are in seconds."""
 
     clock: float
@@ -41,7 +41,7 @@ class Totals(NamedTuple):
     rounds: float = 0.0
 
 
-def denied_s(spent: Totals) -> float:
+def denied_s(spent: UsageTotals) -> float:
     """Each measure misses some causes, such as swapping or a quota, so the largest is taken.
 
     Waiting behind the worker's own reads does not count: a replacement would get them too.
@@ -50,7 +50,7 @@ def denied_s(spent: Totals) -> float:
     return max(behind_others_s + spent.stolen, spent.working - spent.process_ran, spent.stalled)
 
 
-def is_hung(spent: Totals) -> bool:
+def is_hung(spent: UsageTotals) -> bool:
     """Whether the dataflow stood still for nobody's sake, while the rest of the process ran.
 
     Even with nothing to do it takes part in a round several times a second.
@@ -156,7 +156,7 @@ class UsageMeter:
         self._worst = self._lags()
         while now.clock - history[1][0].clock >= SPAN_S:
             history.popleft()
-        spent = Totals._make(new - old for old, new in zip(history[0][0], now, strict=True))
+        spent = UsageTotals._make(new - old for old, new in zip(history[0][0], now, strict=True))
         worst = _worst_of([lags for _, lags in history][1:])
         return Vitals(
             node=node,
@@ -178,9 +178,9 @@ class UsageMeter:
         due_s, ran_s = self._tick
         return self._stalled_s + max(0.0, time.monotonic() - due_s - (time.process_time() - ran_s))
 
-    def _read(self) -> Totals:
+    def _read(self) -> UsageTotals:
         traffic = self._driver.traffic
-        return Totals(
+        return UsageTotals(
             time.monotonic(),
             self._working_s,
             self._stalled_by_now_s(),

@@ -29,8 +29,8 @@ from graphtide.node.worker.stragglers.diagnosis import (
     HELD_UP_LAG_S,
     WORKERS_PER_EXTRA_S,
     Fault,
+    FaultTracker,
     LinkTrouble,
-    Verdict,
     Vitals,
     diagnose,
     has_symptoms,
@@ -102,7 +102,7 @@ class StragglerWatch:
         token: str,
         has_retired: Callable[[int], bool] = lambda _: False,
     ) -> None:
-        self.verdict = Verdict(workers, time.monotonic())
+        self.verdict = FaultTracker(workers, time.monotonic())
         self._log = log
         self._ownership = ownership
         self._epochs = epochs

@@ -8,7 +8,7 @@ import time
 import numpy as np
 import pytest
 
-from graphtide.client.read.lost_time import LostTime
+from graphtide.client.read.frozen_clocks import FrozenClockDetector
 from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.protocol.reads import STALE, UNPROVEN
 from tests.client.fakes import fake_cluster, ids_of, on_loop, until
@@ -82,9 +82,9 @@ async def test_a_relay_vouches_only_for_clocks_that_were_seen_to_run(frozen, mon
         [to_relay] = reader._route._links.values()
         [to_worker] = cluster.relays[0].server._desks[0].route._partitions[0].links.values()
         trusted, other = (to_relay, to_worker) if frozen == "worker" else (to_worker, to_relay)
-        monkeypatch.setattr(trusted._lost_time, "judge", lambda *_: 0)
+        monkeypatch.setattr(trusted._frozen_clock, "judge", lambda *_: 0)
         assert (await cluster.read(ONE, reader=reader)).stale.all()
-        monkeypatch.setattr(other._lost_time, "judge", lambda *_: 0)
+        monkeypatch.setattr(other._frozen_clock, "judge", lambda *_: 0)
         assert not (await cluster.read(ONE, reader=reader)).stale.any()
 
 
@@ -103,13 +103,13 @@ async def test_one_answer_of_the_log_covers_the_reads_of_two_seconds(monkeypatch
 
 
 def test_a_clock_is_unproven_for_2_s_after_its_first_answer_and_after_a_silence():
-    lost, times_s = LostTime(), [0, 1, 1.9, 2.1, 4, 7, 8.9, 9.1]
+    lost, times_s = FrozenClockDetector(), [0, 1, 1.9, 2.1, 4, 7, 8.9, 9.1]
     marks = [lost.judge(500 + each, each, each) for each in times_s]
     assert marks == [UNPROVEN, UNPROVEN, UNPROVEN, 0, 0, UNPROVEN, UNPROVEN, 0]
 
 
 def test_the_doubt_lasts_until_the_read_indexes_from_before_have_run_out():
-    lost = LostTime()
+    lost = FrozenClockDetector()
     assert lost.judge(500.0, asked_s=10.0, heard_s=10.001) == UNPROVEN
     assert lost.judge(500.01, asked_s=10.01, heard_s=15.0) == UNPROVEN  # asked before the pause
     assert lost.judge(500.02, asked_s=15.0, heard_s=15.01) == STALE
@@ -119,7 +119,7 @@ def test_the_doubt_lasts_until_the_read_indexes_from_before_have_run_out():
 
 @pytest.mark.parametrize("rate", [0.99 / 1.01, 1, 1.01 / 0.99])
 def test_no_delay_or_allowed_drift_is_taken_for_a_pause(rate):
-    chance, lost, made_s, heard_s = random.Random(0), LostTime(), 0.0, 0.0
+    chance, lost, made_s, heard_s = random.Random(0), FrozenClockDetector(), 0.0, 0.0
     for _ in range(10_000):
         idle_s, there_s, back_s = (10 ** chance.uniform(-5, 2) for _ in range(3))
         made_s += idle_s

@@ -1,12 +1,12 @@
-"""What earlier releases exported wrongly, put right when their files are read."""
+"""Migrations of model files: what an earlier release exported wrongly is corrected on reading."""
 
 from msgspec import structs
 
 from graphtide.model.program import Aggregate, Apply, Combine, Operation, Program
 
 
-def mended(program: Program) -> Program:
-    """They gave weighted GCN the mean of a vertex's self loops, where it takes the heaviest."""
+def migrated(program: Program) -> Program:
+    """Old exports of weighted GCN average a vertex's self loops, and should take the heaviest."""
     is_an_earlier_export = program.name and not program.conventions
     if not is_an_earlier_export:
         return program

@@ -8,7 +8,7 @@ import pytest
 
 from graphtide.node import listener
 from graphtide.node.listener import Listener
-from graphtide.node.stalls import LEAST_TAKEN_BYTES, Stalls
+from graphtide.node.stalled_clients import LEAST_TAKEN_BYTES, Stalls
 from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.tls import as_client, server_context
 from tests.client.fakes import on_loop, until

@@ -20,8 +20,8 @@ from graphtide.cluster.bootstrap import checked_model
 from graphtide.cluster.graph_files import write_batch
 from graphtide.cluster.inventory import SAVED_LIST, list_files
 from graphtide.cluster.local import commands as local
-from graphtide.cluster.new_tables import NewTables, TableRows
 from graphtide.cluster.replacement import Wish
+from graphtide.cluster.table_rollout import NewTables, TableRows
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image

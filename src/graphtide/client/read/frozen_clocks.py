@@ -16,7 +16,7 @@ _JITTER_S = 0.005
 _LONGEST_SILENCE_S = 2.0  # in which drift can hide a pause of 2% of that
 
 
-class LostTime:
+class FrozenClockDetector:
     """Compares the clock in one server's answers with ours. It outlives connections."""
 
     def __init__(self) -> None:
