@@ -7,7 +7,7 @@ from typer.testing import CliRunner
 from graphtide import InvalidInput
 from graphtide.cli.main import app
 from graphtide.cluster.capacity import planning
-from graphtide.cluster.capacity.planning import Machine, plan
+from graphtide.cluster.capacity.planning import MachineSize, plan
 from graphtide.cluster.capacity.work import Demand, work
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program, stand_in
@@ -16,7 +16,7 @@ from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.workloads.marketplace import Marketplace
 from tests.programs import FAMILIES
 
-SMALL = Machine(cores=1, memory_gib=4)
+SMALL = MachineSize(cores=1, memory_gib=4)
 
 
 def shares(count, load=1.0, width=16):
@@ -46,13 +46,13 @@ def test_more_load_and_width_need_more_machines_and_better_ones_fewer():
     machines = plan(shares(8), SMALL).workers
     assert plan(shares(8, load=2), SMALL).workers > machines
     assert plan(shares(8, load=0.1, width=64), SMALL).workers > machines
-    assert plan(shares(8), Machine(8, 32)).workers < machines
+    assert plan(shares(8), MachineSize(8, 32)).workers < machines
     busy = shares(8, load=2)  # or memory would decide
-    assert plan(busy, Machine(1, 4, speed=2)).workers < plan(busy, SMALL).workers
+    assert plan(busy, MachineSize(1, 4, speed=2)).workers < plan(busy, SMALL).workers
 
 
 def test_one_worker_uses_all_the_cores_of_its_machine():
-    assert 1 < plan(shares(100), Machine(8, 64)).busy_cores <= 8 * planning.MOST_BUSY
+    assert 1 < plan(shares(100), MachineSize(8, 64)).busy_cores <= 8 * planning.MOST_BUSY
 
 
 def test_a_lone_worker_receives_nothing_and_still_pays_for_its_updates():
@@ -64,26 +64,28 @@ def test_a_lone_worker_receives_nothing_and_still_pays_for_its_updates():
 
 
 def test_a_slower_network_needs_more_machines():
-    fast, slow = (plan(shares(1000), Machine(16, 256, network_mb_s=each)) for each in (1000, 250))
+    fast, slow = (
+        plan(shares(1000), MachineSize(16, 256, network_mb_s=each)) for each in (1000, 250)
+    )
     assert slow.workers > fast.workers
     assert slow.received_mb_s < fast.received_mb_s
 
 
 def test_a_plan_leaves_a_slow_network_time_to_spare():
-    fast, slow = (plan(shares(100), Machine(16, 256, network_mb_s=each)) for each in (1000, 15))
+    fast, slow = (plan(shares(100), MachineSize(16, 256, network_mb_s=each)) for each in (1000, 15))
     assert slow.received_mb_s <= 15 * 0.7 < fast.received_mb_s
 
 
 def test_a_plan_promises_no_more_than_kestrelmart_s_machines_kept_fresh():
     """125 of them marked no read at a tenth of the updates, and some at 0.27."""
-    machine = Machine(8, 32)
+    machine = MachineSize(8, 32)
     assert plan(shares(1000, load=0.1), machine).workers <= 125
     assert plan(shares(1000, load=0.27), machine).workers > 125
 
 
 def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps():
     """With its reserve, `one_of_many.py --workers 32 --shares 3` counted as 7.8 GiB."""
-    demand, machine = shares(96, load=0.1), Machine(2, 8)
+    demand, machine = shares(96, load=0.1), MachineSize(2, 8)
     counted = 7.8 / planning.estimate(demand, 32, machine).memory_gib
     assert plan(demand, machine).memory_gib * counted < refusing_at(MEMORY) * machine.memory_gib
 
@@ -91,8 +93,8 @@ def test_a_plan_leaves_room_for_the_reserve_that_a_worker_keeps():
 def test_a_plan_leaves_more_room_where_rows_are_wide():
     """Loaded onto three workers, a graph of this size counted as 2.59 GiB on each."""
     demand = Demand(600e3, 6e6, 100, 100, 128)
-    assert plan(demand, Machine(1, 2.59 / refusing_at(MEMORY))).workers > 3
-    assert plan(demand, Machine(1, 3)).workers == 3
+    assert plan(demand, MachineSize(1, 2.59 / refusing_at(MEMORY))).workers > 3
+    assert plan(demand, MachineSize(1, 3)).workers == 3
 
 
 @pytest.mark.parametrize("vertices", [1, 2])

@@ -17,7 +17,7 @@ from graphtide.connectors.kafka import keyed_state, partition
 from graphtide.connectors.kafka.losses import places_in
 from graphtide.connectors.kafka.partition import ConsumerGroup, KafkaPartition
 from graphtide.connectors.kafka.topics import Key
-from graphtide.connectors.mapping import Entry
+from graphtide.connectors.mapping import MappingEntry
 from graphtide.connectors.streams import Destination
 from graphtide.log.messages import MAX_BOOKMARK_BYTES, Identity, Verdict
 from graphtide.protocol.errors import Error, InvalidInput
@@ -186,7 +186,7 @@ class Scene:
         patch: pytest.MonkeyPatch,
         folder: Path,
         schema: Schema,
-        entries: list[Entry],
+        entries: list[MappingEntry],
         partitions: int = 1,
     ) -> None:
         self.topic, self.cluster = Topic(partitions), Cluster(schema)

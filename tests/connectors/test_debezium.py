@@ -12,7 +12,7 @@ import pytest
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka.debezium import DebeziumDecoder
 from graphtide.connectors.kafka.memo import digest_of
-from graphtide.connectors.mapping import Edges, Entry, Vertices
+from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import BadRecord, SourceError
 from graphtide.protocol.schema import Schema
@@ -143,7 +143,7 @@ def test_a_column_that_only_looks_like_a_mark_of_deletion_can_be_ignored(make: M
     ids=["another", "after a change", "after an incremental one"],
 )
 def test_a_second_snapshot_stops_it_until_that_very_one_is_accepted(
-    make: Make, entry: Entry, op: str, source: dict, lsn: int
+    make: Make, entry: MappingEntry, op: str, source: dict, lsn: int
 ) -> None:
     reasons = note_bad_records(scene := make(entry))
     put(scene, 1, 2, "r", source={"lsn": 5, "snapshot": "first", "ts_ms": 1})
@@ -177,7 +177,9 @@ def test_an_update_of_a_key_needs_the_mapping_to_say_that_it_is_not_deferrable(m
 
 
 @pytest.mark.parametrize("entry", [FOLLOWS, USERS])
-def test_a_key_that_may_have_changed_its_partition_stops_it(make: Make, entry: Entry) -> None:
+def test_a_key_that_may_have_changed_its_partition_stops_it(
+    make: Make, entry: MappingEntry
+) -> None:
     scene = make(entry, partitions=2)
     for pk in range(8):
         put(scene, pk, 2)
@@ -197,9 +199,12 @@ def test_a_key_that_may_have_changed_its_partition_stops_it(make: Make, entry: E
 
 
 @pytest.mark.parametrize(
-    "entry", [FOLLOWS, USERS, Edges(src="a", dst="b"), Vertices(id="pk", features=["x"]), Entry()]
+    "entry",
+    [FOLLOWS, USERS, Edges(src="a", dst="b"), Vertices(id="pk", features=["x"]), MappingEntry()],
 )
-def test_a_topic_that_was_trimmed_before_the_first_start_stops_it(make: Make, entry: Entry) -> None:
+def test_a_topic_that_was_trimmed_before_the_first_start_stops_it(
+    make: Make, entry: MappingEntry
+) -> None:
     put(scene := make(entry), 1, 2)
     scene.topic.trim(0, 1)
     assert 'accept_loss = "t/0/0"' in stop_of(scene)
@@ -211,7 +216,7 @@ def test_a_topic_that_was_trimmed_before_the_first_start_stops_it(make: Make, en
 
 @pytest.mark.parametrize("entry", [FOLLOWS, USERS])
 def test_compaction_is_harmless_until_a_tombstone_can_have_expired(
-    make: Make, entry: Entry
+    make: Make, entry: MappingEntry
 ) -> None:
     scene = make(entry)
     for turn in range(3):
@@ -264,7 +269,7 @@ def test_a_compacted_topic_of_plain_edges_stops_it_and_one_of_features_does_not(
     ],
 )
 def test_a_mapping_may_change_only_before_its_first_record(
-    make: Make, entry: Entry, change: dict
+    make: Make, entry: MappingEntry, change: dict
 ) -> None:
     (scene := make(replace(entry, **change))).follow()
     scene.entries = [entry]

@@ -16,7 +16,7 @@ import pytest
 from graphtide.connectors.exactly_once import Overtaken
 from graphtide.connectors.kafka import keyed_state
 from graphtide.connectors.kafka.changes import DebeziumChanges
-from graphtide.connectors.mapping import Edges, Entry, Vertices
+from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.schema import Schema
 from tests.connectors.fakes import KEPT_S, Crash, Member, Scene
@@ -59,7 +59,7 @@ ACTIONS = {  # how often each is taken
 class History:
     def __init__(self, seed: int, patch: pytest.MonkeyPatch, folder: Path) -> None:
         self.choices = choices = random.Random(seed)
-        self.entries: list[Entry] = choices.choice([EDGES, EDGES + VERTICES, VERTICES])
+        self.entries: list[MappingEntry] = choices.choice([EDGES, EDGES + VERTICES, VERTICES])
         self.scene = Scene(patch, folder, Schema(width=1), self.entries, PARTITIONS)
         self.faults = {name for name, chance in FAULTS.items() if choices.random() < chance}
         if "lost slot" in self.faults:

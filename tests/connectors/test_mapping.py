@@ -9,7 +9,7 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.connectors.kafka.formats import decoder_for
-from graphtide.connectors.mapping import Edges, Entry, Vertices, check_mapping, read_mapping
+from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, check_mapping, read_mapping
 from graphtide.connectors.rows import BatchBuilder, RowMapper
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.schema import Schema
@@ -75,7 +75,7 @@ def test_the_mappings_in_the_docs_are_right(
     ]
 
 
-def add(entries: list[Entry], value: object, out: BatchBuilder) -> None:
+def add(entries: list[MappingEntry], value: object, out: BatchBuilder) -> None:
     """A tuple is the old and the new row of a table's change, and anything else a record."""
     if isinstance(value, pa.Table):
         value = arrow_streams.encode(value)
@@ -85,7 +85,7 @@ def add(entries: list[Entry], value: object, out: BatchBuilder) -> None:
         decoder_for(entries)(value if isinstance(value, bytes) else json.dumps(value).encode(), out)
 
 
-def decoded(entries: list[Entry], value: object, complaint: str = "") -> list[tuple]:
+def decoded(entries: list[MappingEntry], value: object, complaint: str = "") -> list[tuple]:
     """The updates of one record: op, src, and then dst and kind, or the features."""
     out = BatchBuilder(SCHEMA)
     with pytest.raises(InvalidInput, match=complaint) if complaint else nullcontext():
@@ -132,7 +132,7 @@ def test_a_row_that_is_spoilt_leaves_the_graph_and_one_that_is_mended_enters_it(
     assert decoded(LISTINGS, (bad, ROW), "-2") == [(0, 1, 2, 3)]
 
 
-UPDATES, ARROW_UPDATES = [Entry()], [Entry(format="arrow")]
+UPDATES, ARROW_UPDATES = [MappingEntry()], [MappingEntry(format="arrow")]
 PAIRS, ARROW_PAIRS = [Edges(src="a", dst="b")], [Edges(src="a", dst="b", format="arrow")]
 POINTS = [Vertices(id="a", features=["x"])]
 
@@ -176,7 +176,9 @@ def test_updates_as_a_file_has_them() -> None:
     ],
     ids=lambda each: each if isinstance(each, str) else "",
 )
-def test_a_bad_record_adds_nothing(entries: list[Entry], value: object, complaint: str) -> None:
+def test_a_bad_record_adds_nothing(
+    entries: list[MappingEntry], value: object, complaint: str
+) -> None:
     assert decoded(entries, value, complaint) == []
 
 
@@ -204,7 +206,7 @@ def test_a_mapping_that_does_not_fit_the_graph_is_refused_before_any_record(
         check_mapping(read_mapping(tmp_path / "m.toml"), schema)
 
 
-def typed_columns(*records: tuple[list[Entry], object]) -> list[list]:
+def typed_columns(*records: tuple[list[MappingEntry], object]) -> list[list]:
     """The first record is in a batch of its own, which is dropped."""
     out, lengths = BatchBuilder(TYPED), []
     for entries, value in (records[-1], *records):
@@ -215,7 +217,7 @@ def typed_columns(*records: tuple[list[Entry], object]) -> list[list]:
 
 
 def test_a_changed_attribute_replaces_the_edge_and_each_type_has_its_own_ids_and_width() -> None:
-    entries: list[Entry] = [
+    entries: list[MappingEntry] = [
         Edges(src="u", dst="m", kind=RATES, attributes=["stars"]),
         Vertices(id="m", features=["tags"], type="movie"),
     ]
@@ -235,7 +237,7 @@ def test_typed_updates_are_the_same_as_json_as_arrow_and_with_a_column_of_kinds(
     edge = {"op": 0, "src": 1, "dst": 2, "kind": list(SEQUEL), "attributes": [0.5, -1]}
     vertex = {"op": 2, "src": 1, "type": "user", "features": [9]}
     table = pa.Table.from_pylist([dict.fromkeys(edge | vertex) | row for row in (edge, vertex)])
-    by_column: list[Entry] = [
+    by_column: list[MappingEntry] = [
         Edges(src="src", dst="dst", kind_column="kind", attributes=["attributes"], ignore=["op"])
     ]
     expected = [[0, 2], [MOVIE | 1, 1], [MOVIE | 2, 0], [2, 0], [9], [0.5, -1]]

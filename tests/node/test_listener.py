@@ -111,7 +111,7 @@ async def loader_port(token, _):
             return []
 
     listening = socket.create_server((HOST, 0))
-    address, request = listening.getsockname(), shuffle.Request(token, 0, 0, 1)
+    address, request = listening.getsockname(), shuffle.ShuffleRequest(token, 0, 0, 1)
     with shuffle.ShuffleSource(token, Layout(0, 1), Empty(), None).serving(listening):
         yield address[1], lambda: asyncio.to_thread(ask, address, request)
 

@@ -21,7 +21,7 @@ from graphtide.cluster.loading import messages as loading
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.ray.placement import WorkerPool
 from graphtide.connectors import ingest
-from graphtide.connectors.postgres.memo import Memo
+from graphtide.connectors.postgres.memo import SlotMemo
 from graphtide.connectors.streams import OffsetBookmark
 from graphtide.graph import entries
 from graphtide.graph.image import Image
@@ -165,7 +165,7 @@ def _log() -> Format:
         "plan": rules.Plan,
         "bookmark": ingest.Bookmark,
         "offset bookmark": OffsetBookmark,
-        "slot memo": Memo,
+        "slot memo": SlotMemo,
         "stream": [stream.name for stream in streams.STREAMS],
         "key": _registry_keys(),
         "sample": _stored_samples(),

@@ -18,14 +18,14 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.connectors.kafka.formats import decoder_for
-from graphtide.connectors.mapping import Edges, Entry, Vertices
+from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.gateway import arrow_streams
 from graphtide.protocol.flatbuffers import FlatbufferTable, root
 from graphtide.protocol.schema import Schema
 
 ROWS, LONG = 20_000, "x" * 200_000
-UPDATES = Entry(topic="t", format="arrow")
+UPDATES = MappingEntry(topic="t", format="arrow")
 EDGES = Edges(topic="t", format="arrow", src="src", dst="op")
 VERTICES = Vertices(topic="t", format="arrow", id="src", features=["features"])
 
@@ -128,7 +128,7 @@ def capped() -> Iterator[ProcessPoolExecutor]:
         yield pool
 
 
-def as_record(body: bytes, entry: Entry) -> int:
+def as_record(body: bytes, entry: MappingEntry) -> int:
     decoder_for([entry])(body, out := BatchBuilder(Schema(2)))
     return out.length()[0]
 

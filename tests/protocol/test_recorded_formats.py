@@ -43,7 +43,7 @@ OTHER_STRUCTS = {
     *("ProxyConfig", "Login", "_Get", "_Scan", "_Latest"),
     *("_Settings", "_JetStream", "_SettingsReport"),
     *("_Segment", "Rates", "LogLocation", "_Envelope"),
-    *("Change", "Transaction"),
+    *("Change", "Transaction", "TransactionCommit"),
     *("ModelSummary", "VertexTypeSummary", "EdgeTypeSummary"),
 }
 

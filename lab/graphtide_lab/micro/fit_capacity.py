@@ -12,13 +12,13 @@ from pathlib import Path
 import numpy as np
 from scipy.optimize import nnls
 
-from graphtide.cluster.capacity.planning import WINDOW_S, Machine, estimate
+from graphtide.cluster.capacity.planning import WINDOW_S, MachineSize, estimate
 from graphtide.cluster.capacity.work import Demand, WorkerLoad, work
 from graphtide_lab.workloads.marketplace import SHARE_EDGES, SHARE_VERTICES
 
 RESULTS = Path("benchmarks/results")  # from the repository's root
 FLEET_WIDTH = 16
-ONE_CORE, EIGHT_CORES = Machine(1, 4), Machine(8, 32)
+ONE_CORE, EIGHT_CORES = MachineSize(1, 4), MachineSize(8, 32)
 EMPTY_WORKER_MIB = 200
 FLEET_SLOWNESS = 2  # its most crowded core, over one of the machine of `workers.csv`
 

@@ -45,7 +45,7 @@ def plan(
 
     cost = cost_of(load_model(model.read_bytes())) if model else None
     demand = Demand(vertices, edges, updates, reads, width, cost)
-    each = planning.plan(demand, planning.Machine(cores, memory, speed, network))
+    each = planning.plan(demand, planning.MachineSize(cores, memory, speed, network))
     typer.echo(
         f"Projected for one replica: {each.workers:,} machines, with one worker each.\n"
         f"Each worker: {each.busy_cores:.2f} of {cores} cores busy, {each.memory_gib:.1f} GiB, "

@@ -70,7 +70,7 @@ _BATCH_NUMBERS = 1 << 22  # so that wide features take no more memory than narro
 T = TypeVar("T")
 
 
-class Piece(NamedTuple):
+class FilePiece(NamedTuple):
     """Consecutive row groups of one file: what one process reads in one go."""
 
     path: Path
@@ -83,12 +83,12 @@ class Piece(NamedTuple):
     choices: ColumnChoices = NO_CHOICES
 
 
-def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
+def find_pieces(folder: Path, schema: Schema) -> list[FilePiece]:
     """The whole graph, in the order of file names and rows. Reads and checks only the footers."""
     if not folder.is_dir():
         raise InvalidInput(f"{folder}: there is no such folder")
     names = table_files(str(folder), children_on_disk(folder), schema)
-    choices_for, pieces = column_choices(folder, schema), list[Piece]()
+    choices_for, pieces = column_choices(folder, schema), list[FilePiece]()
     for name in names:
         table, choices = name.partition("/")[0], choices_for(name)
         choices = choices._replace(ignored=(*choices.ignored, *_UNUSED[table]))
@@ -102,11 +102,11 @@ def find_pieces(folder: Path, schema: Schema) -> list[Piece]:
 
 
 def is_literal(columns: pa.Schema) -> bool:
-    """As `Piece.is_literal`, of a file with these columns."""
+    """As `FilePiece.is_literal`, of a file with these columns."""
     return _CONVENTIONS in (columns.metadata or {}) or "op" in columns.names
 
 
-def conventions_of(pieces: list[Piece]) -> Conventions:
+def conventions_of(pieces: list[FilePiece]) -> Conventions:
     """Those that their files record."""
     recorded = []
     for path, choices in {piece.path: piece.choices for piece in pieces}.items():
@@ -132,12 +132,12 @@ def listing_of(names_and_sizes: list[tuple[str, int]]) -> int:
     return xxhash.xxh3_64_intdigest(ascii(names_and_sizes).encode())
 
 
-def fingerprint(pieces: list[Piece]) -> int | None:
+def fingerprint(pieces: list[FilePiece]) -> int | None:
     """A number that is the same for copies of the pieces' files, or None if there are none."""
     return xxhash.xxh3_64_intdigest(ascii(list(fingerprints(pieces))).encode()) if pieces else None
 
 
-def fingerprints(pieces: list[Piece]) -> dict[int, str]:
+def fingerprints(pieces: list[FilePiece]) -> dict[int, str]:
     """The name of each of the pieces' files, by a number that is the same for its copies."""
     found = {}
     for path, type_number in dict.fromkeys((piece.path, piece.type) for piece in pieces):
@@ -150,7 +150,7 @@ def fingerprints(pieces: list[Piece]) -> dict[int, str]:
     return found
 
 
-def read_piece(piece: Piece, schema: Schema) -> Iterator[Batch]:
+def read_piece(piece: FilePiece, schema: Schema) -> Iterator[Batch]:
     """Updates that set the features of the piece's vertices, or add its edges."""
     first_row = piece.first_row
     with _open(piece.path, piece.choices) as file:
@@ -216,9 +216,9 @@ def _lists(values: Float32s, widths: Int64s, chosen: Bools) -> pa.Array:
     return embedding_column(values[chosen.repeat(widths)].reshape(np.count_nonzero(chosen), -1))
 
 
-def _refuse_copies(folder: Path, pieces: list[Piece]) -> None:
+def _refuse_copies(folder: Path, pieces: list[FilePiece]) -> None:
     """A link such as `latest.parquet`, or a file that was downloaded twice, would double edges."""
-    by_size: dict[tuple[int, int], list[Piece]] = {}
+    by_size: dict[tuple[int, int], list[FilePiece]] = {}
     for piece in (each for each in pieces if each.first_row == 0):
         by_size.setdefault((piece.type, piece.path.stat().st_size), []).append(piece)
     seen: dict[int, Path] = {}
@@ -247,7 +247,7 @@ def _open(path: Path, choices: ColumnChoices) -> Iterator[TableFile]:
         raise InvalidInput(f"{path}: not a readable {form} file: {error}") from error
 
 
-def _split(path: Path, table: str, choices: ColumnChoices, schema: Schema) -> Iterator[Piece]:
+def _split(path: Path, table: str, choices: ColumnChoices, schema: Schema) -> Iterator[FilePiece]:
     number = type_folders(table, schema).index(path.parent.name) if schema.is_typed else 0
     with _open(path, choices) as file:
         if not any(file.group_rows):
@@ -259,7 +259,7 @@ def _split(path: Path, table: str, choices: ColumnChoices, schema: Schema) -> It
         rows += group_rows
         if rows >= _PIECE_ROWS or end == len(file.group_rows):
             groups, literal = range(first_group, end), is_literal(file.columns)
-            yield Piece(path, table, number, groups, first_row, rows, literal, choices)
+            yield FilePiece(path, table, number, groups, first_row, rows, literal, choices)
             first_group, first_row, rows = end, first_row + rows, 0
 
 
@@ -309,7 +309,7 @@ def _column_problem(name: str, found: pa.DataType, width: int) -> str | None:
     return not_numbers(name, found)
 
 
-def _as_batch(rows: pa.Table, piece: Piece, schema: Schema) -> Batch:
+def _as_batch(rows: pa.Table, piece: FilePiece, schema: Schema) -> Batch:
     if (
         piece.table == "vertices" and "features" not in rows.column_names
     ):  # of a type that has no features

@@ -7,7 +7,7 @@ The model's file has only their digest.
 from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
-from graphtide.cluster.graph_files import Piece, conventions_of, read_piece
+from graphtide.cluster.graph_files import FilePiece, conventions_of, read_piece
 from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.compatibility import require_same_tables
 from graphtide.protocol.conventions import (
@@ -37,7 +37,7 @@ def feature_width(schema: Schema, type: int) -> int:
     return schema.vertex_types[type].width if schema.is_typed else schema.width
 
 
-def require_own_rows(model: Schema, pieces: list[Piece], of_backup: Conventions) -> None:
+def require_own_rows(model: Schema, pieces: list[FilePiece], of_backup: Conventions) -> None:
     """Raises `InvalidInput` unless all rows of tables in the pieces are known to be the model's.
 
     Their files say so, or the model of their backup does, or else they have the model's digest.
@@ -61,7 +61,7 @@ def _only(about: str, record: Conventions) -> Conventions:
     return tuple(each for each in of_tables(record) if each[0] == about)
 
 
-def _tables(model: Schema, pieces: list[Piece]) -> Iterator[Float32s]:
+def _tables(model: Schema, pieces: list[FilePiece]) -> Iterator[Float32s]:
     """All the rows of each table of one type, in turn."""
     widths = tables_by_type(model).get(pieces[0].type, [])
     width = feature_width(model, pieces[0].type)

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from graphtide.cluster import backup
 from graphtide.cluster.capture import OVERTAKEN, Capture, capturing
-from graphtide.cluster.graph_files import Piece, find_pieces, read_piece
+from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
 from graphtide.cluster.table_files import feature_width, require_own_rows, tables_by_type
@@ -126,7 +126,7 @@ class TableRows:
         return f"{self._schema.vertex_types[id >> TYPE_SHIFT].name} {id & MAX_TYPED_ID}"
 
 
-def _require_all_vertices(folder: Path, pieces: list[Piece]) -> None:
+def _require_all_vertices(folder: Path, pieces: list[FilePiece]) -> None:
     """Of a backup or a saved graph. Or a new vertex in a file that is missing would get no row."""
     paths = dict.fromkeys(each.path for each in pieces if each.table == "vertices")
     found, lists = take_inventory(folder, paths, with_digests=backup.is_backup(folder)), []

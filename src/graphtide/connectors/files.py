@@ -61,7 +61,7 @@ _READ_BYTES = 1 << 18
 _HELD_BYTES = 2 * MAX_BATCH_BYTES  # of JSON, which takes many times as much once it is parsed
 
 
-class Input(Protocol):
+class InputBuffer(Protocol):
     """Rows that have been read and are held, followed by those that have not."""
 
     name: str
@@ -82,7 +82,7 @@ class Input(Protocol):
 
 
 @contextmanager
-def open_input(path: Path, choices: ColumnChoices = NO_CHOICES) -> Iterator[Input]:
+def open_input(path: Path, choices: ColumnChoices = NO_CHOICES) -> Iterator[InputBuffer]:
     """The format is told by the first bytes. Raises `InvalidInput` if it cannot be read."""
     name = _PIPE_NAME if path == STANDARD_INPUT else str(path)
     if path.is_dir():
@@ -93,7 +93,7 @@ def open_input(path: Path, choices: ColumnChoices = NO_CHOICES) -> Iterator[Inpu
         yield found
 
 
-def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> Input:
+def _opened(name: str, path: Path, choices: ColumnChoices, stack: ExitStack) -> InputBuffer:
     file = stack.enter_context(sys.stdin.buffer if path == STANDARD_INPUT else path.open("rb"))
     head = _read_head(file)
     if path.suffix.lower() == ".parquet" and not head:
@@ -140,13 +140,13 @@ def refuse_mirrored(
     _refuse_balanced(balances, schema)
 
 
-def refuse_mirrored_pipe(source: Input, schema: Schema) -> None:
+def refuse_mirrored_pipe(source: InputBuffer, schema: Schema) -> None:
     """Likewise for a piped table, which we have kept. JSON lines are sent as they come."""
     if schema.undirected_kinds and isinstance(source, _Table):
         _refuse_balanced(_balances(_Table(source.name, source.file), schema), schema)
 
 
-def _balances(source: Input, schema: Schema) -> mirrors.Balances:
+def _balances(source: InputBuffer, schema: Schema) -> mirrors.Balances:
     balances: mirrors.Balances = {}
     with suppress(InvalidInput):  # a bad row is reported in its turn, after the rows before it
         while not source.is_literal and (source.fill(_SCANNED_ROWS) or not source.is_ended):

@@ -24,7 +24,7 @@ from graphtide.connectors.exactly_once import (
     TooLarge,
     share_of,
 )
-from graphtide.connectors.files import Input
+from graphtide.connectors.files import InputBuffer
 from graphtide.log.connection import Log
 from graphtide.log.messages import checksum
 from graphtide.log.named_writers import move_bookmark, read_bookmark
@@ -58,7 +58,7 @@ _NOTHING_SENT = Bookmark(1, 0, 0, 0)
 class _Reading:
     """Takes an input's rows, and keeps a checksum that is the same however they were batched."""
 
-    def __init__(self, source: Input, schema: Schema) -> None:
+    def __init__(self, source: InputBuffer, schema: Schema) -> None:
         self.source = source
         self.schema = schema
         # Bookmarks from before there were attributes have no digest of them.
@@ -129,7 +129,7 @@ class Ingester:
         self._fitting_rows = self._batch_rows  # fewer, once a batch has been refused
 
     async def ingest(
-        self, source: Input, name: str | None, on_progress: Callable[[], None]
+        self, source: InputBuffer, name: str | None, on_progress: Callable[[], None]
     ) -> None:
         """Apply those of the rows that have not yet been applied under this name.
 
@@ -156,7 +156,7 @@ class Ingester:
     async def take_name(self, writer: str) -> None:
         await move_bookmark(self.log, writer, b"", msgspec.json.encode(_NOTHING_SENT))
 
-    async def rows_in_common(self, source: Input, writers: set[str]) -> int:
+    async def rows_in_common(self, source: InputBuffer, writers: set[str]) -> int:
         """How many rows one of those has sent, if they are the first of this input. Or else 0."""
         bookmarks = [_decoded(await read_bookmark(self.log, writer)) for writer in writers]
         ends = sorted((each.first_row + each.rows, each.checksum) for each in bookmarks)

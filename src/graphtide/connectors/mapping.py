@@ -25,7 +25,7 @@ Alias = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$"
 
 
 @dataclass(frozen=True, kw_only=True)
-class Entry:
+class MappingEntry:
     """By itself, a topic whose records are updates as a file has them."""
 
     topic: str | None = None
@@ -54,7 +54,7 @@ class Entry:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Edges(Entry):
+class Edges(MappingEntry):
     """Each row is one copy of an edge, unless either end is null."""
 
     src: str
@@ -77,7 +77,7 @@ class Edges(Entry):
 
 
 @dataclass(frozen=True, kw_only=True)
-class Vertices(Entry):
+class Vertices(MappingEntry):
     """Each row holds the features of a vertex, in columns of numbers or of arrays of numbers."""
 
     id: str
@@ -98,13 +98,13 @@ class Vertices(Entry):
 class Mapping:
     connector: Literal["kafka", "postgres"]
     settings: dict[str, str]
-    sources: dict[str, list[Entry]]  # by topic or table
+    sources: dict[str, list[MappingEntry]]  # by topic or table
     beside: tuple[str, ...] = ()  # the cluster's other sources, which have other rows than these
 
 
 _BEFORE_PASSWORD = re.compile(r"postgres(ql)?://[^:@/]*:")
 _UNESCAPED = re.compile(r"[@/? ]|%(?![0-9A-Fa-f]{2})")  # a password may have been escaped already
-_SECTIONS = {"updates": Entry, "edges": Edges, "vertices": Vertices}
+_SECTIONS = {"updates": MappingEntry, "edges": Edges, "vertices": Vertices}
 
 
 def read_mapping(path: Path) -> Mapping:
@@ -115,17 +115,17 @@ def read_mapping(path: Path) -> Mapping:
         raise InvalidInput(f"{path}: {error}") from error
 
 
-def has_edges(entries: list[Entry]) -> bool:
+def has_edges(entries: list[MappingEntry]) -> bool:
     """Whether it matters if their source is applied twice."""
     return not all(isinstance(entry, Vertices) for entry in entries)
 
 
-def keeps_state(entries: list[Entry]) -> bool:
+def keeps_state(entries: list[MappingEntry]) -> bool:
     """Whether the connector must remember each key's edges."""
     return entries[0].format == "debezium" and has_edges(entries)
 
 
-def key_of(entries: list[Entry]) -> set[str]:
+def key_of(entries: list[MappingEntry]) -> set[str]:
     """The columns of Debezium's key. A vertex's is its id."""
     return set(entries[0].key or entries[0].key_columns)
 
@@ -150,7 +150,7 @@ def _mapping(document: dict[str, Any]) -> Mapping:
     if ("kafka" in document) == ("postgres" in document):
         raise InvalidInput("there must be either a [kafka] or a [postgres] section")
     connector: Literal["kafka", "postgres"] = "kafka" if "kafka" in document else "postgres"
-    sources: dict[str, list[Entry]] = {}
+    sources: dict[str, list[MappingEntry]] = {}
     for section, form in _SECTIONS.items():
         if not isinstance(entries := document.get(section, []), list):
             raise InvalidInput(f"write [[{section}]], with two brackets")
@@ -174,7 +174,7 @@ def _mapping(document: dict[str, Any]) -> Mapping:
     return Mapping(connector, _settings(settings), sources, beside)
 
 
-def _entry(fields: dict[str, Any], form: type[Entry], connector: str) -> Entry:
+def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> MappingEntry:
     _refuse_unknown(fields, set(form.__dataclass_fields__))
     entry = msgspec.convert(fields, form)
     if connector == "kafka" and (not entry.topic or entry.table):
@@ -183,7 +183,7 @@ def _entry(fields: dict[str, Any], form: type[Entry], connector: str) -> Entry:
         raise InvalidInput("with [postgres], give a table, and no topic or format")
     if connector == "postgres" and entry.alias:
         raise InvalidInput("alias is for topics")
-    if form is Entry and (entry.table or entry.format == "debezium"):
+    if form is MappingEntry and (entry.table or entry.format == "debezium"):
         raise InvalidInput("a table's rows are [[edges]] or [[vertices]]")
     if "kind" in fields and "kind_column" in fields:
         raise InvalidInput("give a kind or a kind_column, not both")
@@ -196,7 +196,7 @@ def _entry(fields: dict[str, Any], form: type[Entry], connector: str) -> Entry:
     return entry
 
 
-def _check_debezium(entry: Entry) -> None:
+def _check_debezium(entry: MappingEntry) -> None:
     if isinstance(entry, Edges) and not entry.key:
         raise InvalidInput(
             "Debezium's edges need key = [...]: the columns of the table's primary key, which "
@@ -232,7 +232,7 @@ def _refuse_unknown(fields: dict[str, Any], known: set[str]) -> None:
         raise InvalidInput(f"{min(unknown)!r} is not one of {', '.join(sorted(known))}")
 
 
-def _check_sharing(name: str, entries: list[Entry]) -> None:
+def _check_sharing(name: str, entries: list[MappingEntry]) -> None:
     if len({entry.format or "json" for entry in entries}) > 1:
         raise InvalidInput(f"the entries for {name} differ in their format")
     if len({entry.alias for entry in entries}) > 1:

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from graphtide.connectors.mapping import Edges, Entry, Vertices
+from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
 from graphtide.protocol.arrays import Bools
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
@@ -164,7 +164,7 @@ class BatchBuilder:
 class RowMapper:
     """All the entries of one topic or table."""
 
-    def __init__(self, entries: list[Entry]) -> None:
+    def __init__(self, entries: list[MappingEntry]) -> None:
         self.columns = list(dict.fromkeys(name for entry in entries for name in entry.columns))
         self.entries = entries
         self.has_edges = any(isinstance(entry, Edges) for entry in entries)
@@ -187,11 +187,11 @@ class RowMapper:
             raise problem
 
 
-def is_unchanged(entry: Entry, old: Row, new: Row) -> bool:
+def is_unchanged(entry: MappingEntry, old: Row, new: Row) -> bool:
     return all(name in old and name in new and old[name] == new[name] for name in entry.columns)
 
 
-def _steps(entry: Entry, old: Row | None, new: Row | None) -> Sequence[tuple[Row, bool]]:
+def _steps(entry: MappingEntry, old: Row | None, new: Row | None) -> Sequence[tuple[Row, bool]]:
     """The rows to take out of the graph, and those to put in, which are marked true."""
     if old is None:
         return () if new is None else ((new, True),)

@@ -41,7 +41,7 @@ class DiskSpace(msgspec.Struct, frozen=True, array_like=True):
         return self.free_bytes < self.needed_bytes
 
 
-class Fault(msgspec.Struct, frozen=True):
+class LogFault(msgspec.Struct, frozen=True):
     """What makes some nodes unfit to lead: see `graphtide.log.nats.server.leadership`."""
 
     kind: FaultKind
@@ -63,7 +63,7 @@ class HealthReport(msgspec.Struct, frozen=True):
     """The log nodes, as one of them sees them."""
 
     disks: dict[str, DiskSpace] = {}  # by node
-    fault: Fault | None = None
+    fault: LogFault | None = None
     node: str = ""  # whose view this is
     awaited: dict[str, str] = {}  # by node: what keeps its server from starting or voting
 

@@ -21,7 +21,13 @@ from graphtide.log.connection import MOST_PATIENCE_S, Log, Message, NoAnswer, Pa
 from graphtide.log.cuts import Trimmed, read_log_start
 from graphtide.log.flow_control import MOST_BYTES, MOST_HOLD_S, CongestionWindow
 from graphtide.log.messages import MAX_BATCHES_PER_RECORD, Location, checksum
-from graphtide.log.nats.streams import PATIENCE_S, RECORD_BATCH_KEY, SHARDS, Refused, as_record
+from graphtide.log.nats.streams import (
+    PATIENCE_S,
+    RECORD_BATCH_KEY,
+    SHARDS,
+    AppendRefused,
+    as_record,
+)
 from graphtide.log.shared_requests import RequestGroup
 from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput, Overloaded
@@ -224,7 +230,7 @@ class Uploader:
     async def _append(self, shard: int, record: bytes, timeout_s: float) -> int:
         try:
             return await SHARDS[shard].append(self._log, RECORD_BATCH_KEY, record, None, timeout_s)
-        except Refused as error:
+        except AppendRefused as error:
             if error.refusal.invalid_checksum is None:
                 raise Overloaded(str(error)) from None
             if error.refusal.invalid_checksum == checksum(record):

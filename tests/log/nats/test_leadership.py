@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from graphtide.log.health import Fault
+from graphtide.log.health import LogFault
 from graphtide.log.nats.server.elections import Steering
 from graphtide.log.nats.server.leadership import (
     CONFIRMATIONS,
@@ -60,7 +60,7 @@ def watch(detector, ticks, **nodes):
 def test_a_slow_disk_is_named_once_it_is_confirmed_and_is_remembered_for_a_while():
     detector, slow, forgotten = FaultDetector(), {"syncs": SLOW}, int(FAULT_MEMORY_S / TICK_S) + 9
     assert watch(detector, range(CONFIRMATIONS), c=slow) is None
-    assert watch(detector, [CONFIRMATIONS], c=slow) == Fault("slow disk", ("c",))
+    assert watch(detector, [CONFIRMATIONS], c=slow) == LogFault("slow disk", ("c",))
     assert watch(detector, range(CONFIRMATIONS + 1, 20)) is not None
     assert watch(detector, [forgotten]) is None
 
@@ -75,7 +75,7 @@ def test_a_slow_node_is_left_alone_while_the_others_need_it():
 
 
 def test_a_link_that_is_cut_one_way_is_named_but_not_on_the_word_of_a_starved_node():
-    assert watch(FaultDetector(), range(9), b={"hears": "ab"}) == Fault("cut link", ("b", "c"))
+    assert watch(FaultDetector(), range(9), b={"hears": "ab"}) == LogFault("cut link", ("b", "c"))
     assert watch(FaultDetector(), range(9), b={"hears": "ab", "heartbeat": 0}) is None
     assert watch(FaultDetector(), range(9), b={"hears": "b"}) is None  # deaf: as good as down
 
@@ -94,8 +94,8 @@ def test_a_node_whose_fault_is_over_is_not_blamed_for_that_of_another():
 @pytest.mark.parametrize("trouble", ["slow", "lossy"])
 def test_the_node_with_two_bad_links_is_named_or_else_both_ends_of_one(trouble):
     kind, to_c = f"{trouble} network", bad(c=trouble)
-    assert watch(FaultDetector(), range(9), a=to_c, b=to_c) == Fault(kind, ("c",))
-    assert watch(FaultDetector(), range(9), b=to_c) == Fault(kind, ("b", "c"))
+    assert watch(FaultDetector(), range(9), a=to_c, b=to_c) == LogFault(kind, ("c",))
+    assert watch(FaultDetector(), range(9), b=to_c) == LogFault(kind, ("b", "c"))
     assert watch(FaultDetector(), range(9), a=bad(b=trouble, c=trouble), b=to_c) is None
     assert watch(FaultDetector(), range(9), a=to_c, b=to_c | {"is_whole": False}) is None
 
@@ -113,7 +113,7 @@ def test_clients_are_sent_to_the_nodes_that_are_fit_and_that_agree():
         return "".join(fit_nodes(fault, own, peers))
 
     assert advice(a="abc", b="abc", c="abc") == ""
-    assert advice(Fault("slow network", ("b",)), a="abc", b="abc", c="abc") == "ac"
+    assert advice(LogFault("slow network", ("b",)), a="abc", b="abc", c="abc") == "ac"
     assert advice(a="ab", b="ab") == advice(a="abc", b="abc", c="c") == "ab"
     assert advice(a="ac", c="abc") == ""  # only c can tell that b is not down
 
@@ -185,14 +185,14 @@ def test_a_slow_or_hung_disk_is_found_within_a_second(slow_s):
 
 
 def test_a_slow_leader_is_paused_until_another_is_elected_but_not_for_ever():
-    def is_paused(now_s, leader, fault=Fault("slow disk", ("c",))):  # noqa: B008
+    def is_paused(now_s, leader, fault=LogFault("slow disk", ("c",))):  # noqa: B008
         peers = [presence(node, leader=leader) for node in "ab"]
         return abdication.is_due(fault, "c", peers, now_s)
 
     abdication = Abdication()
     assert not is_paused(0, leader="a")
-    assert not is_paused(0, leader="c", fault=Fault("slow disk", ("b",)))
-    assert not is_paused(0, leader="c", fault=Fault("slow network", ("c",)))
+    assert not is_paused(0, leader="c", fault=LogFault("slow disk", ("b",)))
+    assert not is_paused(0, leader="c", fault=LogFault("slow network", ("c",)))
     assert [is_paused(1, leader) for leader in ("c", "", "a")] == [True, True, False]
     assert is_paused(5, leader="c")
     assert not is_paused(5, leader="c", fault=None)

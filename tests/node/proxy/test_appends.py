@@ -10,7 +10,7 @@ import pytest
 
 from graphtide.log.connection import Log, NoAnswer, connect
 from graphtide.log.nats.proxy.appends import GRANT_BYTES
-from graphtide.log.nats.streams import SHARDS, Refused
+from graphtide.log.nats.streams import SHARDS, AppendRefused
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.tokens import Role, narrow
@@ -69,7 +69,7 @@ def test_a_writer_that_ignores_refusals_cannot_fill_the_disks(tmp_path: Path) ->
             honest = LogWriter(guest)
             await honest.write(removals(1), None, None, 60)  # so it takes the log for open
             for _ in range(40):
-                with contextlib.suppress(Refused, NoAnswer):
+                with contextlib.suppress(AppendRefused, NoAnswer):
                     await SHARDS[0].append(guest, "parcel", record, timeout_s=10)
             assert await stored_bytes(admin) < limit_bytes + 2 * GRANT_BYTES
             with pytest.raises(Overloaded, match="the log is full"):

@@ -21,7 +21,7 @@ _GIB = 2**30
 _STEP = 1.02  # from one number of workers that is tried to the next
 
 
-class Machine(NamedTuple):
+class MachineSize(NamedTuple):
     cores: int
     memory_gib: float
     speed: float = 1.0  # of a core, over the most crowded of those measured; the least had 2
@@ -39,7 +39,7 @@ class Estimate(NamedTuple):
     exchanging: float  # the share of the time that windows take for their rows. At 1 the lag grows
 
 
-def estimate(demand: Demand, workers: int, machine: Machine) -> Estimate:
+def estimate(demand: Demand, workers: int, machine: MachineSize) -> Estimate:
     works = work_by_layer(demand, workers, WINDOW_S)
     layers = list(zip(works, prices.widths_by_layer(demand), strict=True))
     memory, received, cores = (
@@ -54,7 +54,7 @@ def estimate(demand: Demand, workers: int, machine: Machine) -> Estimate:
     return Estimate(workers, busy, memory / _GIB, reserve / _GIB, received / 1e6, received * byte_s)
 
 
-def plan(demand: Demand, machine: Machine) -> Estimate:
+def plan(demand: Demand, machine: MachineSize) -> Estimate:
     """Each machine has one worker. Raises `InvalidInput` if no number of them is enough."""
     for each in (estimate(demand, workers, machine) for workers in _worker_counts()):
         has_time = each.busy_cores <= machine.cores * MOST_BUSY

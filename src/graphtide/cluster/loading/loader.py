@@ -24,7 +24,7 @@ import numpy as np
 from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import read_writers, restore_writers
 from graphtide.cluster.graph_files import (
-    Piece,
+    FilePiece,
     conventions_of,
     find_pieces,
     fingerprints,
@@ -271,7 +271,7 @@ class _Loader:
             self._writers = read_writers(folder)
         self._bulletin.used_tokens = backup.used_tokens(folder, self._token)
 
-    def _require_own_rows(self, pieces: list[Piece], orders: Orders) -> None:
+    def _require_own_rows(self, pieces: list[FilePiece], orders: Orders) -> None:
         """Another loader may have a backup's model for its files, so the coordinator judges."""
         schema, of_backup = orders.description.schema, self._bulletin.conventions
         if not orders.is_model_chosen:
@@ -285,7 +285,7 @@ class _Loader:
                 raise
             self._bulletin.foreign_rows = str(error)
 
-    def _spill(self, folder: Path, pieces: list[Piece], orders: Orders, spill: Spill) -> Int64s:
+    def _spill(self, folder: Path, pieces: list[FilePiece], orders: Orders, spill: Spill) -> Int64s:
         self._bulletin.conventions = merged(self._bulletin.conventions, conventions_of(pieces))
 
         def batches() -> Iterator[Batch]:
@@ -327,7 +327,7 @@ class _Loader:
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
 
-    def _weigh_edges(self, piece: Piece, batch: Batch, schema: Schema) -> None:
+    def _weigh_edges(self, piece: FilePiece, batch: Batch, schema: Schema) -> None:
         """Fields are replaced and not changed, since another thread may be sending them."""
         bulletin = self._bulletin
         if piece.is_literal:
@@ -335,7 +335,7 @@ class _Loader:
         else:
             bulletin.balances = mirrors.total(bulletin.balances, mirrors.balances_of(batch, schema))
 
-    def _take_inventory(self, folder: Path, pieces: list[Piece]) -> None:
+    def _take_inventory(self, folder: Path, pieces: list[FilePiece]) -> None:
         """Unless it sees the whole graph, it cannot know that no other has a backup's list."""
         sees_all = self._part.is_shared and not isinstance(self._part.graph, Bucket)
         paths = [piece.path for piece in pieces if piece.first_row == 0]
@@ -358,7 +358,7 @@ class _Loader:
             def count_fetch() -> None:
                 self._bulletin.done += _FETCHING_FRACTION * weight / slices / orders.loaders
 
-            request = shuffle.Request(self._token, layout.number, first_bucket, end_bucket)
+            request = shuffle.ShuffleRequest(self._token, layout.number, first_bucket, end_bucket)
             segments = shuffle.gather(
                 request, sources.addresses, widths, count_fetch, self._stop_if_over
             )

@@ -51,7 +51,7 @@ _SLICE_ROWS = 1 << 20  # of the graph's files; an edge makes two records
 logger = logging.getLogger(__name__)
 
 
-class Request(wire.Opening, frozen=True):
+class ShuffleRequest(wire.Opening, frozen=True):
     layout: int
     first_bucket: int
     end_bucket: int
@@ -107,8 +107,8 @@ class ShuffleSource(NamedTuple):
         if failures:
             raise failures[0]
 
-    def _admit(self, connection: socket.socket, caller: Caller) -> Request | None:
-        request = wire.receive(connection, Request)
+    def _admit(self, connection: socket.socket, caller: Caller) -> ShuffleRequest | None:
+        request = wire.receive(connection, ShuffleRequest)
         first, end = request.first_bucket, request.end_bucket
         exists = 0 <= first < end <= count_buckets(self.layout.workers)
         is_ours = exists and request.layout == self.layout.number
@@ -117,7 +117,7 @@ class ShuffleSource(NamedTuple):
             return None
         return request if caller.admit() else None
 
-    def _answer(self, connection: socket.socket, request: Request) -> None:
+    def _answer(self, connection: socket.socket, request: ShuffleRequest) -> None:
         connection.settimeout(_TRANSFER_PATIENCE_S)
         wire.send(connection, wire.Reply())
         for routed in joined(self.spill.read(range(request.first_bucket, request.end_bucket))):
@@ -138,7 +138,7 @@ class ShuffleSource(NamedTuple):
 
 
 def gather(
-    request: Request,
+    request: ShuffleRequest,
     addresses: list[Address],
     widths: Widths,
     on_fetched: Callable[[], None],
@@ -173,7 +173,7 @@ def _patiently(
         time.sleep(_RETRY_PAUSE_S)
 
 
-def _fetch(request: Request, address: Address, widths: Widths) -> list[Routed]:
+def _fetch(request: ShuffleRequest, address: Address, widths: Widths) -> list[Routed]:
     segments = []
     with wire.ask(address, request, _TRANSFER_PATIENCE_S) as connection:
         while size_bytes := wire.receive(connection, _Segment).size_bytes:

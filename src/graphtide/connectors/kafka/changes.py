@@ -15,8 +15,8 @@ from graphtide.connectors.kafka.debezium import (
     Truncation,
 )
 from graphtide.connectors.kafka.keyed_state import Keyed, KeyedState
-from graphtide.connectors.kafka.memo import CHANGES, Memo
-from graphtide.connectors.mapping import Entry
+from graphtide.connectors.kafka.memo import CHANGES, PartitionMemo
+from graphtide.connectors.mapping import MappingEntry
 from graphtide.connectors.rows import BatchBuilder
 from graphtide.connectors.streams import SourceError
 from graphtide.protocol.errors import InvalidInput
@@ -34,7 +34,7 @@ class DebeziumChanges:
 
     def __init__(
         self,
-        entries: list[Entry],
+        entries: list[MappingEntry],
         partition: int,
         partitions: int,
         state: KeyedState | None,
@@ -45,7 +45,9 @@ class DebeziumChanges:
         self._state, self._accept = state, accept
         self._may_be_deferrable = any(each.key_is_deferrable is not False for each in entries)
 
-    def add(self, record: Message, memo: Memo, out: BatchBuilder) -> tuple[Memo, str | None]:
+    def add(
+        self, record: Message, memo: PartitionMemo, out: BatchBuilder
+    ) -> tuple[PartitionMemo, str | None]:
         """Returns the memo that follows, and why the record is bad if it is. Raises to stop."""
         try:
             change = self._decoder.read(record.key(), record.value())
@@ -78,7 +80,7 @@ class DebeziumChanges:
             yield change.key, self._decoder.replace_edges(None, change.row, discarded)[0]
             discarded.clear()
 
-    def _check_key(self, record: Message, change: DebeziumChange, memo: Memo) -> None:
+    def _check_key(self, record: Message, change: DebeziumChange, memo: PartitionMemo) -> None:
         key: Any = record.key()
         if self._partitions > 1 and murmur2(key, self._partitions) != self._partition:
             raise Unprovable(

@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
-from graphtide.connectors.mapping import Edges, Entry, Vertices, key_of
+from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
@@ -51,7 +51,7 @@ _TOMBSTONE = _Envelope("d")
 class DebeziumDecoder:
     """For one topic, given its entries in the mapping and its number of partitions."""
 
-    def __init__(self, entries: list[Entry], partitions: int) -> None:
+    def __init__(self, entries: list[MappingEntry], partitions: int) -> None:
         self._key_columns = sorted(key_of(entries))
         self._unjudged = unjudged_columns(entries)
         self._is_partitioned = partitions > 1

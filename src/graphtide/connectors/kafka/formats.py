@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import msgspec
 import pyarrow as pa
 
-from graphtide.connectors.mapping import Edges, Entry
+from graphtide.connectors.mapping import Edges, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
 from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
@@ -40,7 +40,7 @@ _ROW = msgspec.json.Decoder(Row)
 _NOT_JSON = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
-def decoder_for(entries: list[Entry]) -> Decoder:
+def decoder_for(entries: list[MappingEntry]) -> Decoder:
     """For a topic, given its entries in the mapping."""
     form = entries[0].format
     if not entries[0].columns:
@@ -48,7 +48,7 @@ def decoder_for(entries: list[Entry]) -> Decoder:
     return partial(_arrow_rows if form == "arrow" else _json_row, _Inserts(entries))
 
 
-def needs_inserts(entries: list[Entry]) -> bool:
+def needs_inserts(entries: list[MappingEntry]) -> bool:
     """Whether each record adds edges, and the mapping has not said that none replaces another."""
     edges = [each for each in entries if isinstance(each, Edges) and each.format != "debezium"]
     return not all(each.inserts_only for each in edges)
@@ -61,7 +61,7 @@ def is_from_a_table(key: bytes | None, headers: Any) -> bool:
     )
 
 
-def unjudged_columns(entries: list[Entry]) -> set[str]:
+def unjudged_columns(entries: list[MappingEntry]) -> set[str]:
     """Those that are known not to mark a row as deleted."""
     return {name for x in entries for name in (*x.columns, *(x.key or ()), *(x.ignore or ()))}
 
@@ -69,7 +69,7 @@ def unjudged_columns(entries: list[Entry]) -> set[str]:
 class _Inserts(RowMapper):
     """Each row of a plain topic is added, so one that says otherwise is bad."""
 
-    def __init__(self, entries: list[Entry]) -> None:
+    def __init__(self, entries: list[MappingEntry]) -> None:
         super().__init__(entries)
         self._unjudged = unjudged_columns(entries)
 

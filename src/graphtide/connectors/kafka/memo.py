@@ -6,7 +6,7 @@ import msgspec
 import xxhash
 
 from graphtide.connectors.kafka.samples import RecordSample
-from graphtide.connectors.mapping import Edges, Entry, Vertices, key_of
+from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
 from graphtide.connectors.streams import OffsetBookmark, SourceError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
@@ -21,7 +21,7 @@ class FirstRead(NamedTuple):
     tombstones_kept_s: int  # as the topic said then
 
 
-class Memo(NamedTuple):
+class PartitionMemo(NamedTuple):
     mapping: bytes  # its `digest_of`. It is empty if an earlier release made the bookmark.
     partitions: int  # that the topic had at first, or 0 if that is not known
     sample: RecordSample | None = None  # of the last record that was read
@@ -33,20 +33,20 @@ class Memo(NamedTuple):
     total: bytes = b""  # the sum of `KeyedState`
 
 
-def read_memo(stored: Any) -> Memo:
+def read_memo(stored: Any) -> PartitionMemo:
     if stored and isinstance(stored[0], bytes):
-        return msgspec.convert(stored, Memo)
+        return msgspec.convert(stored, PartitionMemo)
     fields = stored or [0]
     sample = fields[_EARLIER_SAMPLE] if len(fields) > _EARLIER_SAMPLE else None
-    return Memo(b"", fields[0], sample and RecordSample(*sample))
+    return PartitionMemo(b"", fields[0], sample and RecordSample(*sample))
 
 
-def in_order(entries: list[Entry], schema: Schema) -> list[Entry]:
+def in_order(entries: list[MappingEntry], schema: Schema) -> list[MappingEntry]:
     """So that the order of a mapping's entries means nothing to its digest, or to the state."""
     return sorted(entries, key=lambda entry: _meaning(entry, schema))
 
 
-def digest_of(entries: list[Entry], schema: Schema) -> bytes:
+def digest_of(entries: list[MappingEntry], schema: Schema) -> bytes:
     """Of all that decides which updates a record gives. It is stored, so it must not change."""
     form = entries[0].format or "json"
     key = sorted(key_of(entries)) if form == "debezium" else []
@@ -64,7 +64,7 @@ def require_mapping(topic: str, digest: bytes, bookmark: OffsetBookmark) -> None
         )
 
 
-def _meaning(entry: Entry, schema: Schema) -> bytes:
+def _meaning(entry: MappingEntry, schema: Schema) -> bytes:
     """A type is the same however it is spelled."""
     meaning: list[object] = []
     if isinstance(entry, Edges):

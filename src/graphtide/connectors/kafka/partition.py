@@ -18,7 +18,7 @@ from graphtide.connectors.kafka.keyed_state import KeyedState
 from graphtide.connectors.kafka.losses import Loss, place_of
 from graphtide.connectors.kafka.memo import (
     FirstRead,
-    Memo,
+    PartitionMemo,
     digest_of,
     in_order,
     read_memo,
@@ -26,7 +26,7 @@ from graphtide.connectors.kafka.memo import (
 )
 from graphtide.connectors.kafka.samples import RecordSample
 from graphtide.connectors.kafka.topics import Key, Topics
-from graphtide.connectors.mapping import Entry, has_edges, keeps_state
+from graphtide.connectors.mapping import MappingEntry, has_edges, keeps_state
 from graphtide.connectors.streams import (
     Abandoned,
     Destination,
@@ -60,7 +60,7 @@ class KafkaPartition:
     """Make all that are assigned, then `begin` each. So one that is refused lets none begin."""
 
     def __init__(
-        self, group: ConsumerGroup, committed: TopicPartition, entries: list[Entry]
+        self, group: ConsumerGroup, committed: TopicPartition, entries: list[MappingEntry]
     ) -> None:
         self._group, self._committed = group, committed
         self._key = topic, number = committed.topic, committed.partition
@@ -209,10 +209,10 @@ class KafkaPartition:
         first = bookmark_of(self._group.destination, f"{self._group.sources[self._key[0]]}/0")
         return read_memo(first.memo).partitions if first else 0
 
-    def _first_memo(self) -> Memo:
+    def _first_memo(self) -> PartitionMemo:
         topics, topic, saved = self._group.topics, self._key[0], self.stream.saved
         digest = digest_of(self._entries, self._group.destination.schema)
-        memo = read_memo(saved.memo) if saved else Memo(digest, self._first_partitions())
+        memo = read_memo(saved.memo) if saved else PartitionMemo(digest, self._first_partitions())
         if saved:
             require_mapping(topic, digest, saved)
         if not memo.partitions or (self._is_debezium and not memo.mapping):
@@ -260,10 +260,10 @@ class KafkaPartition:
         self._next, self.stream.memo = offset, (offset, self._memo)
         self.stream.reach((offset, 0))
 
-    def _finish_memo(self, marked: Any) -> Memo:
+    def _finish_memo(self, marked: Any) -> PartitionMemo:
         end, memo = marked
         total = self._state.save(end) if self._state else b""
-        finished: Memo = memo._replace(sample=self._memo.sample, total=total)
+        finished: PartitionMemo = memo._replace(sample=self._memo.sample, total=total)
         return finished
 
     def _accept(self, reason: str) -> None:

@@ -17,9 +17,15 @@ from graphtide.connectors.postgres.catalogue import (
     TableCatalogue,
     TableShape,
 )
-from graphtide.connectors.postgres.memo import Memo, memo_of
+from graphtide.connectors.postgres.memo import SlotMemo, memo_of
 from graphtide.connectors.postgres.net_rows import NetRows, other_rows
-from graphtide.connectors.postgres.pgoutput import Change, Commit, Decoder, Transaction, lsn_text
+from graphtide.connectors.postgres.pgoutput import (
+    Change,
+    Decoder,
+    Transaction,
+    TransactionCommit,
+    lsn_text,
+)
 from graphtide.connectors.postgres.snapshots import current_snapshot, is_older
 from graphtide.connectors.postgres.soft_deletes import refuse_soft_delete
 from graphtide.connectors.postgres.sums import added
@@ -152,7 +158,7 @@ class SlotFollower:
         else:
             self._map(change.offset, table, mapper, old, new)
 
-    def _take_commit(self, commit: Commit) -> None:
+    def _take_commit(self, commit: TransactionCommit) -> None:
         if self._net_rows:
             try:
                 self._take_net_rows(commit)
@@ -161,7 +167,7 @@ class SlotFollower:
                 raise
         self._stream.reach((commit.end_lsn, 0))
 
-    def _take_net_rows(self, commit: Commit) -> None:
+    def _take_net_rows(self, commit: TransactionCommit) -> None:
         """They are numbered on from the changes. Gains come last, as a row may change tables."""
         nets, self._net_rows = list(self._net_rows.values()), {}
         transaction = commit.transaction
@@ -200,9 +206,9 @@ class SlotFollower:
             self._stream.memo = self._memo = replace(self._memo, shape=self._shape.checksums())
             self._renewal_lsn = 0
 
-    def _name_waiting_commit(self, saved: object) -> Memo:
+    def _name_waiting_commit(self, saved: object) -> SlotMemo:
         """A standby lets commits end in order, so the last that waits stands for them all."""
-        memo = convert(saved, Memo)
+        memo = convert(saved, SlotMemo)
         if self._unseen:
             sees = current_snapshot(self._catalogue.database).sees
             self._unseen = {xid: lsn for xid, lsn in self._unseen.items() if not sees(xid)}

@@ -7,7 +7,7 @@ from graphtide.connectors.postgres.sums import NO_ROWS, Sums
 from graphtide.connectors.streams import Stream
 
 
-class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class SlotMemo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """As of the bookmark's end. Bookmarks from before there were memos have only the defaults.
 
     A bookmark holds two of these, and then has only 4 bytes to spare.
@@ -22,14 +22,16 @@ class Memo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     xid: int = 0  # of the last that queries could not see yet, or else of that one
 
 
-def memo_of(stream: Stream) -> Memo:
-    return msgspec.convert(stream.memo or (), Memo)
+def memo_of(stream: Stream) -> SlotMemo:
+    return msgspec.convert(stream.memo or (), SlotMemo)
 
 
 def split_transactions(stream: Stream) -> list[tuple[int, ShapeChecksums | None]]:
     """The LSNs of those that may have been applied in part, each with its shape at the time."""
     ends = (stream.applied, stream.first_memo), (stream.bookmarked, stream.memo)
-    return [(lsn, msgspec.convert(memo or (), Memo).shape) for (lsn, count), memo in ends if count]
+    return [
+        (lsn, msgspec.convert(memo or (), SlotMemo).shape) for (lsn, count), memo in ends if count
+    ]
 
 
 def remember(stream: Stream, **fields: object) -> None:

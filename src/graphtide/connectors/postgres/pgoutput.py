@@ -51,7 +51,7 @@ class Change(msgspec.Struct, gc=False):
         return self.table.checksum(self.new) - self.table.checksum(self.old)
 
 
-class Commit(msgspec.Struct, gc=False):
+class TransactionCommit(msgspec.Struct, gc=False):
     transaction: Transaction
     changes: int
     end_lsn: int
@@ -80,7 +80,7 @@ class Decoder:
         # By table, the keys of those of its partitions that send no more than that.
         self._keys: dict[int, dict[int, _Key]] = {oid: {} for oid in self._tables}
 
-    def take(self, message: bytes) -> Change | Commit | None:
+    def take(self, message: bytes) -> Change | TransactionCommit | None:
         kind = message[0]
         if kind in (_INSERT, _UPDATE, _DELETE, _TRUNCATE):
             change = self._change(message)
@@ -88,7 +88,7 @@ class Decoder:
             return change
         if kind == _COMMIT:
             assert self.transaction
-            commit = Commit(self.transaction, self._changes, _uint64(message, 10)[0])
+            commit = TransactionCommit(self.transaction, self._changes, _uint64(message, 10)[0])
             self.transaction = None
             return commit
         if kind == _BEGIN:

@@ -12,7 +12,7 @@ import xxhash
 from psycopg import sql
 from psycopg.pq.abc import PGresult
 
-from graphtide.connectors.mapping import Entry
+from graphtide.connectors.mapping import MappingEntry
 from graphtide.connectors.postgres.connection import Database
 from graphtide.connectors.postgres.sums import LANES
 from graphtide.connectors.rows import Row, RowMapper, numbers_in
@@ -89,7 +89,7 @@ def bare_name(name: str) -> str:
     return _ONLY.sub("", name)
 
 
-def find_tables(database: Database, sources: dict[str, list[Entry]]) -> list[MappedTable]:
+def find_tables(database: Database, sources: dict[str, list[MappingEntry]]) -> list[MappedTable]:
     """Each once, however many ways the mapping names it. Raises `SourceError`."""
     tables: dict[int, MappedTable] = {}
     for name, entries in sources.items():

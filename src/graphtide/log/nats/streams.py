@@ -31,7 +31,7 @@ class Conflict(Exception):
     """A conditional append found something other than it expected, and did nothing."""
 
 
-class Refused(Exception):
+class AppendRefused(Exception):
     """A proxy did not pass an append on. Sending the same bytes again at once will not help."""
 
     def __init__(self, refusal: "ProxyRefusal") -> None:
@@ -110,11 +110,11 @@ class NatsStream:
         headers: dict[str, str] | None = None,
         timeout_s: float = PATIENCE_S,
     ) -> int:
-        """Make one attempt, and return the sequence. Raises `NoAnswer`, `Conflict` or `Refused`."""
+        """Try once, and return the sequence. Raises `NoAnswer`, `Conflict` or `AppendRefused`."""
         answer = await log.request(f"{self.name}.{key}", body, timeout_s, headers)
         confirmation = msgspec.json.decode(answer.body, type=_Confirmation)
         if confirmation.refused:
-            raise Refused(confirmation.refused)
+            raise AppendRefused(confirmation.refused)
         if confirmation.error is None:
             return confirmation.seq
         if confirmation.error.err_code in _WRONG_LAST_SEQUENCE:

@@ -24,7 +24,7 @@ MAX_UNSENT_BYTES = 256 * 1024
 logger = logging.getLogger(__name__)
 
 
-class ReadRequest(NamedTuple):
+class PendingRead(NamedTuple):
     """A read, or with no ids, a watch."""
 
     ids: bytearray
@@ -98,7 +98,7 @@ class Server(ABC):
         self._pause_s = next_pause_s(self._pause_s, rates, self._costs)
         self.pause_ms = pause_to_ask_ms(self._pause_s)
 
-    def _next_request(self, connection: "ReadConnection") -> ReadRequest | None:
+    def _next_request(self, connection: "ReadConnection") -> PendingRead | None:
         """Take the connection's next whole request, unless its answers are piling up."""
         if connection.congested or len(connection.unserved) < REQUEST.size:
             return None
@@ -111,7 +111,7 @@ class Server(ABC):
             return None
         if count:
             self._recent_reads[connection] = self._recent_reads.get(connection, 0) + 1
-        return ReadRequest(connection.take(size)[REQUEST.size :], number, eager, deadline)
+        return PendingRead(connection.take(size)[REQUEST.size :], number, eager, deadline)
 
     def _answer(
         self, connection: "ReadConnection", kind: Answer, number: int, flags: int, body: bytes = b""

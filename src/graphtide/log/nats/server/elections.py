@@ -8,7 +8,7 @@ import signal
 from collections.abc import Iterator, Sequence
 
 from graphtide.log.connection import ADVICE_LIFE_S, ADVICE_SUBJECT, Log
-from graphtide.log.health import Fault
+from graphtide.log.health import LogFault
 from graphtide.log.nats.server.leadership import (
     Abdication,
     FaultDetector,
@@ -53,7 +53,7 @@ class Steering:
         self._asked_s = self._advised_s = -math.inf
 
     @property
-    def fault(self) -> Fault | None:
+    def fault(self) -> LogFault | None:
         return self._detector.fault
 
     @contextlib.contextmanager
@@ -86,12 +86,12 @@ class Steering:
             self._pause(server, self._abdication.is_due(fault, own.node, peers, now_s))
         self._call_elections(system, own, peers, now_s, is_hub=fit == [own.node])
 
-    def _may_hand_over(self, fault: Fault, node: str) -> bool:
+    def _may_hand_over(self, fault: LogFault, node: str) -> bool:
         """If not, the unfit node pauses its server instead.
 
         A stalled route may be closed. The server would then step down unheard, and stand again.
         """
-        is_unheard = self.is_stalled and fault == Fault("lossy network", (node,))
+        is_unheard = self.is_stalled and fault == LogFault("lossy network", (node,))
         return fault.kind != "slow disk" and not is_unheard
 
     def _call_elections(

@@ -15,7 +15,7 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
-from graphtide.log.health import Fault, FaultKind
+from graphtide.log.health import FaultKind, LogFault
 from graphtide.log.nats.server.quorum import META_GROUP, Presence, SyncTimes, agreed_present
 from graphtide.log.nats.streams import COPIES
 
@@ -62,9 +62,9 @@ class FaultDetector:
     """One node's view. Call `look` with each heartbeat."""
 
     def __init__(self) -> None:
-        self.fault: Fault | None = None
+        self.fault: LogFault | None = None
         self._seen_s = 0.0
-        self._suspected: Fault | None = None
+        self._suspected: LogFault | None = None
         self._suspected_at: dict[str, int] = {}  # each node's heartbeat
 
     def look(self, own: Presence, peers: Sequence[Presence], now_s: float) -> None:
@@ -86,18 +86,18 @@ class FaultDetector:
                 self.fault = None
 
 
-def _is_same_fault(earlier: Fault, later: Fault) -> bool:
+def _is_same_fault(earlier: LogFault, later: LogFault) -> bool:
     """A node's bad network shows on one of its links a moment before it does on the other."""
     return earlier.kind == later.kind and set(later.nodes) <= set(earlier.nodes)
 
 
-def fit_nodes(fault: Fault | None, own: Presence, peers: Sequence[Presence]) -> list[str]:
+def fit_nodes(fault: LogFault | None, own: Presence, peers: Sequence[Presence]) -> list[str]:
     """Those that should lead and serve clients. Empty if that is all of them, or is in dispute."""
     fit = own.hears.difference(fault.nodes) if fault else agreed_present(own, peers)
     return sorted(fit) if len(fit) < COPIES else []
 
 
-def distant_node(fault: Fault | None, round_trip_s: float) -> str | None:
+def distant_node(fault: LogFault | None, round_trip_s: float) -> str | None:
     """The node whose network is too slow for a handover, if any. It steps down without an heir.
 
     A handover would often reach only one follower before the vote, and the other must then catch
@@ -115,7 +115,7 @@ def set_aside(node: str, presence: Presence) -> Presence:
     return replace(presence, groups=groups, hears=presence.hears - {node})
 
 
-def _bad_network(nodes: Sequence[Presence], known: Fault | None) -> Fault | None:
+def _bad_network(nodes: Sequence[Presence], known: LogFault | None) -> LogFault | None:
     """What all bad links have in common: both ends of one, or the node that has two."""
     links = {
         frozenset({each.node, peer}): trouble
@@ -132,7 +132,7 @@ def _bad_network(nodes: Sequence[Presence], known: Fault | None) -> Fault | None
     if not suspects or not _can_do_without(suspects, nodes):
         return None
     kind: FaultKind = "slow network" if "slow" in links.values() else "lossy network"
-    return Fault(kind, tuple(sorted(suspects)))
+    return LogFault(kind, tuple(sorted(suspects)))
 
 
 def _can_do_without(unfit: Set[str], nodes: Sequence[Presence]) -> bool:
@@ -140,20 +140,20 @@ def _can_do_without(unfit: Set[str], nodes: Sequence[Presence]) -> bool:
     return all(each.is_whole and each.hears >= {other.node for other in fit} for each in fit)
 
 
-def _cut_link(own: Presence, peers: Sequence[Presence]) -> Fault | None:
+def _cut_link(own: Presence, peers: Sequence[Presence]) -> LogFault | None:
     """Only the third node can tell this from a node that is down."""
     one, other = sorted(peers, key=lambda peer: peer.node)
     is_hub = len(own.hears) == COPIES and all(own.node in peer.hears for peer in peers)
     if is_hub and (one.node not in other.hears or other.node not in one.hears):
-        return Fault("cut link", (one.node, other.node))
+        return LogFault("cut link", (one.node, other.node))
     return None
 
 
-def _slow_disk(nodes: Sequence[Presence]) -> Fault | None:
+def _slow_disk(nodes: Sequence[Presence]) -> LogFault | None:
     one, other, slowest = sorted(nodes, key=lambda each: each.syncs.best_s)
     limit_s = max(SLOW_SYNC_S, SLOW_RATIO * max(one.syncs.typical_s, other.syncs.typical_s))
     if slowest.syncs.best_s > limit_s and _can_do_without({slowest.node}, nodes):
-        return Fault("slow disk", (slowest.node,))
+        return LogFault("slow disk", (slowest.node,))
     return None
 
 
@@ -172,7 +172,7 @@ class Abdication:
         self._not_before_s = 0.0
 
     def is_due(
-        self, fault: Fault | None, node: str, peers: Sequence[Presence], now_s: float
+        self, fault: LogFault | None, node: str, peers: Sequence[Presence], now_s: float
     ) -> bool:
         """Whether the server of `node` should be paused now. Call it with each heartbeat."""
         views = [view for peer in peers for view in peer.groups.items() if view[0] != META_GROUP]
