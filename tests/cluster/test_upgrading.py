@@ -81,7 +81,7 @@ def test_an_older_cluster_is_refused_until_it_is_restarted_and_that_raises_its_f
 
 
 @pytest.mark.parametrize("identity", ["", "0123456789abcdef"], ids=["old", "new"])
-def test_a_reader_that_names_no_cluster_is_served_only_by_one_that_is_as_old(
+def test_a_reader_that_names_no_cluster_is_not_served_even_by_one_that_is_as_old(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, identity: str
 ) -> None:
     def is_served(node: str, partition: int, partitioner: Partitioner) -> bool:
@@ -95,4 +95,4 @@ def test_a_reader_that_names_no_cluster_is_served_only_by_one_that_is_as_old(
         config = load_config(ClusterFolder.at(tmp_path).config_file)
         for server in ("worker-0", 0), ("relay-0", reads.ANY_PARTITION):
             eventually(partial(is_served, *server, key))
-            assert is_served(*server, UNKEYED) == (identity == "")
+            assert not is_served(*server, UNKEYED)
