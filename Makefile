@@ -6,16 +6,23 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c c
 FEAST_PIP := $(BIN)/python -m pip --disable-pip-version-check --python .venv/feast/bin/python
 
 # Many tests start a whole cluster, which wants several cores but spends most of its time waiting.
-JOBS ?= $(shell $(PYTHON) -c "import os; print(min(12, max(2, len(os.sched_getaffinity(0)) * 3 // 8)))")
+JOBS ?= $(shell $(PYTHON) -c "import os; print(min(16, max(2, len(os.sched_getaffinity(0)) // 2)))")
 
-.PHONY: demo test lint pins clean
+# What needs no cluster and few kernels.
+QUICK := $(addprefix tests/,cli graph kernels model protocol test_layers.py docs/test_links.py \
+	$(addprefix dataflow/test_,aggregators.py checksums.py messages.py state.py sweeping.py))
+
+.PHONY: demo test quick lint pins clean
 
 demo: .venv/.product
 	$(BIN)/graphtide-lab demo
 
 test: lint .venv/feast/.installed
-	$(BIN)/pytest -n $(JOBS) --dist loadfile -m "not alone"
+	$(BIN)/pytest -n $(JOBS) --dist loadfile --no-loadscope-reorder -m "not alone"
 	$(BIN)/pytest -m alone
+
+quick: .venv/.tests
+	$(BIN)/pytest -n $(JOBS) --dist loadfile $(QUICK)
 
 lint: .venv/.tests
 	$(BIN)/ruff format --check

@@ -29,6 +29,21 @@ os.environ["GRAPHTIDE_CORES"] = "2"
 # A shell's background job ignores interrupts, and so would the commands that tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
+# Files are dealt out in order. A long one that began last would leave the other processes idle.
+LONGEST_FIRST = (
+    *("dataflow/test_simulated", "cluster/test_replacing", "connectors/test_kafka"),
+    *("connectors/test_ingest", "examples/", "log/nats/", "cluster/", "connectors/", "docs/"),
+    *("pyg/test_baselines", "e2e/", "lab/", "dataflow/"),
+)
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    def rank(item: pytest.Item) -> int:
+        name = item.nodeid.removeprefix("tests/")
+        return [*map(name.startswith, LONGEST_FIRST), True].index(True)
+
+    items.sort(key=rank)
+
 
 @pytest.fixture(autouse=True, scope="module")
 def without_earlier_garbage():
