@@ -36,6 +36,7 @@ CONSTRUCTS = {
     "datetime.datetime.now()": USES,
     "from time import monotonic\nmonotonic()": USES,
     "os.environ['PATH']": USES,
+    "os.environ.get('PATH')": USES,
     "id(x)": USES,
     "open(os.devnull).close()": USES,
     "np.ones(3)": USES,
@@ -68,6 +69,9 @@ CONSTRUCTS = {
     "m.__dict__['calls'] += 1": KEEPS,
     "m.steps.add_(1)": KEEPS,
     "m.steps.data += 1": KEEPS,
+    "torch._foreach_add_([m.steps], 1)": KEEPS,
+    "m.steps.numpy()[()] += 1": KEEPS,
+    "LISTS['calls'].append(1)\nlen(LISTS['calls'])": KEEPS,
     "m.history.append(1)\nlen(m.history)": KEEPS,
     "if not hasattr(m, 'cache'):\n    m.cache = 1": KEEPS,
     "type(m).uses += 1": KEEPS,
@@ -90,7 +94,7 @@ from torch_geometric.data import Data
 
 NOW, CLOCKS, TOOLS = functools.partial(time.time), [time.time], {"draw": random.randint}
 COUNTS, TICKETS, CALLS = {"calls": 0}, itertools.count(), 0
-TAKE, GRAPH = [*range(1000)].pop, Data(calls=0)
+TAKE, GRAPH, LISTS = [*range(1000)].pop, Data(calls=0), {"calls": []}
 
 def by_default(clock=time.time):
     return clock()

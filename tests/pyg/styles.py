@@ -5,6 +5,7 @@ import contextlib
 import copy
 import enum
 import functools
+import gc
 import inspect
 import itertools
 import logging
@@ -220,9 +221,13 @@ def keeps_its_results(m, x, e):
 
 def with_hooks():
     model, seen = model_with(lambda m, x, e: m.head(m.conv(x, e))), {}
+    history = defaultdict(list)
 
     def keep(module, args, output):
         seen[type(module).__name__] = output.detach()
+        seen.update(last=output)
+        history["conv"].append(output)
+        history.setdefault(type(module).__name__, []).append(output)
 
     model.conv.register_forward_hook(keep)
     model.head.register_forward_pre_hook(lambda _, args: F.normalize(args[0]))
@@ -328,6 +333,17 @@ def casts_if_it_must(m, x, e):
         x = x.float()
     device = torch.device("cuda" if torch.cuda.is_available() else "cpu")
     return m.conv.to(device)(x.to(device), e.to(device)).cpu()
+
+
+@style()
+def looks_after_its_gpu(m, x, e):
+    h = m.conv(x, e) + x.new(len(x), WIDTH).zero_()
+    gc.collect()
+    if torch.cuda.is_available():
+        torch.cuda.synchronize()
+    if torch.distributed.is_available() and torch.distributed.is_initialized():
+        torch.distributed.barrier()
+    return h + (torch.cuda.FloatTensor if x.is_cuda else torch.FloatTensor)(WIDTH).fill_(1)
 
 
 @style(convs=lambda: convs(3), jk=lambda: nn.JumpingKnowledge("max"))

@@ -12,12 +12,13 @@ import numpy as np
 import pytest
 import torch
 from torch_geometric import utils
+from torch_geometric.transforms import ToSparseTensor
 
 import graphtide
 from graphtide.model.files import save_program
 from graphtide.pyg import reference
 from graphtide.pyg.translation import translate
-from tests.pyg.custom import graph, model_with
+from tests.pyg.custom import graph, model_with, served
 from tests.pyg.grammar import CONSTRUCTS, PLACES, in_training, random_model
 from tests.pyg.styles import STYLES
 
@@ -128,6 +129,48 @@ def test_what_only_the_models_own_dtype_leads_to_is_watched_too():
 
     with pytest.raises(graphtide.InvalidInput, match=r"time\.time"):
         translate(model_with(forward), graph())
+
+
+def test_so_is_what_follows_a_wait_for_the_gpu():
+    def forward(m, x, e):
+        if x.is_cuda:
+            torch.cuda.synchronize()
+        return m.conv(x, e) * (1 + x.is_cuda)
+
+    with pytest.raises(graphtide.InvalidInput, match="something else on a GPU"):
+        translate(model_with(forward), graph())
+
+
+@pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
+@pytest.mark.parametrize(
+    "is_large",
+    [
+        lambda h, adj_t: adj_t.size(0) > 1000,
+        lambda h, adj_t: utils.is_sparse(adj_t) and adj_t.size(1) > 1000,
+        lambda h, adj_t: utils.is_sparse(adj_t) and len(h) > 1000,
+        lambda h, adj_t: utils.is_sparse(adj_t) and len(adj_t.values()) > 10**6,
+        lambda h, adj_t: utils.is_sparse(adj_t) and adj_t.crow_indices().diff().max() > 1000,
+    ],
+)
+def test_so_is_what_only_an_adj_t_leads_to(is_large):
+    def forward(m, x, adj_t):
+        h = m.conv(x, adj_t)
+        return h / 2 if is_large(h, adj_t) else h
+
+    data = ToSparseTensor()(graph().coalesce())
+    with pytest.raises(graphtide.InvalidInput, match=r"compares a size|branch on the graph"):
+        translate(model_with(forward), data)
+
+
+@pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
+def test_a_model_may_compare_an_adj_t_with_its_rows():
+    def forward(m, x, adj_t):
+        h = m.conv(x, adj_t)
+        assert not utils.is_sparse(adj_t) or adj_t.shape == (len(h), len(x))
+        return h + x if h.shape == x.shape else h
+
+    model, data = model_with(forward), ToSparseTensor()(graph().coalesce())
+    np.testing.assert_allclose(served(model, data), model(data.x, data.adj_t).detach(), atol=1e-5)
 
 
 class Debugger(bdb.Bdb):

@@ -10,7 +10,8 @@ import graphtide
 from graphtide.pyg.translation import translate
 from tests.pyg.custom import COUNT, WIDTH, graph, model_with, served
 
-SOME = torch.arange(20)
+SOME, BACKWARDS = torch.arange(20), torch.arange(COUNT).flip(0)
+LONG = 1000  # more vertices than any trial has
 
 
 @pytest.fixture(autouse=True)
@@ -35,6 +36,17 @@ def after(function):
         lambda m, h, e: h[20:] + h[:20].mean(dim=0),
         lambda m, h, e: (h[:20], m.head(h[20:])[:, 0]),
         lambda m, h, e: (h[:20], h.mean(dim=0)),
+        lambda m, h, e: (m.head(h[:LONG]), h[LONG:]),
+        lambda m, h, e: (h[:LONG], m.head(h)[LONG:]),
+        lambda m, h, e: (h[:LONG], h[LONG:].norm(dim=1)),
+        lambda m, h, e: h[:20, :] + m.head(h[:20]),
+        lambda m, h, e: h.index_select(0, SOME) + m.head(h[SOME]),
+        lambda m, h, e: m.head(h[:-1] + h[-1]),
+        lambda m, h, e: (h[:20] + h[20:40]) / 2,
+        lambda m, h, e: h[:20] + (h[:20] @ h[20:].t()).softmax(dim=1) @ h[20:],
+        lambda m, h, e: (h[SOME] @ h[SOME + 20].t()).softmax(dim=1) @ m.head(h[SOME + 20]),
+        lambda m, h, e: torch.cat([h[20:], h[:20]]),
+        lambda m, h, e: h[BACKWARDS],
     ],
 )
 def test_a_head_on_some_vertices_is_not_taken_for_a_decoder(function):
@@ -47,7 +59,12 @@ def test_a_head_on_some_vertices_is_not_taken_for_a_decoder(function):
     [
         lambda m, h, e: (h[:20], h[20:]),
         lambda m, h, e: h.split([20, len(h) - 20]),
+        lambda m, h, e: (h[:LONG], h[LONG:]),
         lambda m, h, e: h[:20] @ h[20:].t(),
+        lambda m, h, e: (h[:20] @ h[20:].t()).topk(3),
+        lambda m, h, e: m.head(h[:20, None] * h[None, 20:]),
+        lambda m, h, e: (h[:20] * h[20:40]).sum(dim=1),
+        lambda m, h, e: m.head(h.index_select(0, index=e[0]) * h.index_select(0, index=e[1])),
         lambda m, h, e: h[e].prod(dim=0).sum(dim=1),
         lambda m, h, e: (m.head(h[e[0]]) * h[e[1]]).sum(dim=1).sigmoid(),
         lambda m, h, e: ((h[e[0]] * h[e[1]]).sum(dim=1), h[e[0]].norm(dim=1), h.mean(dim=0)),
@@ -57,6 +74,40 @@ def test_a_head_on_some_vertices_is_not_taken_for_a_decoder(function):
 def test_rows_as_they_are_and_scores_of_pairs_give_the_embeddings(function):
     model, data = after(function), graph()
     own = model.conv(data.x, data.edge_index).detach()
+    np.testing.assert_allclose(served(model, data), own, atol=1e-5)
+
+
+@pytest.mark.parametrize("parts", [{}, {"table": torch.nn.Embedding(3, WIDTH)}])
+def test_an_argument_may_pick_every_vertex_only_in_order(parts):
+    model = model_with(lambda m, x, e, ids: m.conv(x, e)[ids], **parts)
+    translate(model, graph(ids=torch.arange(COUNT)))
+    with pytest.raises(graphtide.InvalidInput, match="another vertex's"):
+        translate(model, graph(ids=BACKWARDS))
+
+
+def reuses_labels(m, x, edge_index, y=None):
+    return m.conv(x if y is None else x + m.table(y), edge_index)
+
+
+@pytest.mark.parametrize(
+    "forward", [reuses_labels, lambda m, x, e, **more: reuses_labels(m, x, e, more.get("y"))]
+)
+def test_labels_that_are_an_input_are_not_left_out_in_silence(forward):
+    model = model_with(forward, table=torch.nn.Embedding(3, WIDTH))
+    data = graph(y=torch.randint(3, (COUNT,)))
+    with pytest.raises(graphtide.InvalidInput, match=r"the example's y, .*omit=\['y'\]"):
+        translate(model, data)
+    own = model(data.x, data.edge_index).detach()
+    np.testing.assert_allclose(served(model, data, omit=["y"]), own, atol=1e-5)
+
+
+def test_labels_that_are_for_a_loss_are_left_out():
+    def forward(m, x, e, y=None):
+        h = m.conv(x, e)
+        return h.relu() if y is None else (torch.nn.functional.cross_entropy(h, y), h)
+
+    model, data = model_with(forward), graph(y=torch.randint(3, (COUNT,)))
+    own = model(data.x, data.edge_index).detach()
     np.testing.assert_allclose(served(model, data), own, atol=1e-5)
 
 

@@ -176,6 +176,14 @@ class Method:
             return []
         return [each.name for each in self.parameters[2:] if each.default is None]
 
+    def optional_labels(self, example: Example) -> list[str]:
+        """The example's labels and masks that it could take, and is not given."""
+        has = {name for (_, name), x in example.tensors.items() if not _may_matter(name, x)}
+        optional = {x.name.removesuffix("_dict") for x in self.parameters if x.default is None}
+        if self._takes_keywords():
+            optional |= has - {*self.names}
+        return [] if example.is_call else sorted(has & optional - {*_OF_GRAPHS})
+
     def with_arguments(self, arguments: list[Any]) -> Callable[[], object]:
         """An encoder takes the first of the arguments that its whole model takes."""
         for place, name in enumerate(self.names[: len(arguments)]):
@@ -203,8 +211,12 @@ class Method:
         omit: Collection[str],
         rejected: Collection[str],
         is_invented: bool,
+        labels: Collection[str],
     ) -> Callable[[], object]:
-        """Raises `InvalidInput` if it needs an argument that the data lacks."""
+        """Raises `InvalidInput` if it needs an argument that the data lacks.
+
+        Of the labels and masks that it can do without, it is given only these `labels`.
+        """
         fixed = [each for each in self.parameters if not _is_variadic(each)]
         if takes_data := self._takes_data(fixed):
             fixed, arguments = fixed[1:], [data]
@@ -215,7 +227,7 @@ class Method:
             name, is_required = parameter.name, parameter.default is parameter.empty
             is_wanted = is_required or is_invented or name.removesuffix("_dict") in _OF_GRAPHS
             value = None if name in omit else self._fetch(data, name)
-            if not (is_wanted or _may_matter(name, value)):
+            if not (is_wanted or name.removesuffix("_dict") in labels or _may_matter(name, value)):
                 value = None
             if value is None and is_required and name not in omit:
                 value = self._guess(data, name, None if arguments else place, is_invented)
@@ -225,7 +237,7 @@ class Method:
             if is_invented and parameter.name not in omit and self._can_use_weights():
                 raise InvalidInput(f"cannot export the model: {not_served(parameter.name)}")
         if self._takes_keywords() and not (is_invented or takes_data):
-            keywords = self._keywords(data, omit, [arguments, given])
+            keywords = self._keywords(data, omit, [arguments, given], labels)
             given |= {name: each for name, each in keywords.items() if name not in rejected}
         # Hooks and wrappers see only what is passed by position.
         positional = [each for each in fixed if each.kind != each.KEYWORD_ONLY]
@@ -245,14 +257,15 @@ class Method:
         )
 
     def _keywords(
-        self, data: Data | HeteroData, omit: Collection[str], given: object
+        self, data: Data | HeteroData, omit: Collection[str], given: object, labels: Collection[str]
     ) -> dict[str, Any]:
         """Whatever else the data has. What it has by type is also offered as `name_dict`."""
         taken = {id(each) for each in leaves(given) if isinstance(each, Tensor)}
         keywords: dict[str, Any] = {}
         for name in sorted({*data.keys()} - {*omit, *self.names}):
             value = self._fetch(data, name)
-            if _may_matter(name, value) and taken.isdisjoint(map(id, leaves(value))):
+            is_wanted = name in labels or _may_matter(name, value)
+            if is_wanted and taken.isdisjoint(map(id, leaves(value))):
                 keywords[name] = value
                 if type(value) is dict:
                     keywords[f"{name}_dict"] = value
@@ -313,6 +326,7 @@ class Invocation(NamedTuple):
     omit: Collection[str]
     is_invented: bool  # the example
     rejected: frozenset[str] = frozenset()  # keywords with which the model cannot be called
+    labels: Collection[str] = ()  # that it is given, though it can do without
 
     @property
     def advice(self) -> str:
@@ -338,7 +352,8 @@ class Invocation(NamedTuple):
             return method.with_global(self.example.data, arguments[0])
         for name, tensor in offered.items():
             arguments[0][name] = tensor
-        return method.with_data(arguments[0], self.omit, self.rejected, self.is_invented)
+        data = arguments[0]
+        return method.with_data(data, self.omit, self.rejected, self.is_invented, self.labels)
 
     def without_what_it_rejects(self, error: BaseException | None) -> "Invocation | None":
         """The next to try, if the model hands its **kwargs to what does not take one of them.

@@ -1,10 +1,12 @@
-"""Trials for what ordinary ones do not show: a GPU, the model's dtype, and extreme graphs."""
+"""Trials for what ordinary ones do not show: a GPU, the model's dtype, labels, extreme graphs."""
 
 from itertools import product
 from typing import Any
 
 import numpy as np
+import torch
 from msgspec import Struct, structs
+from torch import Tensor
 
 from graphtide.model.program import Aggregate, Apply, Program
 from graphtide.protocol.arrays import Float64s
@@ -13,7 +15,7 @@ from graphtide.pyg import trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.picks import Pick
 from graphtide.pyg.tracing.symbols import Refused, leaves
-from graphtide.pyg.tracing.tracer import Setting
+from graphtide.pyg.tracing.tracer import Failure, Setting
 from graphtide.pyg.trials import Trial
 
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
@@ -30,6 +32,10 @@ _BY_SETTING = (
 )
 _ON_A_GPU = _BY_SETTING.format("device", "on a GPU")
 _IN_ITS_DTYPE = _BY_SETTING.format("dtype", "in its own than in the float64 that is served")
+_BY_LABELS = (
+    "its embeddings depend on the example's {}, which it would not be given. To serve it with "
+    "that, pass a tuple of its arguments as the example. To serve it without, pass omit={}"
+)
 _CANCELS = (
     "its message multiplies differences between the two ends' rows. That is served term by term, "
     "and the terms are too large to cancel exactly. Use just the square of a difference, bound the "
@@ -40,6 +46,7 @@ _CANCELS = (
 def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
     _check_other_settings(subject, program, trial, run)
+    _check_labels(subject, trial, run)
     _check_a_lone_edge(subject, program, trial, run)
     _check_weights_of_zero(subject, program, run, limit)
     _check_terms_that_cancel(subject, program, run, limit)
@@ -54,7 +61,12 @@ def _check_other_settings(subject: Subject, program: Program, trial: Trial, run:
             {given, given or is_asked} for given, is_asked in zip(setting, questions, strict=True)
         )
         for other in sorted({Setting(*each) for each in product(*answers)} - {*settings}):
-            traced = subject.trace(trial, setting=other)
+            try:
+                traced = subject.trace(trial, setting=other)
+            except Failure:
+                if other.is_on_a_gpu and not torch.cuda.is_available():
+                    continue  # It needs a real one to go on, as for `torch.cuda.FloatTensor`.
+                raise
             if not _are_alike(subject.program(traced), program):
                 raise run.tracer.refusal(Refused(_ON_A_GPU if other.is_on_a_gpu else _IN_ITS_DTYPE))
             settings.append(other)
@@ -70,6 +82,20 @@ def _are_alike(one: Any, other: Any) -> bool:
     if isinstance(one, np.ndarray | float) and np.shape(one) == np.shape(other):
         return np.allclose(one, other, rtol=0, atol=_ROUNDING * np.abs(one).max(initial=0))
     return type(one) is type(other) and not isinstance(one, np.ndarray) and bool(one == other)
+
+
+def _check_labels(subject: Subject, trial: Trial, run: Run) -> None:
+    """They are left out, which is right if they are for a loss, and not if they are an input."""
+    if not (labels := subject.optional_labels()):
+        return
+    try:
+        results = [leaves(subject.run_with_labels(trial, labels, shift)) for shift in (0, 1)]
+    except InvalidInput:  # so they lead to what only training can do
+        return
+    shapes = {pick.tensor.shape for pick in run.outputs.values()}
+    for one, other in zip(*results, strict=False):
+        if isinstance(one, Tensor) and one.shape in shapes and not one.equal(other):
+            raise run.tracer.refusal(Refused(_BY_LABELS.format(" and ".join(labels), labels)))
 
 
 def _check_a_lone_edge(subject: Subject, program: Program, trial: Trial, run: Run) -> None:

@@ -181,12 +181,26 @@ class Subject:
         with calling.uncompiled():
             return tracer.run(call, self.invocation.advice, may_draw)
 
-    def run_plainly(self, trial: Trial, may_draw: bool = False) -> object:
-        """In float64, and with an adj_t where the example has one."""
-        call = self.invocation.of(
-            self._model, trials.as_matrices(self.example, trial), trial.counts
-        )
-        return self._run(self._tracer(trial, _AS_IT_IS), call, may_draw)
+    def run_plainly(self, trial: Trial, may_draw: bool = False, is_guarded: bool = False) -> object:
+        """In float64, and with an adj_t where the example has one.
+
+        If it `is_guarded`, the model's own code may not branch on the graph.
+        """
+        tensors, tracer = trials.as_matrices(self.example, trial), self._tracer(trial, _AS_IT_IS)
+        if is_guarded:
+            tracer.guard(x for (_, name), x in tensors.items() if name in ("x", "edge_index"))
+        call = self.invocation.of(self._model, tensors, trial.counts)
+        return self._run(tracer, call, may_draw)
+
+    def optional_labels(self) -> list[str]:
+        return calling.Method(self._model, self.invocation.method).optional_labels(self.example)
+
+    def run_with_labels(self, trial: Trial, labels: list[str], shift: int) -> object:
+        """It is given these too, each moved on by so many vertices."""
+        tensors = trials.as_matrices(self.example, trial)
+        tensors |= {slot: x.roll(shift, 0) for slot, x in tensors.items() if slot.name in labels}
+        call = self.invocation._replace(labels=labels).of(self._model, tensors, trial.counts)
+        return self._run(self._tracer(trial, _AS_IT_IS), call)
 
     def trace_in_any_order(self, trial: Trial) -> Run:
         """Where types are equally large, only the edges tell which of them a table is for."""
@@ -227,17 +241,20 @@ class Subject:
 
     def trace(self, trial: Trial, is_random: bool = True, setting: Setting = _AS_IT_IS) -> Run:
         tracer, result = self._call(trial, setting)
-        picks = embeddings(tracer, result, list(trial.counts.items()), is_random)
+        is_resized = trial.counts != self.example.counts
+        picks = embeddings(tracer, result, list(trial.counts.items()), is_random, is_resized)
         outputs: Any = {tracer.builder.domains[pick.rows.value]: pick for pick in picks}
         numbers = {id(leaf): number for number, leaf in enumerate(leaves(result))}
         places = {t: Place(numbers.get(id(x.tensor)), x.rows.axis) for t, x in outputs.items()}
         if self.example.matrices:
-            outputs = self._with_matrices(trial, result, outputs)
+            outputs = self._with_matrices(trial, result, outputs, is_random)
         return Run(tracer, outputs, places)
 
-    def _with_matrices(self, trial: Trial, traced: object, outputs: dict[int, Pick]) -> Any:
+    def _with_matrices(
+        self, trial: Trial, traced: object, outputs: dict[int, Pick], is_random: bool
+    ) -> Any:
         """An adj_t is traced as an edge_index, so the model's own results take another run."""
-        result = self.invocation.chosen(self.run_plainly(trial))
+        result = self.invocation.chosen(self.run_plainly(trial, is_guarded=is_random))
         own = dict(zip(map(id, leaves(traced)), leaves(result), strict=True))
         if not all(id(pick.tensor) in own for pick in outputs.values()):
             raise InvalidInput(

@@ -31,16 +31,21 @@ _MODULES = """
     math numbers operator re string types typing typing_extensions warnings weakref weakrefset
     numpy._core._methods numpy.core._methods numpy.dtype numpy.dtypes numpy.ndarray numpy.ufunc
 """
-# These draw, read files or the machine, work in other threads, catch errors, or hide what they do.
+# These draw, count, read files or the machine, use threads, catch errors, or hide what they do.
 _EXCEPT = """
     torch.random torch.cuda.random torch.Generator torch._C.Generator torch.serialization torch.hub
     torch.distributed torch.multiprocessing torch.futures torch.jit._async torch.utils.data
+    torch.optim
     torch.cuda.memory torch.cuda.streams torch.jit.ScriptFunction torch._C.ScriptMethod
     torch.ScriptMethod torch.get_num_threads torch.get_num_interop_threads
     torch_geometric.datasets torch_geometric.io torch_geometric.loader
     torch_geometric.profile torch_geometric.sampler torch_geometric.seed
     contextlib.suppress contextlib.ExitStack contextlib._BaseExitStack
     operator.attrgetter operator.methodcaller
+"""
+_BUT = """
+    torch.cuda.memory.empty_cache torch.optim.swa_utils torch.distributed.is_available
+    torch.distributed.distributed_c10d.is_initialized
 """
 _BUILTINS = """
     abs all any bin callable chr divmod format hex isinstance issubclass iter len max min next ord
@@ -55,7 +60,7 @@ _ALLOWED |= {
     for kind in ("dictconfig.DictConfig", "listconfig.ListConfig", "basecontainer.BaseContainer")
     for method in _READING_SETTINGS.split()
 }
-_ALLOWED["torch.cuda.memory.empty_cache"] = True
+_ALLOWED |= dict.fromkeys(_BUT.split(), True)
 _PURE_BUILTINS = frozenset(_BUILTINS.split())
 
 

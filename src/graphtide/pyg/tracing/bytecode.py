@@ -41,15 +41,20 @@ class Bytecode:
         """Whether this instruction looks up a global name in order to call it."""
         return offset in self._callees
 
-    def is_assigned_an_item(self, load: dis.Instruction) -> bool:
-        """Whether what this loads is `d` in `d[key] = value`."""
+    def user_of(self, load: dis.Instruction) -> dis.Instruction:
+        """What takes `d` off the stack in `d[key]`, `d[key] = value` or `d.method(...)`.
+
+        Where that is not plain to see, it is the instruction that loads `d`.
+        """
         above, each = 0, self.after(load)  # on the stack
-        while each.opname != "STORE_SUBSCR":
+        while each.opcode not in _JUMPS and each.opname not in ("COPY", "SWAP"):
+            if each.opname == "STORE_SUBSCR":
+                return each if above == 1 else load
             above += dis.stack_effect(each.opcode, each.arg)
-            if above < 1 or each.opcode in _JUMPS or each.opname in ("COPY", "SWAP"):
-                return False
+            if above < 1:
+                return each if above == 0 else load
             each = self.after(each)
-        return above == 1
+        return load
 
     @cached_property
     def _callees(self) -> set[int]:

@@ -53,7 +53,8 @@ _UNWATCHED = "a debugger or another tracer took over while export was watching i
 _ASIDE = ("importlib._bootstrap", "logging", "warnings", "sympy", "jinja2")
 _BOUND = (MethodType, BuiltinMethodType, MethodWrapperType)
 _READING_ATTRIBUTES = ("getattr", "hasattr", "vars")
-_APPENDING = ("append", "appendleft", "extend", "add")
+_APPENDING = ("append", "appendleft", "extend", "add", "update")
+_OF_COLLECTIONS = ("collections", "collections.abc")
 _OF_PYG = ("torch_geometric.utils", "torch_geometric.data")
 _OF_TORCH = ("torch.overrides", "torch._tensor", "torch.functional")
 _ANSWERING_THEIR_CALLER = ("graphtide.pyg.tracing", *_OF_TORCH, *_OF_PYG)
@@ -210,6 +211,9 @@ class Gate:
             frame.f_trace = watch = _Watch(self, code)
             frame.f_trace_opcodes, frame.f_trace_lines = True, False
             return watch
+        # `os.environ.get` is a method of every Mapping, and only what that calls is of `os`.
+        while caller and module_of(caller.f_globals) in _OF_COLLECTIONS:
+            caller = caller.f_back
         if caller and _is_own(caller):
             if (name := forbidden_call(namespace, code)) and not self._is_aside(frame):
                 raise self._refuse_a_use(name)
@@ -288,8 +292,16 @@ class _Watch:
             if used == "clear":
                 gate.state.overwrite(value)
                 return value
-            if self._bytecode.is_assigned_an_item(instruction):
+            user = self._bytecode.user_of(instruction)
+            if user.opname == "STORE_SUBSCR":
                 return value
+            is_looked_up = user.opname == "BINARY_SUBSCR" or used == "setdefault"
+            if is_looked_up and self._bytecode.after(user).argval == "append":
+                # As a hook keeps each layer's results. It may be any of the lists.
+                for each in (value, *items_of(value)):
+                    gate.state.touch(each)
+                if all(type(each) in (list, str, int) for each in items_of(value)):
+                    return value
         gate.take(value, str(instruction.argval))
         return value
 

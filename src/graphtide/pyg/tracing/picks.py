@@ -1,7 +1,8 @@
 """Rows that a model picks out of its embeddings, and whether it goes on to score them in pairs."""
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable
 from dataclasses import dataclass
+from itertools import combinations, permutations
 from typing import Any, NamedTuple
 
 import torch
@@ -22,6 +23,8 @@ class Pick:
     rows: Rows
     tensor: Tensor
     key: Hashable = None  # which two picks share if they are of the same vertices
+    length: int = 0  # how many were picked
+    is_by_ids: bool = False  # they are listed in a tensor, and are not a slice or a single row
     is_by_argument: bool = False  # the example says which, as with an edge_label_index
     is_by_graph: bool = False  # they are chosen by its size or its rows
 
@@ -32,30 +35,35 @@ class Picks(NamedTuple):
     sources: frozenset[Pick] = frozenset()
     are_unchanged: bool = False  # it is just those rows
     are_paired: bool = False  # different vertices' rows have been combined, and not only listed
+    are_scores: bool = False  # and the result is about those pairs
 
 
 def picks_of(
-    rows: Rows, type: object, args: Any, symbols: Mapping[int, Symbol], result: Tensor, place: int
+    rows: Rows, type: object, tensor: Tensor, ids: Tensor, given: Any, symbols: list[Symbol]
 ) -> Picks:
-    """Those of a function that is `PICKING`, for the result at this place among its results.
+    """Those of a function that is `PICKING`, which has taken these `ids` of the tensor's vertices.
 
-    It picks from `args[0]`, whose vertices are of this type. The other arguments say which, and
-    have these `symbols`, by their ids.
+    The other arguments that it was `given` say which, and some of them have `symbols`.
     """
-    added = result.dim() - len(rows.shape)
-    if rows.axis or result.shape[added + 1 :] != rows.shape[1:]:
+    added = ids.dim() - len(rows.shape)
+    if rows.axis or ids.shape[added + 1 :] != rows.shape[1:]:
         return Picks()
-    given = leaves(args[1:])
-    is_by_argument = any(
-        isinstance(symbols.get(id(x)), Ids | Refused) and x.dtype != torch.bool for x in given
-    )
-    is_by_graph = any(isinstance(x, Refused) and x.is_of_graph for x in symbols.values())
-    key = type, place, *(x.numpy().tobytes() if isinstance(x, Tensor) else repr(x) for x in given)
+    indices = [each for each in leaves(given) if isinstance(each, Tensor) and each.dim()]
+    is_masked = any(each.dtype == torch.bool for each in indices)
+    is_by_argument = not is_masked and any(isinstance(each, Ids | Refused) for each in symbols)
+    is_by_graph = any(isinstance(each, Refused) and each.is_of_graph for each in symbols)
+    ids = ids[(..., *[0] * len(rows.shape[1:]))]
+    # Slices that begin beyond a trial's last vertex are all empty there.
+    key = type, ids.numpy().tobytes() or repr(given)
     # As in h[edge_index]. But h[ids[:, None]] has one vertex in each row.
-    index_shape = result.shape[: added + 1]
-    are_pairs = added > 0 and (2 in index_shape or min(index_shape) > 1)
-    pick = Pick(rows, args[0].clone(), key, is_by_argument, is_by_graph)
-    return Picks(frozenset([pick]), True, are_pairs)
+    are_pairs = added > 0 and (2 in ids.shape or min(ids.shape) > 1)
+    pick = Pick(rows, tensor.clone(), key, ids.numel(), bool(indices), is_by_argument, is_by_graph)
+    return Picks(frozenset([pick]), True, are_pairs, are_pairs)
+
+
+def numbered(tensor: Tensor) -> Tensor:
+    """Of the same shape, with each row's number all along that row."""
+    return torch.arange(len(tensor)).view(-1, *[1] * (tensor.dim() - 1)).expand(tensor.shape)
 
 
 def picks_after(name: str, args: Any, given: list[Picks], result: Tensor) -> Picks:
@@ -64,9 +72,36 @@ def picks_after(name: str, args: Any, given: list[Picks], result: Tensor) -> Pic
     sources = frozenset(pick for each in picked for pick in each.sources)
     were_paired = any(each.are_paired for each in picked)
     is_pooled = name in _POOLING and bool(args) and result.shape[:1] != args[0].shape[:1]
-    if name.startswith(_AGGREGATING) or (is_pooled and not were_paired):
+    if (
+        name.startswith(_AGGREGATING)
+        or (is_pooled and not were_paired)
+        or _attends(name, args, given)
+    ):
         return Picks()
+    were_scores = were_paired and all(each.are_scores for each in picked)
     if name in _JOINING and args and len(result) == sum(map(len, args[0])):
-        return Picks(sources, all(each.are_unchanged for each in given), were_paired)
+        return Picks(sources, all(each.are_unchanged for each in given), were_paired, were_scores)
     vertices = {frozenset(pick.key for pick in each.sources) for each in picked}
-    return Picks(sources, False, were_paired or len(vertices) > 1)
+    are_paired = were_paired or len(vertices) > 1
+    are_scores = were_scores or (are_paired and _are_scores(sources, result))
+    return Picks(sources, False, are_paired, are_scores)
+
+
+def _attends(name: str, args: Any, given: list[Picks]) -> bool:
+    """Whether it adds up some vertices' rows, with scores for their weights."""
+    if name not in ("matmul", "mm") or not len(given) == len(args) == 2 == args[1].dim():
+        return False
+    return given[0].are_scores and any(pick.length == len(args[1]) for pick in given[1].sources)
+
+
+def _are_scores(picks: frozenset[Pick], result: Tensor) -> bool:
+    """Whether what combines these picks' rows is about pairs, and is no new row for each vertex.
+
+    It is if ids name both ends of the pairs. Slices name none: then it must have one number for
+    each pair, or an axis for each end. So `h[:-1] + h[-1]` is not.
+    """
+    by_key = {pick.key: pick for pick in picks}.values()
+    if sum(pick.is_by_ids for pick in by_key) >= min(2, len(by_key)):
+        return True
+    ends = {(one.length, other.length) for one, other in permutations(by_key, 2)}
+    return result.shape[1:].numel() == 1 or not ends.isdisjoint(combinations(result.shape, 2))

@@ -30,27 +30,33 @@ _SEVERAL = (
 
 
 def embeddings(
-    tracer: Tracer, result: object, counts: Sequence[tuple[str | None, int]], is_random: bool
+    tracer: Tracer,
+    result: object,
+    counts: Sequence[tuple[str | None, int]],
+    is_random: bool,
+    is_resized: bool,
 ) -> list[Pick]:
     """What to serve for each type: one of the results, or what a decoder picks its rows from.
 
     The second holds only if the results are scores of pairs, or those rows as they are. `counts`
     has each type's name and size, which only in a random trial no other length equals by chance.
+    A trial that `is_resized` has other sizes than the example, and so other ids in its arguments.
     Raises `InvalidInput` unless the choice is clear.
     """
     found, picked, refused, scores = list[Pick](), list[Pick](), list[Refused](), list[int]()
     sizes, others, has_scores = {(count,) for _, count in counts}, list[Refused](), False
     for tensor in (each for each in leaves(result) if isinstance(each, Tensor)):
-        symbol, (picks, are_unchanged, are_paired), _ = tracer.note_of(tensor) or Note(Symbol())
+        symbol, (picks, are_unchanged, _, are_scores), _ = tracer.note_of(tensor) or Note(Symbol())
         rows = tracer.as_rows(tensor, symbol) if isinstance(symbol, Table) else symbol
         if isinstance(rows, Rows) and tracer.is_of_vertices(rows):
             found.append(Pick(rows, tensor))
-        elif are_unchanged or are_paired:
+        elif are_unchanged or are_scores:
             picked += picks
-            has_scores |= are_paired
-            passes_for_embeddings = are_unchanged and is_random and tensor.shape[:1] in sizes
-            if passes_for_embeddings:
-                refused += [Refused(_REORDERED) for pick in picks if pick.is_by_graph]
+            has_scores |= are_scores
+            if are_unchanged and any(
+                _is_reordered(tensor, x, is_random, is_resized) for x in picks
+            ):
+                refused.append(Refused(_REORDERED))
             if not (are_unchanged or any(pick.is_by_argument for pick in picks)):
                 scores += tensor.shape[:1]
         elif not isinstance(symbol, Refused):
@@ -63,17 +69,31 @@ def embeddings(
             others.append(symbol)
     if is_random and not found and sizes & {(length,) for length in (*scores, sum(scores))}:
         refused.append(Refused(_IN_PARTS))
-    if not (found or has_scores):
+    # A slice that is longer than the trial has all its rows here, and the rest are none.
+    cut = [pick for pick in found if pick.tensor in tracer.sizes.cut]
+    if not (len(found) > len(cut) or has_scores):
         refused += others
     if refused:
         is_one_of_several = found and isinstance(result, tuple | list)
         raise tracer.refusal(Refused(_SEVERAL) if is_one_of_several else refused[0])
-    chosen = list({pick.rows.value: pick for pick in found or picked}.values())
-    if not chosen or len({tracer.builder.domains[x.rows.value] for x in chosen}) < len(chosen):
+    domains = tracer.builder.domains
+    rest = [x for x in picked if domains[x.rows.value] in {domains[y.rows.value] for y in cut}]
+    chosen = list({pick.rows.value: pick for pick in rest + found or picked}.values())
+    if not chosen or len({domains[pick.rows.value] for pick in chosen}) < len(chosen):
         raise tracer.refusal(Refused(_SEVERAL if chosen else _NONE))
     if isinstance(result, dict):
         _check_keys(tracer, result, found, [name for name, _ in counts])
     return chosen
+
+
+def _is_reordered(result: Tensor, pick: Pick, is_random: bool, is_resized: bool) -> bool:
+    """Whether it passes for the embeddings, with a row for each vertex, and may be other rows."""
+    if result.shape != pick.tensor.shape:
+        return False
+    if pick.is_by_graph and is_random:
+        return True
+    is_telling = not is_resized if pick.is_by_argument else not pick.is_by_graph
+    return is_telling and not result.equal(pick.tensor)
 
 
 def _check_keys(

@@ -90,6 +90,7 @@ class Sizes:
     ) -> None:
         self.counts, self._symbol_of, self._type_of = counts, symbol_of, type_of
         self.has_counted_by_edges = False  # the highest id may have been taken for the last one
+        self.has_matrices = False  # then only its length tells that a tensor is of the vertices
         self.has_squeezed = False  # what is as long as the edges
         self._lengths: Any = WeakIdKeyDictionary()  # that grow, where no symbol says
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
@@ -108,9 +109,10 @@ class Sizes:
             return Shape()
         axis, growing = self._axis_of(tensor), self._lengths.get(tensor, ())
         is_cut = bool(self.cut) and tensor in self.cut
+        axes = (0, 1) if axis == 0 and tensor.layout != torch.strided else (axis,)
         return Shape(
-            Count(length, self.counts, n == axis, owner=self._owner(tensor, length), is_cut=is_cut)
-            if n == axis or (axis is None and length in growing)
+            Count(length, self.counts, n in axes, owner=self._owner(tensor, length), is_cut=is_cut)
+            if n in axes or (axis is None and length in growing)
             else length
             for n, length in enumerate(tensor.shape)
         )
@@ -202,6 +204,8 @@ class Sizes:
                 return 0 if is_of_vertices else None
             case Refused(place=""):  # the example's
                 return 0 if tensor.dim() and len(tensor) in self._given else None
+            case Refused() if self.has_matrices and is_of_vertices:
+                return 0
             case None | Refused():
                 return None
         return 0

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+import xxhash
 from torch import Tensor
 from torch.nn.parameter import is_lazy
 from torch_geometric.data import Data, HeteroData
@@ -96,9 +97,10 @@ def _parts(holder: Any, name: str | None) -> list[object]:
         with torch._C.DisableTorchFunction():
             if is_lazy(holder) or holder.layout != torch.strided:
                 return []
-            if holder.is_inference():  # whose changes torch does not count
-                return [holder.to(torch.float64).numpy(force=True).tobytes()]
-            return [holder._version, holder.data_ptr()]
+            # Torch does not count every change: not those of `_foreach_lerp_` or through NumPy.
+            numbers = holder.detach().to("cpu", memory_format=torch.contiguous_format, copy=True)
+            digest = xxhash.xxh3_64_intdigest(numbers.view(-1).view(torch.uint8).numpy().data)
+            return [digest, 0 if holder.is_inference() else holder._version]
     if issubclass(kind, np.ndarray):
         return [holder.tobytes()]
     if issubclass(kind, torch.nn.Module):

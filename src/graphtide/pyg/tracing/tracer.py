@@ -6,8 +6,9 @@ compute what it likes on the side, and after its embeddings are ready, as long a
 that it has one path.
 """
 
+import gc
 import inspect
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
@@ -39,7 +40,7 @@ from graphtide.pyg.tracing.gate import (
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, intercepted
-from graphtide.pyg.tracing.picks import PICKING, Picks, picks_after, picks_of
+from graphtide.pyg.tracing.picks import PICKING, Picks, numbered, picks_after, picks_of
 from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.sizes import Sizes
 from graphtide.pyg.tracing.state import State
@@ -71,6 +72,7 @@ _ROUNDED = (
     "served. Do that only if self.training, or outside the model"
 )
 _PRINTS = "it prints numbers of the graph, or puts them in text that it could read back"
+_OF_A_MATRIX = "given an adj_t, it takes numbers of the graph out of torch"
 _SCRIPTED = "it is TorchScript. Give export the model as it was before torch.jit"
 _NARROW = "it counts in integers that a vertex with many edges would overflow; count in floats"
 _OF_DROPOUT = "For dropout, pass training=self.training"
@@ -82,6 +84,10 @@ _CHANGED = (
     "it changes an integer x before casting it, so the x that you write would not be changed. "
     "Cast it first, with x.float(), or change it outside the model"
 )
+
+
+class Failure(InvalidInput):
+    """The model has raised an error of its own."""
 
 
 class Note(NamedTuple):
@@ -149,6 +155,12 @@ class Tracer(TorchFunctionMode):
         if is_of_rows(symbol) and tensor.layout == torch.strided:
             self._storages[tensor.untyped_storage()] = True
 
+    def guard(self, tensors: Iterable[Tensor]) -> None:
+        """For a call with an adj_t, which is not translated: keep the graph from its Python."""
+        self.sizes.has_matrices = True
+        for tensor in tensors:
+            self.mark(tensor, Refused(_OF_A_MATRIX, is_of_rows=True, is_of_graph=True))
+
     def note_of(self, argument: object) -> Note | None:
         if not isinstance(argument, Tensor):
             return None
@@ -183,8 +195,8 @@ class Tracer(TorchFunctionMode):
         except InvalidInput:
             raise
         except Exception as error:
-            reason = f"it raised {error!r}. {advice}"
-            raise self.refusal(Refused(reason, line=line_of(error))) from error
+            refused = Refused(f"it raised {error!r}. {advice}", line=line_of(error))
+            raise Failure(*self.refusal(refused).args) from error
 
     def refusal(self, refused: Refused) -> InvalidInput:
         line = f"\n  at {refused.line}" if refused.line else ""
@@ -235,7 +247,9 @@ class Tracer(TorchFunctionMode):
         functions |= {each: partial(self._follow, its) for each, its in PYG_FUNCTIONS.items()}
         functions |= dict.fromkeys((torch.cuda.is_available, torch.cuda.device_count), by_name)
         functions |= {maybe_num_nodes: self._number_of_vertices}
+        functions |= dict.fromkeys((torch.cuda.synchronize, gc.collect), lambda *_, **__: None)
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
+        methods |= {(Tensor, "new"): _new}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
         builtins = {"int": as_int} | stand_ins(self._gate)
         return intercepted(functions, methods | devices.AUTOCAST, builtins)
@@ -370,7 +384,7 @@ class Tracer(TorchFunctionMode):
         if refused is None or handler in PASS_REFUSED:
             symbols = self._look_up(call, args, notes)
             symbols = symbols or self._handle(call, handler, before, kwargs, notes)
-        self._mark_results(name, changed, symbols, args, notes)
+        self._mark_results(call, symbols, args, kwargs, notes)
         return result
 
     def _handle(self, call: Call, handler: Any, args: Any, kwargs: Any, notes: Any) -> Any:
@@ -465,7 +479,7 @@ class Tracer(TorchFunctionMode):
         is_own = is_asked_by_the_model()
         # A random trial is undirected only if every graph that the model is served on will be.
         is_settled = result is True if name == "is_undirected" else _is_harmless(name)
-        if is_settled or not (is_own or name in _REVEALING):
+        if is_settled or not (is_own or (name in _REVEALING and not self.sizes.has_matrices)):
             return result
         are_integers = bool(args) and isinstance(args[0], Tensor) and args[0].dtype == torch.int64
         if are_integers and not any(map(_is_of_graph, symbols)):
@@ -477,8 +491,8 @@ class Tracer(TorchFunctionMode):
         refused = next((each for each in symbols if isinstance(each, Refused)), Refused(reason))
         raise self._gate.refuse(f"{refused.reason}. Its Python code may then branch on the graph")
 
-    def _mark_results(self, name: str, result: Any, symbols: Any, args: Any, notes: Any) -> None:
-        tensors = leaves(result)
+    def _mark_results(self, call: Call, symbols: Any, args: Any, kwargs: Any, notes: Any) -> None:
+        tensors = leaves(call.result)
         symbols = (
             [symbols] * len(tensors) if isinstance(symbols, Symbol | None) else leaves(symbols)
         )
@@ -492,17 +506,21 @@ class Tracer(TorchFunctionMode):
                 symbol = Refused(symbol.reason, where, of_rows, of_graph, line)
             if isinstance(tensor, Tensor) and symbol is not None:
                 is_free = not (self.is_of_vertices(symbol) or self._is_in_convolution())
-                picks = self._picks(name, tensor, place, args, notes) if is_free else None
+                picks = self._picks(call, place, args, kwargs, notes) if is_free else None
                 self.mark(tensor, symbol, picks)
 
-    def _picks(self, name: str, result: Tensor, place: int, args: Any, notes: Any) -> Picks:
-        first = notes.get(id(args[0])) if args else None
+    def _picks(self, call: Call, place: int, args: Any, kwargs: Any, notes: Any) -> Picks:
+        """Those of the result at this place among the call's."""
+        name, first = _name(call.function), notes.get(id(args[0])) if args else None
         if name in PICKING and first and self.is_of_vertices(first.symbol):
-            keys = {id(x): notes[id(x)].symbol for x in leaves(args[1:]) if id(x) in notes}
-            return picks_of(first.symbol, self._type_of(first.symbol), args, keys, result, place)
+            rows, given = first.symbol, [args[1:], kwargs, place]
+            ids = leaves(call.function(numbered(args[0]), *args[1:], **kwargs))[place]
+            symbols = [notes[id(each)].symbol for each in leaves(given) if id(each) in notes]
+            return picks_of(rows, self._type_of(rows), args[0], ids, given, symbols)
         if any(self.is_of_vertices(note.symbol) for note in notes.values()):
             return Picks()
-        return picks_after(name, args, [note.picks for note in notes.values()], result)
+        picks = [note.picks for note in notes.values()]
+        return picks_after(name, args, picks, leaves(call.result)[place])
 
     def _is_in_convolution(self) -> bool:
         return any(isinstance(x, nn.MessagePassing) for x in self._modules)
@@ -535,6 +553,12 @@ class Tracer(TorchFunctionMode):
 
     def _leave(self, module: torch.nn.Module, args: Any, result: object) -> None:
         self._modules.pop()
+
+
+def _new(function: Function, tensor: Tensor, *args: Any, **kwargs: Any) -> Any:
+    """Given lengths, it is the old name of `new_empty`."""
+    are_lengths = args and all(isinstance(each, int | torch.Size) for each in args)
+    return tensor.new_empty(*args, **kwargs) if are_lengths else function(tensor, *args, **kwargs)
 
 
 def _with_numbers_for_bounds(key: Any) -> Any:
