@@ -442,5 +442,8 @@ STYLES |= {
             (nn.JumpingKnowledge("cat"), "xs -> x"),
         ],
     ),
+    "reversible": lambda: model_with(
+        lambda m, x, e: m.conv(m.head(x), e), conv=nn.GroupAddRev(nn.SAGEConv(2, 2), num_groups=2)
+    ),
     "gae": lambda: nn.GAE(nn.GCN(WIDTH, WIDTH, 2)),
 }

@@ -9,10 +9,11 @@ from torch_geometric import nn
 
 import graphtide
 from graphtide.model.files import save_program
-from graphtide.pyg import reference
+from graphtide.pyg import calling, reference
 from graphtide.pyg.layout import Layout
 from graphtide.pyg.translation import translate
 from tests.pyg.baselines import BASELINES
+from tests.pyg.custom import serving
 from tests.pyg.graphs import Form
 
 pytestmark = pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
@@ -22,10 +23,11 @@ def by_type(embeddings):
     return embeddings if isinstance(embeddings, dict) else {None: embeddings}
 
 
-def trained(baseline, arguments):
+def trained(baseline, data, arguments):
     torch.manual_seed(0)
     model = baseline.build()
-    baseline.embed(model, *arguments)  # which sizes its lazy modules
+    if calling.lazy_weights(model):
+        translate(model, data)  # which sizes them
     optimiser = torch.optim.Adam(model.parameters(), 0.02)
     for _ in range(3):
         optimiser.zero_grad()
@@ -46,12 +48,13 @@ def in_float64(baseline, model, arguments):
 
 @pytest.mark.parametrize("name", BASELINES)
 def test_it_is_served_as_pyg_computes_it_under_churn(name):
+    """And a `Data` gives the same program as the arguments of a call."""
     baseline = BASELINES[name]
     form = Form(**baseline.form)
-    example = baseline.arguments(form.data())
-    model = trained(baseline, example)
-    translation = translate(model, example)
-    with graphtide.serve(model, example) as client:
+    example = baseline.arguments(data := form.data())
+    model = trained(baseline, data, example)
+    with serving(model, example) as (client, translation):
+        assert save_program(translate(model, data).program) == save_program(translation.program)
         assert model.training  # it has been left alone
         for _ in range(3):
             arguments = baseline.arguments(form.data(torch.float64))
@@ -66,17 +69,6 @@ def test_it_is_served_as_pyg_computes_it_under_churn(name):
                 assert (np.abs(plain[type].rows - expected.numpy()) / tolerances).max() <= 1e-2
                 assert (np.abs(served - expected.numpy()) / tolerances).max() <= 1
             form.churn(client, baseline.has_tables)
-
-
-@pytest.mark.parametrize("name", BASELINES)
-def test_a_data_object_gives_the_same_program_as_the_arguments_of_a_call(name):
-    torch.manual_seed(0)
-    baseline = BASELINES[name]
-    data = Form(**baseline.form).data()
-    arguments = baseline.arguments(data)
-    model = baseline.build()  # whose lazy modules the first export sizes
-    first, second = (translate(model, each).program for each in (data, arguments))
-    assert save_program(first) == save_program(second)
 
 
 @pytest.mark.parametrize("conv", [nn.GATConv, nn.GATv2Conv, nn.TransformerConv])

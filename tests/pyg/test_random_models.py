@@ -8,10 +8,9 @@ import torch
 from torch.nn import Identity, LayerNorm, Linear, Module, ModuleList
 from torch_geometric import nn
 
-import graphtide
 from graphtide.pyg import reference
 from graphtide.pyg.layout import Layout
-from graphtide.pyg.translation import translate
+from tests.pyg.custom import serving
 from tests.pyg.graphs import WIDTHS, Form
 
 HIDDEN = 6
@@ -113,8 +112,7 @@ def draw(seed):
 @pytest.mark.parametrize("seed", range(30))
 def test_any_model_made_of_served_parts_is_served_exactly(seed):
     model, form = draw(seed)
-    translation = translate(model, form.data())
-    with graphtide.serve(model, form.data()) as client:
+    with serving(model, form.data()) as (client, translation):
         form.churn(client)
         data = form.data(torch.float64)
         plain = reference.forward(

@@ -15,7 +15,7 @@ from graphtide.pyg import trials
 from graphtide.pyg.subject import SIZES, Run, Subject
 from graphtide.pyg.tracing.picks import Pick
 from graphtide.pyg.tracing.symbols import Refused, leaves
-from graphtide.pyg.tracing.tracer import Failure, Setting
+from graphtide.pyg.tracing.tracer import InvalidCall, Setting
 from graphtide.pyg.trials import Trial
 
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
@@ -63,7 +63,7 @@ def _check_other_settings(subject: Subject, program: Program, trial: Trial, run:
         for other in sorted({Setting(*each) for each in product(*answers)} - {*settings}):
             try:
                 traced = subject.trace(trial, setting=other)
-            except Failure:
+            except InvalidCall:
                 if other.is_on_a_gpu and not torch.cuda.is_available():
                     continue  # It needs a real one to go on, as for `torch.cuda.FloatTensor`.
                 raise

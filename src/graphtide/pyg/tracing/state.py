@@ -94,8 +94,10 @@ def _parts(holder: Any, name: str | None) -> list[object]:
     if name is not None:
         return [attribute(holder, name)]
     if issubclass(kind, Tensor):
-        with torch._C.DisableTorchFunction():
+        with torch._C.DisableTorchFunction(), torch._C._DisableTorchDispatch():
             if is_lazy(holder) or holder.layout != torch.strided:
+                return []
+            if not holder.untyped_storage().nbytes():  # a reversible layer frees its input's
                 return []
             # Torch does not count every change: not those of `_foreach_lerp_` or through NumPy.
             numbers = holder.detach().to("cpu", memory_format=torch.contiguous_format, copy=True)

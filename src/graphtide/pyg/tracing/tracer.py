@@ -86,7 +86,7 @@ _CHANGED = (
 )
 
 
-class Failure(InvalidInput):
+class InvalidCall(InvalidInput):
     """The model has raised an error of its own."""
 
 
@@ -196,7 +196,7 @@ class Tracer(TorchFunctionMode):
             raise
         except Exception as error:
             refused = Refused(f"it raised {error!r}. {advice}", line=line_of(error))
-            raise Failure(*self.refusal(refused).args) from error
+            raise InvalidCall(*self.refusal(refused).args) from error
 
     def refusal(self, refused: Refused) -> InvalidInput:
         line = f"\n  at {refused.line}" if refused.line else ""
