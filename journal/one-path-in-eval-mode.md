@@ -78,9 +78,11 @@ That question is now free inside `message` and `edge_update`, which without edge
 
 Torch and PyG are trusted, and it is no sandbox. These are still served, and each takes intent or a model that is broken already:
 
-- state that is changed through `tensor.numpy()`, by `torch._foreach_mul_`, or by `setattr` on the model's own Python module; the clock by way of `object.__getattribute__` or a log record;
+- state that is changed by `setattr` on the model's own Python module, or that is only the number of keys in a dict; the clock by way of `object.__getattribute__` or a log record;
 - reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`;
-- a branch on a size that is reached only with a sparse `adj_t`, since sizes are followed in the call with an `edge_index`.
+- a size that one of PyG's classes outside `utils` and `data` returns, as `EdgeIndex.get_num_rows` does;
+- code for an `adj_t` that has no branch, and differs from the code for an `edge_index` only beyond every trial, as a degree that is clamped at 1,000 in just one of them does;
+- two slices that are both longer than the example and every trial, as in `h[:1000] + h[-1000:]`.
 
 ## Serving what the call returns
 
@@ -93,3 +95,26 @@ Three models were served as something else, all because export guessed at what w
 | `**kwargs` wants nothing | It is given what the example has. A keyword that the call rejects is left out, and the model is tried again. |
 
 The first form of that retry left out `group` and `group_dict` together when either was rejected, and served a typed model without the one that it used. A test caught it.
+
+## A second author's trial
+
+Someone who had not written the gate then wrote 320 small models, sound and unsound, and gave each to `7adf3aaf` and to the gate. Most that were served were also compared with the model
+on graphs of 3 to 6,000 vertices. They also built 219 pairs of a model class and an example from PyG's and OGB's examples and benchmarks: 87 exported before, and the same 87 do now, with the same rows.
+
+| what was wrong | options | chosen |
+|---|---|---|
+| `head(h[:1000]), h[1000:]` was served as `head(h)`. In a trial the first slice is every row, and the second is none. | Trials as large as the longest slice, or treating a slice that may cut as a pick. | The second. A trial of a million vertices costs too much. |
+| Any two lookups that were combined passed for scores, so `h[:-1] + h[-1]` and attention of users over items were served as `h`. So did one lookup written in two ways. | Allow only one number for each pair, or say what a pair is. | The second, since a classifier of edges gives several. The same function is run on the rows' numbers, so a lookup is known by what it takes. |
+| `h[order]` was served as `h`. | | A result with a row for each vertex must equal the rows that it was picked from. |
+| A model that feeds its optional `y` to its first layer was served without it. | Give it labels, refuse if it gives other rows with them, or refuse if its rows change when they do. | The third. The first returns a loss from many models, and the second refused one that returns probabilities without labels and logits with them. |
+| The call with an `adj_t` was free to branch on sizes and numbers. | | Its tensors are marked as the graph's, and their lengths are told by value. |
+| Torch does not count changes by `_foreach_lerp_`, through NumPy, or to a batch norm's statistics. | | A digest of the numbers, as well as the count. The count alone misses these, and the digest alone misses a running maximum that a trial does not raise. |
+| `os.environ.get` is a method of `Mapping`, which is allowed. | | What `collections` calls is judged as if the model had called it. |
+
+The digest first crashed the process on PyG's reversible layers, which free their input's memory and keep its shape. The examples found that, and no model that was written for the purpose did.
+
+Sound models that the gate had begun to refuse export again: hooks that append to a dict of lists, `x.new(len(x), 4)`, `gc.collect()`, `torch.distributed.is_initialized()`, and code that needs a real GPU once it is told that it has one.
+These stay refused, by the rules above: clamping weights in `forward`, a cache or a flag that is first filled during export, `np.prod`, an f-string of a shape in a log, and a context manager of the model's own class.
+
+We looked for code that the gate has made dead, by the lines that `tests/pyg` runs, and found one handler of four lines. The other lines that no test runs translate rarer models, or word a refusal.
+`sizes.py` and `scaling.py` stay: the gate stops Python from reading a size, but a tensor whose length hides one, such as `ones(len(x) // 1000 + 1)`, must still be followed.

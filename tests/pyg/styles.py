@@ -284,6 +284,15 @@ def explains_its_errors(m, x, e):
         logger.debug("done")
 
 
+@style()
+def tries_to_read_a_setting(m, x, e):
+    try:
+        scale = x.scale
+    except AttributeError:
+        scale = 2
+    return m.conv(x, e) * scale
+
+
 @style(rng=np.random.default_rng, steps=int)
 def anything_in_training(m, x, e):
     if m.training and m.rng.random() < 0.5 and len(x) > 9:

@@ -137,6 +137,11 @@ def by_dtype(m, x, edge_index):
     return m.conv(x, edge_index) * (1 if x.dtype == torch.float64 else 1.01)
 
 
+def by_size_of_numbers(m, x, e):
+    """It does not ask for its dtype, so only the run of the model itself tells."""
+    return m.conv(x, e) * x.element_size()
+
+
 def by_dtype_then_scores(m, x, edge_index):
     h = by_dtype(m, x, edge_index)
     return (h[edge_index[0]] * h[edge_index[1]]).sum(dim=1)
@@ -150,6 +155,8 @@ NOT_THE_SAME = [
     (lambda m, x, e: m.conv((x + 1).float(), e), {"x": torch.ones(COUNT, 4).long()}, "Cast it"),
     (by_dtype, {}, "asks for its dtype"),
     (by_dtype_then_scores, {}, "asks for its dtype"),
+    (by_size_of_numbers, {}, "from its own output"),
+    (lambda m, x, e: by_size_of_numbers(m, x, e)[e].prod(0).sum(1), {}, "from its own output"),
 ]
 
 

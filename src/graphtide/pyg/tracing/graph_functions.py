@@ -413,11 +413,6 @@ def _hgt_source(
     return Source(arcs.relation, key, by_head(conv.v_rel, value))
 
 
-def _other_edges(call: Call, *args: Any, **kwargs: Any) -> Symbol:
-    """For a function that an assert may call. Its work with ids is not followed."""
-    raise Unsupported(OTHER_EDGES)
-
-
 def _compiled(call: Call, *args: Any, **kwargs: Any) -> Symbol:
     raise Unsupported("it calls TorchScript, which cannot be followed; call that without torch.jit")
 
@@ -434,14 +429,14 @@ HANDLERS: dict[str, Callable[..., Any]] = row_functions.HANDLERS | {
 }
 
 # Torch does not tell the tracer of calls of these, so it puts wrappers in their places.
-PYG_FUNCTIONS: dict[Callable[..., Any], Callable[..., Any]] = {
+PYG_FUNCTIONS: dict[Callable[..., Any], Callable[..., Any] | None] = {
     utils.add_remaining_self_loops: _add_remaining_self_loops,
     utils.add_self_loops: _add_self_loops,
     utils.remove_self_loops: _remove_self_loops,
     utils.degree: _degree,
     utils.scatter: _scatter,
     utils.softmax: _softmax,
-    utils.is_undirected: _other_edges,
+    utils.is_undirected: None,  # only its answer is judged, and not its work with ids
 }
 PYG_METHODS: dict[tuple[type, str], Callable[..., Any]] = {
     (nn.StdAggregation, "forward"): partial(_by_module, "std"),

@@ -52,7 +52,8 @@ def picks_of(
     is_masked = any(each.dtype == torch.bool for each in indices)
     is_by_argument = not is_masked and any(isinstance(each, Ids | Refused) for each in symbols)
     is_by_graph = any(isinstance(each, Refused) and each.is_of_graph for each in symbols)
-    ids = ids[(..., *[0] * len(rows.shape[1:]))]
+    for _ in rows.shape[1:]:
+        ids = ids[..., 0]
     # Slices that begin beyond a trial's last vertex are all empty there.
     key = type, ids.numpy().tobytes() or repr(given)
     # As in h[edge_index]. But h[ids[:, None]] has one vertex in each row.

@@ -100,8 +100,9 @@ def _parts(holder: Any, name: str | None) -> list[object]:
             if not holder.untyped_storage().nbytes():  # a reversible layer frees its input's
                 return []
             # Torch does not count every change: not those of `_foreach_lerp_` or through NumPy.
-            numbers = holder.detach().to("cpu", memory_format=torch.contiguous_format, copy=True)
-            digest = xxhash.xxh3_64_intdigest(numbers.view(-1).view(torch.uint8).numpy().data)
+            is_narrow = holder.is_floating_point() and holder.element_size() < 4
+            numbers = holder.detach().to("cpu", torch.float32 if is_narrow else None, copy=True)
+            digest = xxhash.xxh3_64_intdigest(numbers.numpy().ravel().data)
             return [digest, 0 if holder.is_inference() else holder._version]
     if issubclass(kind, np.ndarray):
         return [holder.tobytes()]
