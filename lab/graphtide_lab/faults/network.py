@@ -19,7 +19,11 @@ from functools import partial
 from pathlib import Path
 
 from graphtide.cluster.config import Placement
-from graphtide_lab.runners.chaos.background import in_background
+from graphtide_lab.faults import sandbox
+from graphtide_lab.faults.background import in_background
+
+Link = tuple[str, str]  # from one host to another, in that direction only
+Alter = Callable[[bytes], bytes | None]  # gives the packet to pass on, if any
 
 SUBNET = "10.213"
 
@@ -39,14 +43,15 @@ class Way(Flag):
 class Network:
     """Hosts, each on a link of its own to the router."""
 
-    def __init__(self, names: list[str]) -> None:
+    def __init__(self, names: list[str], mtu: int = 1500) -> None:
+        self.hosts, self._mtu = names, mtu
         self._subnets = {name: f"{SUBNET}.{index}" for index, name in enumerate(names)}
         self._cuts: list[str] = []
+        sandbox.enter()
         subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)  # for the names
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        _ip(["link set lo up"])
         for name, subnet in self._subnets.items():
-            _attach(name, subnet)
+            _attach(name, subnet, mtu)
 
     def placement(self, name: str) -> Placement:
         return Placement(f"{self._subnets[name]}.2", ("nsenter", f"--net=/run/netns/{name}"))
@@ -72,7 +77,6 @@ class Network:
         """Delay or lose the packets that a host sends, those that it receives, or both."""
         return self.harmed(name, self._subnets.keys() - {name}, delay_s, lambda _: is_lost(), way)
 
-    @contextmanager
     def harmed(
         self,
         name: str,
@@ -80,53 +84,61 @@ class Network:
         delay_s: float,
         is_lost: Callable[[bytes], bool],
         way: Way = Way.BOTH,
-    ) -> Iterator[None]:
-        """As `degraded`, on the links to `others` alone, and with each packet in view.
+    ) -> AbstractContextManager[None]:
+        """As `degraded`, on the links to `others` alone, and with each packet in view."""
+        links = between([name], others, way)
+        return self.diverted(links, delay_s, lambda packet: None if is_lost(packet) else packet)
 
-        Not every kernel has netem, so they take a detour through this process.
-        """
+    @contextmanager
+    def diverted(self, links: list[Link], delay_s: float, alter: Alter) -> Iterator[None]:
+        """Not every kernel has netem, so the packets take a detour through this process."""
         with open("/dev/net/tun", "r+b", buffering=0) as tunnel:  # noqa: PTH123
             fcntl.ioctl(tunnel, _TUNSETIFF, struct.pack("16sH22x", b"detour", _TUN_NO_HEADER))
             for device in "all", "detour":
                 Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
-            links = [(name, each) for each in others if Way.SENT in way]
-            links += [(each, name) for each in others if Way.RECEIVED in way]
             rules = [f"iif {one} to {self.placement(other).host} table 1" for one, other in links]
-            _ip(["link set detour txqueuelen 10000 up", "route add default dev detour table 1"])
-            with in_background(partial(_forward, tunnel.fileno(), delay_s, is_lost)):
+            _ip([f"link set detour mtu {self._mtu} txqueuelen 20000 up"])
+            _ip(["route add default dev detour table 1"])
+            with in_background(partial(_forward, tunnel.fileno(), delay_s, alter)):
                 _ip([f"rule add {rule}" for rule in rules])
-                yield
-                _ip([f"rule del {rule}" for rule in rules])
+                try:
+                    yield
+                finally:
+                    _ip([f"rule del {rule}" for rule in rules])
                 time.sleep(delay_s)
 
 
-def _forward(
-    tunnel: int, delay_s: float, is_lost: Callable[[bytes], bool], over: threading.Event
-) -> None:
+def between(some: list[str], others: Collection[str], way: Way = Way.BOTH) -> list[Link]:
+    """The links for what `some` send to the others, what they receive from them, or both."""
+    pairs = [(one, other) for one in some for other in others if other not in some]
+    return pairs * (Way.SENT in way) + [(b, a) for a, b in pairs] * (Way.RECEIVED in way)
+
+
+def _forward(tunnel: int, delay_s: float, alter: Alter, over: threading.Event) -> None:
     held: deque[tuple[float, bytes]] = deque()
     while not over.is_set():
         wait_s = held[0][0] - time.monotonic() if held else _IDLE_S
         if wait_s <= 0:
             os.write(tunnel, held.popleft()[1])
         elif select.select([tunnel], [], [], wait_s)[0]:  # `poll` would round the delay up
-            packet = os.read(tunnel, 1 << 16)
-            if not is_lost(packet):
+            packet = alter(os.read(tunnel, 1 << 16))
+            if packet is not None:
                 held.append((time.monotonic() + delay_s, packet))
 
 
-def _attach(name: str, subnet: str) -> None:
+def _attach(name: str, subnet: str, mtu: int) -> None:
     _ip(
         [
             f"netns add {name}",
             f"link add name {name} type veth peer name uplink netns {name}",
             f"address add {subnet}.1/24 dev {name}",
-            f"link set dev {name} up",
+            f"link set dev {name} mtu {mtu} up",
         ]
     )
     inside = [
         "link set dev lo up",
         f"address add {subnet}.2/24 dev uplink",
-        "link set dev uplink up",
+        f"link set dev uplink mtu {mtu} up",
         f"route add default via {subnet}.1",
     ]
     _ip(inside, "-netns", name)

@@ -4,7 +4,7 @@ A step names a role, not a node, since who leads is only known when the step's t
 """
 
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from enum import Enum
 from itertools import islice
 from typing import NamedTuple
@@ -12,10 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from graphtide.cluster.config import Shape
-from graphtide.cluster.status import ClusterStatus, NodeStatus
-from graphtide.log.copies import ORDER_NAME, REGISTRY_NAME, SHARD_NAMES
-from graphtide_lab.faults import nemesis
-from graphtide_lab.faults.network import Way
+from graphtide_lab.faults.scenarios import Load, Scenario
 
 SECONDS = (0.5, 2.0, 4.0, 7.0, 12.0)  # on both sides of every timeout in the system
 STRAGGLER_SECONDS = (4.0, 12.0, 25.0)  # on both sides of being named, and of being replaced
@@ -28,27 +25,13 @@ CORES = (2, 3, 2, 1)  # of each worker: faults must meet threads, and a worker t
 
 
 class Role(Enum):
-    WORKER = "a worker"
-    RELAY = "a relay"
-    SEQUENCER = "the active sequencer"
-    SHARD_LEADER = "a shard's leader"
-    ORDER_LEADER = "the order stream's leader"
-    REGISTRY_LEADER = "the registry's leader"
-    FOLLOWER = "a follower of the order stream"
-
-    def is_held_by(self, node: NodeStatus) -> bool:
-        return {
-            Role.WORKER: "worker" in node.roles,
-            Role.RELAY: "relay" in node.roles,
-            Role.SEQUENCER: "sequencer" in node.leads,
-            Role.SHARD_LEADER: any(name in node.leads for name in SHARD_NAMES),
-            Role.ORDER_LEADER: ORDER_NAME in node.leads,
-            Role.REGISTRY_LEADER: REGISTRY_NAME in node.leads,
-            Role.FOLLOWER: "log" in node.roles and ORDER_NAME not in node.leads,
-        }[self]
-
-    def holders(self, status: ClusterStatus) -> list[str]:
-        return [node.name for node in status.nodes if self.is_held_by(node)]
+    WORKER = "worker"
+    RELAY = "relay"
+    SEQUENCER = "sequencer"  # the active one
+    SHARD_LEADER = "shard"
+    ORDER_LEADER = "order"
+    REGISTRY_LEADER = "registry"
+    FOLLOWER = "follower"  # of the order stream
 
 
 LOG_ROLES = tuple(role for role in Role if role not in (Role.WORKER, Role.RELAY))
@@ -57,64 +40,68 @@ ANY_ROLE = (*LOG_ROLES, *[Role.WORKER] * 4)
 
 
 class Kind(NamedTuple):
-    inflict: Callable[[nemesis.Strike], None]
+    fault: str  # as in a scenario, with a gap for the role
     roles: tuple[Role, ...]
-    needs_sandbox: bool = False
-    write_gap_limit_s: float | None = None  # if one is promised, when it is the only fault
 
     @property
     def needs_relays(self) -> bool:
         return self.roles == (Role.RELAY,)
 
+    @property
+    def needs_sandbox(self) -> bool:
+        return Scenario([], faults=[self.fault]).needs_sandbox
 
-def _on_a_log_network(degrade: Callable[[nemesis.Strike, Way], None], way: Way) -> Kind:
-    return Kind(lambda strike: degrade(strike, way), LOG_ROLES, True, WRITE_GAP_LIMIT_S)
+
+def _of_a_log_link(harm: str) -> Kind:
+    """When it is the only fault, it must not stop writes for long."""
+    return Kind(f"harm_gray {{}} {harm} gap={WRITE_GAP_LIMIT_S}", LOG_ROLES)
 
 
 KINDS = {
-    "kill": Kind(nemesis.kill, ANY_ROLE),
-    "kill-one-process": Kind(nemesis.kill_one_process, ANY_ROLE),
-    "kill-everything": Kind(nemesis.kill_everything, (Role.SEQUENCER,)),
-    "pause": Kind(nemesis.pause, ANY_ROLE),
-    "pause-one-process": Kind(nemesis.pause_one_process, LOG_ROLES),
-    "cut-off": Kind(nemesis.cut_off, ANY_ROLE, needs_sandbox=True),
-    "deafen": Kind(nemesis.deafen, ANY_ROLE, needs_sandbox=True),
-    "mute": Kind(nemesis.mute, ANY_ROLE, needs_sandbox=True),
-    "cut-some-links": Kind(nemesis.cut_some_links, ANY_ROLE, needs_sandbox=True),
-    "cut-log-link": Kind(nemesis.cut_log_link, LOG_ROLES, needs_sandbox=True),
-    "maroon": Kind(nemesis.maroon, LEADER_ROLES, needs_sandbox=True),
-    "fill-disk": Kind(nemesis.fill_disk, (*LOG_ROLES, Role.WORKER), needs_sandbox=True),
-    "nearly-fill-disk": Kind(nemesis.nearly_fill_disk, LOG_ROLES, needs_sandbox=True),
-    "empty-disk": Kind(nemesis.empty_disk, (*LOG_ROLES, Role.WORKER)),
-    "old-disk": Kind(nemesis.old_disk, (*LOG_ROLES, Role.WORKER)),
-    "corrupt-disk": Kind(nemesis.corrupt_disk, LOG_ROLES),
-    "log-delay": _on_a_log_network(nemesis.delay, Way.BOTH),
-    "log-delay-sent": _on_a_log_network(nemesis.delay, Way.SENT),
-    "log-delay-received": _on_a_log_network(nemesis.delay, Way.RECEIVED),
-    "log-loss": _on_a_log_network(nemesis.lose_packets, Way.BOTH),
-    "log-loss-sent": _on_a_log_network(nemesis.lose_packets, Way.SENT),
-    "log-loss-received": _on_a_log_network(nemesis.lose_packets, Way.RECEIVED),
+    "kill": Kind("kill {}", ANY_ROLE),
+    "kill-one-process": Kind("kill_program {}", ANY_ROLE),
+    "kill-everything": Kind("kill_everything_and_stagger {}", (Role.SEQUENCER,)),
+    "pause": Kind("pause {}", ANY_ROLE),
+    "pause-one-process": Kind("pause_program {}", LOG_ROLES),
+    "cut-off": Kind("harm_gray {} cut both", ANY_ROLE),
+    "deafen": Kind("harm_gray {} cut received", ANY_ROLE),
+    "mute": Kind("harm_gray {} cut sent", ANY_ROLE),
+    "cut-some-links": Kind("harm_gray {} cut both some", ANY_ROLE),
+    "cut-log-link": Kind("harm_gray {} cut both one-log", LOG_ROLES),
+    "maroon": Kind("island {}", LEADER_ROLES),
+    "fill-disk": Kind("keep_full {} 0", (*LOG_ROLES, Role.WORKER)),
+    # Appends still succeed, and only large writes fail, such as those of trimming.
+    "nearly-fill-disk": Kind(f"keep_full {{}} {128 << 10}", LOG_ROLES),
+    "empty-disk": Kind("empty_disk {}", (*LOG_ROLES, Role.WORKER)),
+    "old-disk": Kind("old_disk {}", (*LOG_ROLES, Role.WORKER)),
+    "corrupt-disk": Kind("damage {} mixed all", LOG_ROLES),
+    "log-delay": _of_a_log_link("delay both"),
+    "log-delay-sent": _of_a_log_link("delay sent"),
+    "log-delay-received": _of_a_log_link("delay received"),
+    "log-loss": _of_a_log_link("loss both"),
+    "log-loss-sent": _of_a_log_link("loss sent"),
+    "log-loss-received": _of_a_log_link("loss received"),
 }
 # Drawn only when they are asked for, so that a seed means what it did before there were these.
 STRAGGLER_KINDS = {
-    "cut-from-peers": Kind(nemesis.cut_from_peers, (Role.WORKER,), needs_sandbox=True),
-    "mute-to-peers": Kind(nemesis.mute_to_peers, (Role.WORKER,), needs_sandbox=True),
-    "delay": Kind(nemesis.delay, (Role.WORKER,), needs_sandbox=True),
-    "lose-packets": Kind(nemesis.lose_packets, (Role.WORKER,), needs_sandbox=True),
-    "starve": Kind(nemesis.starve, (Role.WORKER,)),
+    "cut-from-peers": Kind("harm_gray {} cut both peers", (Role.WORKER,)),
+    "mute-to-peers": Kind("harm_gray {} cut sent peers", (Role.WORKER,)),
+    "delay": Kind("harm_gray {} delay both", (Role.WORKER,)),
+    "lose-packets": Kind("harm_gray {} loss both", (Role.WORKER,)),
+    "starve": Kind("starve {}", (Role.WORKER,)),
 }
 # Likewise. Each lets probes through, and holds up the real work.
 GRAY_KINDS = {
-    "lose-large-packets": Kind(nemesis.lose_large_packets, (Role.WORKER,), needs_sandbox=True),
-    "lose-large-to-peers": Kind(nemesis.lose_large_packets_to_peers, (Role.WORKER,), True),
-    "delay-long": Kind(nemesis.delay_long, (Role.WORKER,), needs_sandbox=True),
-    "delay-to-log": Kind(nemesis.delay_to_log, (Role.WORKER,), needs_sandbox=True),
-    "hang": Kind(nemesis.hang, (Role.WORKER,), needs_sandbox=True),
-    "log-cut-tcp": Kind(nemesis.cut_tcp, LOG_ROLES, True, WRITE_GAP_LIMIT_S),
-    "log-lose-large-packets": Kind(nemesis.lose_large_packets, LOG_ROLES, True, WRITE_GAP_LIMIT_S),
-    "log-thin-link": Kind(nemesis.thin_link, LOG_ROLES, True, WRITE_GAP_LIMIT_S),
-    "relay-cut-from-workers": Kind(nemesis.cut_from_peers, (Role.RELAY,), needs_sandbox=True),
-    "relay-stranded": Kind(nemesis.strand, (Role.RELAY,), needs_sandbox=True),
+    "lose-large-packets": Kind("harm_gray {} large any", (Role.WORKER,)),
+    "lose-large-to-peers": Kind("harm_gray {} large any peers", (Role.WORKER,)),
+    "delay-long": Kind("harm_gray {} long both", (Role.WORKER,)),
+    "delay-to-log": Kind("harm_gray {} long both log", (Role.WORKER,)),
+    "hang": Kind("hang {}", (Role.WORKER,)),
+    "log-cut-tcp": _of_a_log_link("tcp both log"),
+    "log-lose-large-packets": _of_a_log_link("large any"),
+    "log-thin-link": _of_a_log_link("thin both"),
+    "relay-cut-from-workers": Kind("harm_gray {} cut both peers", (Role.RELAY,)),
+    "relay-stranded": Kind("strand {}", (Role.RELAY,)),
 }
 ALL_KINDS = KINDS | STRAGGLER_KINDS | GRAY_KINDS
 
@@ -127,6 +114,10 @@ class Step(msgspec.Struct, frozen=True):
     seconds: float
     overlaps: bool = False
 
+    def __str__(self) -> str:
+        fault = ALL_KINDS[self.kind].fault.format(self.role.value)
+        return f"{fault} seconds={self.seconds:g}{' overlaps=1' * self.overlaps}"
+
 
 class Plan(msgspec.Struct, frozen=True):
     seed: int
@@ -134,6 +125,23 @@ class Plan(msgspec.Struct, frozen=True):
     steps: list[Step]
     snapshot_interval_s: float = 2.0
     replaces: bool = False  # whether to keep resizing and rolling out models meanwhile
+
+    def scenario(self, load: Load, sandboxed: bool) -> Scenario:
+        """There is no watchdog, so a node that is killed stays down until it is started again."""
+        options = {k: v for k, v in msgspec.structs.asdict(self.shape).items() if v is not None}
+        options["snapshot-interval"] = self.snapshot_interval_s
+        return Scenario(
+            load.clients,
+            up=" ".join(["--no-watchdog", *(f"--{k} {v}" for k, v in options.items())]),
+            faults=list(map(str, self.steps)),
+            workload="witnessed",
+            seed=self.seed,
+            warm_up_s=4,
+            rest_s=(1, 1),
+            load=load,
+            replaces=self.replaces,
+            client_hosts=3 * sandboxed,
+        )
 
 
 def kinds_for(*, stragglers: bool, gray: bool, relays: int) -> list[str]:

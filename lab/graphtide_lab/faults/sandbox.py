@@ -6,6 +6,9 @@ sandbox ends, for whatever reason, the kernel ends the others and removes every 
 
 import shutil
 import subprocess
+from pathlib import Path
+
+from graphtide.protocol.errors import ClusterError
 
 # The shell is the first process because it reaps orphans. It dies with whoever started the sandbox.
 COMMAND = (
@@ -13,6 +16,13 @@ COMMAND = (
     *("unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"),
     *("sh", "-c", '"$@"; exit $?', "sandbox"),
 )
+
+
+def enter() -> None:
+    """Call this before using a fixed port, or changing the network. It brings loopback up."""
+    if "\0".join(COMMAND[-4:]).encode() not in Path("/proc/1/cmdline").read_bytes():
+        raise ClusterError("this must run in a sandbox")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def obstacle() -> str | None:

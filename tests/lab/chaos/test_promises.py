@@ -1,4 +1,4 @@
-"""Each checker accepts what the promises allow, and rejects a history that breaks its promise."""
+"""Each rule accepts what the promises allow, and rejects a record that breaks its promise."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -6,24 +6,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from graphtide_lab.checkers import exactness
-from graphtide_lab.checkers.history import (
-    Calm,
-    Crash,
-    EventFile,
-    FailedAudits,
-    FailedRead,
-    Fault,
-    Handover,
-    Healed,
-    History,
-)
-from graphtide_lab.checkers.judge import judge
-from tests.lab.chaos.histories import Script
+from graphtide_lab.checkers.black_box import answers
+from graphtide_lab.checkers.black_box.case import Case
+from graphtide_lab.checkers.black_box.judge import judge
+from graphtide_lab.checkers.black_box.record import FailedRead, Fault, Handover, Record, Recorder
+from tests.lab.chaos.histories import A, Script
 
-SAVED, ONCE, EXACT = "1 saved", "2 once", "3 exact at every position"
-MONOTONIC, FRESH, SILENT = "4 monotonic", "5 fresh, or marked", "6 nothing silent"
-CONVERGED, LIVE = "converged once quiet", "live after healing"
+ORDER, SAVED, ONCE, EXACT = "order", "saved", "once", "exact"
+MONOTONIC, FRESH, SILENT = "monotonic", "fresh", "nothing_silent"
 
 Tale = Callable[[Script], object]
 TALES: list[tuple[Tale, list[str]]] = []
@@ -52,20 +42,20 @@ def everything_that_is_allowed(script: Script) -> None:
     script.answer(doubtful, 5)
     script.now += 2.1
     script.read(7, stale=True)
-    script.events.append(FailedRead("a", script.now, script.now + 1, 1.0, "Unavailable"))
-    script.events.append(Fault("kill", 0, 1, recovered=2))
+    script.events.append(FailedRead(A, script.now, script.now + 1, 1.0))
+    script.events.append(Fault("kill", 0, 0, 1, whole=2))
 
 
-@breaks(EXACT)
+@breaks("recovers")
 def wrong_state_that_nobody_read(script: Script) -> None:
-    script.events.append(FailedAudits(1))
+    script.note("problem", "worker-0 has 1 audit_findings")
 
 
 @breaks()
 def overlapping_reads_in_either_order(script: Script) -> None:
     script.write(1)
-    newer, older = script.read(1), script.read(0)
-    older.began = newer.began
+    newer, _ = script.read(1), script.read(0)
+    script.change_last(began=newer.began)
 
 
 @breaks()
@@ -73,7 +63,7 @@ def a_token_taken_before_the_newer_read(script: Script) -> None:
     script.write(1)
     taken = script.now
     script.read(1)
-    script.events.append(Handover("a", taken, "b", script.now + 0.001))
+    script.events.append(Handover(A, taken, "b", script.now + 0.001))
     script.read(0, client="b")
 
 
@@ -84,20 +74,21 @@ def an_acknowledged_batch_is_lost(script: Script) -> None:
     script.log.clear()
 
 
-@breaks(SAVED)
+@breaks(ORDER)
 def a_position_is_given_twice(script: Script) -> None:
     script.write(1)
     script.log.append((1, second := script.batch()))
-    script.answer(second, 1).began = 0
+    script.change_last(began=0)
+    script.answer(second, 1)
 
 
-@breaks(SAVED)
+@breaks(ORDER)
 def a_later_batch_gets_a_lower_position(script: Script) -> None:
     script.write(5)
     script.write(4)
 
 
-@breaks(ONCE, EXACT)
+@breaks(SAVED, EXACT)
 def a_repeat_is_applied_again(script: Script) -> None:
     batch = script.write(1)
     script.log.append((2, batch))
@@ -128,6 +119,11 @@ def a_row_is_newer_than_its_tag(script: Script) -> None:
     script.read(2).positions[0] = 1
 
 
+@breaks(SILENT)
+def a_saved_batch_that_no_visitor_repeats_is_called_invalid(script: Script) -> None:
+    script.answer(script.write(1, "orders"), "InvalidInput")
+
+
 @breaks(MONOTONIC)
 def a_position_goes_backwards(script: Script) -> None:
     script.write(1)
@@ -139,7 +135,7 @@ def a_position_goes_backwards(script: Script) -> None:
 def a_token_is_ignored(script: Script) -> None:
     script.write(1)
     script.read(1)
-    script.events.append(Handover("a", script.now + 0.001, "b", script.now + 0.002))
+    script.events.append(Handover(A, script.now + 0.001, "b", script.now + 0.002))
     script.read(0, client="b")
 
 
@@ -156,13 +152,13 @@ def an_old_row_is_not_marked(script: Script) -> None:
     script.read(0, client="b")
 
 
-@breaks(FRESH)
+@breaks("calm_is_unmarked")
 def a_healthy_cluster_marks_rows(script: Script) -> None:
     script.read(0, stale=True)
-    script.events.append(Calm(0, script.now))
+    script.note("calm since", "0")
 
 
-@breaks(EXACT, SILENT)
+@breaks(SAVED, EXACT)
 def a_refused_batch_is_applied(script: Script) -> None:
     script.log.append((1, batch := script.batch()))
     script.answer(batch, "Overloaded")
@@ -173,74 +169,69 @@ def a_saved_batch_is_said_not_to_be(script: Script) -> None:
     script.answer(script.write(1), "Overloaded")
 
 
-@breaks(SILENT)
+@breaks("honours_timeouts")
 def a_call_outlasts_its_timeout(script: Script) -> None:
-    script.read(0).began -= 10
+    script.change_last(began=script.read(0).began - 10)
 
 
 @breaks(SILENT)
-def a_read_fails_with_the_wrong_error(script: Script) -> None:
-    script.events.append(FailedRead("a", 0, 1, 1.0, "Unauthorized"))
-
-
-@breaks(LIVE)
 def an_outcome_stays_unknown(script: Script) -> None:
     script.answer(script.batch(), "OutcomeUnknown")
 
 
-@breaks("writes go on")
+@breaks("writes_go_on")
 def a_slow_log_node_stops_writes(script: Script) -> None:
     script.now += 4.1
     script.write(1)
-    script.events.append(Fault("log-delay", 0, 1, script.now + 1, write_gap_limit_s=4.0))
+    script.events.append(Fault("log-delay", 0, 0, 1, script.now + 1, write_gap_limit_s=4.0))
 
 
 @breaks()
 def a_slow_log_node_holds_writes_up(script: Script) -> None:
     script.now += 3.9
     script.write(1)
-    script.events.append(Fault("log-delay", 0, 1, script.now + 1, write_gap_limit_s=4.0))
+    script.events.append(Fault("log-delay", 0, 0, 1, script.now + 1, write_gap_limit_s=4.0))
 
 
-@breaks(LIVE)
+@breaks("whole_in_60_s")
 def the_cluster_never_recovers(script: Script) -> None:
-    script.events.append(Fault("kill", 0, 1, recovered=None))
+    script.events.append(Fault("kill", 0, 0, 1))
 
 
-@breaks(LIVE)
-def a_client_is_never_served_again(script: Script) -> None:
-    script.events.append(Healed(script.now, ["b"]))
-
-
-@breaks(LIVE)
+@breaks("recovers")
 def a_client_crashes(script: Script) -> None:
-    script.events.append(Crash("b", 1))
+    script.note("problem", "b ended with status 1")
 
 
 @pytest.mark.parametrize(("tale", "broken"), TALES, ids=[tale.__name__ for tale, _ in TALES])
-def test_exactly_the_broken_promises_are_named(tale: Tale, broken: list[str]) -> None:
-    script = Script()
-    tale(script)
+def test_exactly_the_broken_promises_are_named(
+    tmp_path: Path, tale: Tale, broken: list[str]
+) -> None:
+    tale(script := Script(tmp_path))
     assert judge(script.finish()).broken == broken
 
 
-def test_a_vertex_that_is_not_read_at_the_end_is_not_taken_on_trust() -> None:
-    script = Script()
-    script.finish()
+def test_a_resident_that_is_never_served_again_is_named(tmp_path: Path) -> None:
+    assert judge(Script(tmp_path, (A, "resident-1")).finish()).broken == ["serves_every_resident"]
+
+
+def test_a_vertex_that_is_not_read_at_the_end_is_not_taken_on_trust(tmp_path: Path) -> None:
+    (script := Script(tmp_path)).finish()
     script.answer(script.batch(), "Overloaded")
-    assert judge(History(script.events)).broken == [CONVERGED]
+    assert judge(Case(tmp_path, Record().plus(script.events))).broken == ["converges"]
 
 
-def test_a_history_is_judged_the_same_from_files_and_by_several_processes(
+def test_a_record_is_judged_the_same_from_files_and_by_several_processes(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    script = Script()
+    script = Script(tmp_path)
     for position in range(1, 5):
         script.write(position)
         script.read(position).embeddings[position] += 1
     in_memory = judge(script.finish())
+    recorders = [Recorder(tmp_path, f"process-{index}") for index in range(3)]
     for index, event in enumerate(script.events):
-        EventFile(tmp_path, f"process-{index % 3}").note(event)
-    monkeypatch.setattr(exactness, "POSITIONS_PER_PROCESS", 3)
-    assert judge(History.load(tmp_path)) == in_memory
+        recorders[index % 3].add(event)
+    monkeypatch.setattr(answers, "POSITIONS_PER_PROCESS", 3)
+    assert judge(Case(tmp_path)) == in_memory
     assert len(in_memory.violations[EXACT]) == 4

@@ -7,12 +7,13 @@ from pathlib import Path
 import pytest
 
 from graphtide.cluster.config import Shape
-from graphtide_lab.checkers.history import History
-from graphtide_lab.checkers.judge import Verdict, judge
+from graphtide_lab.checkers.black_box.case import Case
+from graphtide_lab.checkers.black_box.judge import Verdict, judge
+from graphtide_lab.checkers.black_box.planted import plant
 from graphtide_lab.faults import sandbox
 from graphtide_lab.faults.plan import KINDS, Plan, Role, Step
-from graphtide_lab.runners.chaos.clients import Load
-from graphtide_lab.runners.chaos.run import Settings, run
+from graphtide_lab.faults.scenarios import Load
+from graphtide_lab.runners.chaos.run import run
 
 pytestmark = pytest.mark.alone
 
@@ -20,10 +21,13 @@ LIGHT_LOAD = Load(residents=2, batches_per_s=20, reads_per_s=30, ballast_updates
 
 
 def verdict_on(folder: Path, plan: Plan, sandboxed: bool) -> Verdict:
-    return judge(History.load(run(folder, Settings(plan, LIGHT_LOAD, sandboxed))))
+    run(folder, plan.scenario(LIGHT_LOAD, sandboxed))
+    return judge(Case(folder))
 
 
-def test_every_promise_is_kept_through_faults(tmp_path: Path) -> None:
+def test_every_promise_is_kept_through_faults_and_errors_in_the_record_are_caught(
+    tmp_path: Path,
+) -> None:
     steps = [
         Step("kill", Role.WORKER, 0.5, overlaps=True),
         Step("pause", Role.SEQUENCER, 3),
@@ -38,6 +42,9 @@ def test_every_promise_is_kept_through_faults(tmp_path: Path) -> None:
     assert len(verdict.costs) == len(steps)
     for kind in ("repeats answered", "unknown outcomes", "stale rows", "log trimmed up to"):
         assert verdict.evidence[kind] > 0, kind
+    findings = list(plant(tmp_path))
+    assert len(findings) >= 20
+    assert [each for each in findings if each[-1] is None] == []
 
 
 def test_every_promise_is_kept_through_relays(tmp_path: Path) -> None:
@@ -59,6 +66,5 @@ def test_a_planted_delta_is_caught(
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent / "planted"), prepend=os.pathsep)
     monkeypatch.setenv("PLANTED_APPLICATIONS", str(applications))
     verdict = verdict_on(tmp_path, Plan(0, Shape(workers=2, cores=2), []), sandboxed=False)
-    assert verdict.broken == ["3 exact at every position"]
-    found = verdict.violations["3 exact at every position"]
-    assert [each for each in found if "audits failed" not in each]  # by the oracle, that is
+    assert "exact" in verdict.broken
+    assert set(verdict.broken) <= {"exact", "recovers", "nothing_crashes"}  # the audits see it too

@@ -9,9 +9,9 @@ import graphtide
 from graphtide.cluster.local.options import Options
 from graphtide.cluster.status import ClusterStatus
 from graphtide.log.nats.streams import STREAMS
-from graphtide_lab.faults.nemesis import DELAY_S, LOSS
 from graphtide_lab.faults.network import Way
-from graphtide_lab.runners.chaos.rig import Rig
+from graphtide_lab.faults.of_links import DELAY_S, LOSS
+from tests.sandboxed_rig import Rig
 
 EVERYTHING = {"sequencer", *(stream.name for stream in STREAMS)}
 LIMIT_S = 30

@@ -1,6 +1,5 @@
-"""Breaking a cluster under load, and judging what its clients saw against each promise.
+"""Breaking a cluster under load, and recording what its clients send and get back.
 
-Three parts, each usable without the others: `recorder` runs clients and writes a `history`,
-`faults` does the breaking, and `judge` reads a history. Nothing that the engine says of itself
-counts in its favour, though a failed audit counts against it.
+`recording` runs the client processes, `faults.injector` does the breaking, and
+`checkers.black_box` judges the record. Each can be used without the others.
 """

@@ -3,6 +3,7 @@
 Its arguments are a folder, the workers and the replicas, and the names of the faults.
 """
 
+import os
 import random
 import sys
 import threading
@@ -15,14 +16,17 @@ from graphtide.cluster.local.options import Options
 from graphtide.cluster.status import ClusterStatus
 from graphtide.node.worker.config import Assignment
 from graphtide.node.worker.stragglers.diagnosis import REPLACED_AFTER_S
-from graphtide_lab.checkers.history import FailedRead, Fault, History
-from graphtide_lab.checkers.judge import judge
-from graphtide_lab.faults import nemesis
+from graphtide_lab.checkers.black_box.case import Case
+from graphtide_lab.checkers.black_box.judge import judge
+from graphtide_lab.checkers.black_box.record import Fault
+from graphtide_lab.faults.background import in_background
 from graphtide_lab.faults.network import Way
-from graphtide_lab.runners.chaos.background import in_background
-from graphtide_lab.runners.chaos.clients import Load
-from graphtide_lab.runners.chaos.recorder import recording
-from graphtide_lab.runners.chaos.rig import POLL_S, Rig
+from graphtide_lab.faults.of_links import LARGEST_PACKET_BYTES, LOSS
+from graphtide_lab.faults.of_processes import run_in_slices
+from graphtide_lab.faults.scenarios import Load, Scenario
+from graphtide_lab.runners.chaos.recording import Clients, prepare
+from graphtide_lab.runners.chaos.stage import Stage
+from tests.sandboxed_rig import POLL_S, Rig
 
 LOAD = Load(residents=2, batches_per_s=20, reads_per_s=30, ballast_updates=50)
 LIMIT_S = 60
@@ -44,20 +48,22 @@ def cut(rig: Rig, victim: str, both_ways: bool = True) -> Iterator[None]:
 def starved(rig: Rig, victim: str) -> AbstractContextManager[None]:
     def starve(over: threading.Event) -> None:
         while not over.is_set():
-            nemesis.starve(nemesis.Strike(rig, victim, 0.1, random.Random(0)))
+            run_in_slices([each.pid for each in rig.processes(victim)])
 
     return in_background(starve)
 
 
 def lossy(rig: Rig, victim: str) -> AbstractContextManager[None]:
     rng = random.Random(0)
-    return rig.network.degraded(victim, 0.0, lambda: rng.random() < nemesis.LOSS)
+    return rig.network.degraded(victim, 0.0, lambda: rng.random() < LOSS)
 
 
 def narrow(rig: Rig, victim: str) -> AbstractContextManager[None]:
     """The victim's own connections show nothing: it only fails to get its peers' large packets."""
     others = rig.config.shape.assignments().keys() - {victim}
-    return rig.network.harmed(victim, others, 0.0, nemesis.is_large, Way.RECEIVED)
+    return rig.network.harmed(
+        victim, others, 0.0, lambda p: len(p) > LARGEST_PACKET_BYTES, Way.RECEIVED
+    )
 
 
 def deaf(rig: Rig, victim: str) -> AbstractContextManager[None]:
@@ -131,7 +137,7 @@ def straggle(rig: Rig, name: str) -> Fault:
     assert {assignment for assignment in before if after[assignment] != before[assignment]} == {
         ASSIGNMENT
     }
-    return Fault(name, began, undone, time.monotonic())
+    return Fault(name, began, began, undone, time.monotonic())
 
 
 def overload(rig: Rig) -> None:
@@ -156,32 +162,36 @@ def share_a_machine(rig: Rig) -> Fault:
     await_status(rig, lambda status: not status.shared_machines)
     print(f"moved out {time.monotonic() - undone:.1f} s after the return", flush=True)
     assert settled(rig) == before
-    return Fault(SHARING, began, undone, time.monotonic())
+    return Fault(SHARING, began, began, undone, time.monotonic())
 
 
 def main(folder: Path, workers: int, replicas: int, names: list[str]) -> None:
     options = Options(workers=workers, replicas=replicas, spares=1, cores=1)
     lodgers = {"spare-0": "worker-0"} if SHARING in names else {}
-    rig, history = Rig(folder / "cluster", options, True, lodgers), folder / "history"
-    with rig.running(), recording(history, rig.access, 0, LOAD, rig.client_prefixes) as events:
+    rig = Rig(folder / "cluster", options, True, lodgers)
+    os.environ["GRAPHTIDE_TOKEN"], urls = rig.access.token, rig.access.urls
+    prepare(folder, Scenario(LOAD.clients, workload="witnessed", warm_up_s=0, load=LOAD, urls=urls))
+    stage = Stage(folder, "faults")
+    with rig.running(), Clients(stage, rig.client_prefixes).recording():
         for name in names:
             if name == OVERLOAD:
                 overload(rig)
             else:
-                events.note(share_a_machine(rig) if name == SHARING else straggle(rig, name))
-    check(History.load(history), replicas)
+                stage.recorder.add(share_a_machine(rig) if name == SHARING else straggle(rig, name))
+    check(Case(folder), replicas)
 
 
-def check(history: History, replicas: int) -> None:
+def check(case: Case, replicas: int) -> None:
     """Clients also make reads that are meant to time out, such as of a write 0.3 s old."""
-    verdict = judge(history)
+    verdict, record = judge(case), case.record
     print(*verdict.costs, verdict.evidence, sep="\n")
     assert verdict.broken == [], verdict.violations
-    failed = [each for each in history.all(FailedRead) if each.timeout_s >= COUNTED_TIMEOUT_S]
-    for cost in verdict.costs if replicas > 1 else []:
-        assert cost.write_gap_s <= 2
-        assert cost.stale_reads == 0
-        assert not [each for each in failed if cost.fault.began < each.ended < cost.fault.recovered]
+    failed = [each for each in record.failed_reads if each.timeout_s >= COUNTED_TIMEOUT_S]
+    marked = [read for read in record.reads if read.stale.any()]
+    for fault in record.faults if replicas > 1 else []:
+        assert case.write_gap_s(fault.began, fault.whole) <= 2
+        assert not [each for each in marked if fault.began < each.began < fault.whole]
+        assert not [each for each in failed if fault.began < each.ended < fault.whole]
 
 
 if __name__ == "__main__":

@@ -1,0 +1,169 @@
+"""What the contract says that a row must be, in float64. This shares no code with Graphtide.
+
+The graph is a count of copies for each distinct edge. Embeddings are computed from scratch at each
+position, and nothing is kept from the position before. `with_pyg` is there to check this module.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TypeVar, cast
+
+import numba
+import numpy as np
+from safetensors.numpy import load_file
+
+from graphtide_lab.workloads.checked.batches import ADD, REMOVE, REMOVE_VERTEX, SET_FEATURES, Batch
+
+Array = np.ndarray
+Function = TypeVar("Function")
+Layer = tuple[Array, ...]  # the neighbours' weights, the bias, and the root's weights
+_PARTS = ("lin_l.weight", "lin_l.bias", "lin_r.weight")
+
+
+def _compiled(function: Function) -> Function:
+    return cast(Function, numba.njit(cache=True)(function))
+
+
+def load_model(path: Path) -> list[Layer]:
+    tensors = {name: tensor.astype(np.float64) for name, tensor in load_file(path).items()}
+    depth = len(tensors) // len(_PARTS)
+    return [tuple(tensors[f"convs.{layer}.{part}"] for part in _PARTS) for layer in range(depth)]
+
+
+def edge_keys(src: Array, dst: Array, kind: Array) -> Array:
+    return np.asarray(src.astype(np.int64) << 32 | dst.astype(np.int64) << 8 | kind)
+
+
+class Graph:
+    """Replays a log, whose first batch is the loaded graph at position 0."""
+
+    def __init__(self, log: list[tuple[int, Batch]], vertex_count: int) -> None:
+        self._count = vertex_count
+        self._pending = log[::-1]
+        keys = [edge_keys(batch.src, batch.dst, batch.kind) for _, batch in log]
+        self.keys = np.unique(np.concatenate(keys))
+        self._src, self._dst = (
+            (self.keys >> 32).astype(np.int32),
+            (self.keys >> 8 & 0xFFFFFF).astype(np.int32),
+        )
+        self.copies = np.zeros(len(self.keys), np.int32)
+        self.features = np.zeros((self._count, log[0][1].features.shape[1]))
+        ends = np.concatenate([self._src, self._dst])
+        order = np.argsort(ends, kind="stable")
+        self._incident = (
+            order % len(self.keys),
+            np.searchsorted(ends[order], range(self._count + 1)),
+        )
+
+    def advance(self, position: int) -> None:
+        while self._pending and self._pending[-1][0] <= position:
+            op, src, dst, kind, rows = self._pending.pop()[1]
+            edges = np.searchsorted(self.keys, edge_keys(src, dst, kind))
+            _apply(op, src, edges, rows, self.copies, self.features, *self._incident)
+
+    def differences(self, expected: "Graph") -> Iterator[str]:
+        copies: Counter[int] = Counter()
+        for graph, sign in ((expected, -1), (self, 1)):
+            live = graph.copies > 0
+            copies.update(dict(np.column_stack([graph.keys, sign * graph.copies])[live].tolist()))
+        for key, extra in copies.items():
+            if extra:
+                yield f"edge {key >> 32, key >> 8 & 0xFFFFFF, key & 255} has {extra:+} copies"
+        for vertex in np.flatnonzero((expected.features != self.features).any(axis=1)):
+            yield f"vertex {vertex} has the wrong features"
+
+    def is_present(self) -> Array:
+        """Which vertices have an edge or features."""
+        is_present, live = np.array(self.features.any(axis=1)), self.copies > 0
+        is_present[self._src[live]] = is_present[self._dst[live]] = True
+        return np.asarray(is_present)
+
+    def embed(self, model: list[Layer], wanted: Array) -> tuple[Array, Array]:
+        """The rows of these vertices, and the tolerance that the contract gives each."""
+        live = np.flatnonzero(self.copies > 0)
+        edges = self._src[live], self._dst[live], self.copies[live]
+        # Who is needed at each layer: the wanted vertices at the last, and neighbours before it.
+        needed = [np.isin(np.arange(self._count), wanted)]
+        for _ in model[1:]:
+            needed.insert(0, _with_neighbours(needed[0], *edges[:2]))
+        rows = self.features
+        # For each vertex, the largest feature and the largest magnitude that went into its row.
+        largest = np.abs(rows).max(axis=1, keepdims=True).repeat(2, axis=1)
+        for (of_neighbours, bias, of_root), is_needed in zip(model, needed, strict=True):
+            aggregates = _aggregate(rows, is_needed, *edges)
+            outputs = aggregates @ of_neighbours.T + bias + rows[is_needed] @ of_root.T
+            reached = _aggregate(largest, is_needed, *edges)[:, 2:]
+            reached[:, 1] = np.maximum(reached[:, 1], np.abs(outputs).max(axis=1))
+            largest[is_needed] = np.maximum(largest[is_needed], reached)
+            rows = np.zeros((self._count, len(bias)))
+            rows[is_needed] = outputs if is_needed is needed[-1] else np.maximum(outputs, 0)
+        feature, magnitude = largest[wanted].T
+        is_flat = (feature <= 8) & ([bias.size for _, bias, _ in model] == [16, 16])
+        return rows[wanted], 1e-5 * np.where(is_flat, 1, np.maximum(1, magnitude / 8))
+
+    def with_pyg(self, path: Path) -> Array:
+        import torch
+        from torch_geometric.nn import GraphSAGE, SAGEConv
+
+        widths = [bias.size for _, bias, _ in load_model(path)]
+        shape = self.features.shape[1], widths[0], len(widths), widths[-1]
+        model = GraphSAGE(*shape, aggr=["mean", "max"])
+        for layer in range(1, len(widths)):  # its constructor takes only one hidden width
+            model.convs[layer] = SAGEConv(*widths[layer - 1 : layer + 1], aggr=["mean", "max"])
+        model.double().eval()
+        model.load_state_dict({name: torch.tensor(t) for name, t in load_file(path).items()})
+        edges = torch.tensor(np.stack([self._src, self._dst]).repeat(self.copies, axis=1)).long()
+        with torch.no_grad():
+            both_ways = torch.cat([edges, edges.flip(0)], 1)
+            return np.asarray(model(torch.tensor(self.features), both_ways))
+
+
+@_compiled
+def _apply(
+    op: Array,
+    src: Array,
+    edges: Array,
+    rows: Array,
+    copies: Array,
+    features: Array,
+    incident: Array,
+    starts: Array,
+) -> None:
+    row = 0
+    for at, vertex in enumerate(src):
+        if op[at] == ADD:
+            copies[edges[at]] += 1
+        elif op[at] == REMOVE:
+            copies[edges[at]] = max(0, copies[edges[at]] - 1)
+        elif op[at] == SET_FEATURES:
+            features[vertex] = rows[row]
+            row += 1
+        elif op[at] == REMOVE_VERTEX:
+            features[vertex] = 0
+            copies[incident[starts[vertex] : starts[vertex + 1]]] = 0
+
+
+def _with_neighbours(is_chosen: Array, src: Array, dst: Array) -> Array:
+    grown = is_chosen.copy()
+    grown[src[is_chosen[dst]]] = grown[dst[is_chosen[src]]] = True
+    return grown
+
+
+@_compiled
+def _aggregate(rows: Array, is_needed: Array, src: Array, dst: Array, copies: Array) -> Array:
+    """For each needed vertex, the mean and then the maximum of its neighbours' rows, or zeros."""
+    width, places = rows.shape[1], np.cumsum(is_needed) - 1
+    count = places[-1] + 1
+    sums, maxima = np.zeros((count, width)), np.full((count, width), -np.inf)
+    degrees = np.zeros(count)
+    for edge in range(len(copies)):
+        for sender, receiver in ((src[edge], dst[edge]), (dst[edge], src[edge])):
+            if is_needed[receiver]:
+                place = places[receiver]
+                degrees[place] += copies[edge]
+                for column in range(width):
+                    sums[place, column] += copies[edge] * rows[sender, column]
+                    maxima[place, column] = max(maxima[place, column], rows[sender, column])
+    maxima[degrees == 0] = 0
+    return np.hstack((sums / np.maximum(degrees, 1).reshape(-1, 1), maxima))
