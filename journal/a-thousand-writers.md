@@ -97,3 +97,5 @@ On one busy machine, before and after, three runs each. These are ranges.
 | after | 2.10 to 3.91 | 151 to 421 |
 
 The last tail may be worse. The runs are too noisy to tell, and the rated load is a fifth of that volume.
+
+`log_alone`, which made figures in this entry, [has been removed](one-lab.md#what-was-removed).

@@ -81,3 +81,5 @@ something to the window with each answer, as TCP does. None of it is kept: the o
 The log's capacity is the same. A thousand clients make 9,000 records a second, and each costs the three servers about 0.45 ms. Writers
 that share a client make far fewer. In a model of one queue that serves 30 MB/s, the wait is 0.15 s at the median, but swings up to 0.5 s, which is
 enough to lose a sequencer now and then. Slower growth did not calm it. When all batches are large, a writer's longest rest of 3 s limits how far the crowd can back off.
+
+`log_alone`, which made figures in this entry, [has been removed](one-lab.md#what-was-removed).

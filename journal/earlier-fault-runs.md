@@ -151,7 +151,7 @@ by the end. So that batch and 36 random ones were each dropped, doubled or halve
 ## From the documents alone, on workers with several threads
 
 After the worker was rewritten, another person wrote a new recorder, float64 oracle and checker, using only the client and the
-commands. They are in [`checks/independent`](../checks/independent/README.md). Its seven scenarios ran **once each at `59d3ad1`,**
+commands. They are in `checks/independent` (since [merged into the lab](one-lab.md)). Its seven scenarios ran **once each at `59d3ad1`,**
 on one shared machine. **All six promises held in all seven. One scenario failed the check's own rule that writes resume:** see the last finding.
 
 The clusters had 1 to 18 workers of 2 to 4 cores, and one or two replicas. One had TLS and a relay, one had width 64, and one
@@ -176,7 +176,7 @@ Twenty earlier runs had 303 faults and 88M rows, and broke no promise.
 
 ## From the documents alone, after the exchange was rewritten
 
-Someone else extended [those scripts](../checks/independent/README.md), and ran 15 scenarios **once each at `07497f3`,** on one
+Someone else extended those scripts, and ran 15 scenarios **once each at `07497f3`,** on one
 shared and crowded machine. They added grids of 17 workers with split vertices, kills and pauses in large windows, TLS between workers,
 too many reads, and links that were cut, slow or lossy in one direction or both.
 
@@ -192,7 +192,7 @@ An earlier pass, at `1a6df3f`, had 72 faults and 34M rows. Two scenarios were re
 
 ## From the documents alone, with types and attention
 
-Another person [checked](../checks/typed/README.md) an exported model with three vertex types, attention over attributes and a weighted GCN,
+Another person checked an exported model with three vertex types, attention over attributes and a weighted GCN,
 against PyG in float64. It ran on eight virtual machines, with 17 workers and split hubs, through 11 faults: power losses (one of every server), one-way cuts,
 pauses, lost packets, moved clocks, nearly full disks and a destroyed machine. A first run broke no promise, but found that a worker with types could
 crash while reporting its status, which is fixed. The same check then ran **once at `bc37cde`. All six promises held, and nothing crashed.** There were 31,596 batches and

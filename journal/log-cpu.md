@@ -59,3 +59,5 @@ That is 18 ms of CPU for each MB, and the profile of it is flat: each byte is wr
 Raft log and a stream on each node. Batches are immutable and need no order, so a writer could store
 them itself in two unreplicated streams, and write each byte twice. We did not try it. It would make
 restoring a lost node's copies our job.
+
+`log_alone`, which made figures in this entry, [has been removed](one-lab.md#what-was-removed).

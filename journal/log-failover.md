@@ -55,3 +55,5 @@ has moved to a later term than its followers has certainly stepped down, so now 
 **A slow log must not be taken for a dead one.** With fixed timeouts, a saturated log has every upload
 repeated, and an answer that takes two slow fsyncs never arrives in time. Timeouts now follow the
 latency of recent answers.
+
+`log_alone`, which made figures in this entry, [has been removed](one-lab.md#what-was-removed).

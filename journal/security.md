@@ -116,3 +116,5 @@ nodes send each other was not, because it had been written to trust them:
 Then a million for each of the 18, of which 1% to 36% were accepted. That found one more, twice: a lone
 surrogate in a model's description raised `UnicodeEncodeError` and not `InvalidInput`. The run after that
 fix was clean.
+
+`log_alone`, which made figures in this entry, [has been removed](one-lab.md#what-was-removed).

@@ -81,3 +81,5 @@ None of these was committed.
 
 A log that is offered far too much now keeps a longer queue. In the simpler model of `test_congestion.py` its median rose from 0.15 s to 0.25, and that test's
 limit on the median from 0.2 to 0.3. Its limit on the longest wait, which is what loses a sequencer, is the same. A healthy log is no faster than before.
+
+`log_alone`, which made figures in this entry, [has been removed](one-lab.md#what-was-removed).

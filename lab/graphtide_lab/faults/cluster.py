@@ -66,7 +66,7 @@ class Cluster(Stage):
         if verb != "status":
             return super().run(verb, *options)
         forks = multiprocessing.get_context("forkserver")
-        forks.set_forkserver_preload(["graphtide.cli.main", "graphtide_lab.runners.chaos.run"])
+        forks.set_forkserver_preload(["graphtide.cli.main", "graphtide_lab.faults.injector"])
         words = [verb, *self.target(), *map(str, options)]
         with tempfile.NamedTemporaryFile("r") as output:
             arguments = words, dict(os.environ), self.prefix, output.name

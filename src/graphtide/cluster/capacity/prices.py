@@ -1,6 +1,6 @@
 """What a worker's work costs on the machines that were measured.
 
-`benchmarks/fit_capacity.py` fits the prices to single workers at widths 16 to 128, and holds them
+The lab's `fit_capacity.py` fits the prices to single workers at widths 16 to 128, and holds them
 against the fleets' runs. A replica goes at the pace of its slowest machine, so CPU is priced as on
 the most crowded of those.
 """
