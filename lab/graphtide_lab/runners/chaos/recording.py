@@ -73,8 +73,11 @@ class Clients:
             (stage.folder / "stop").touch()
             self._finish(list(self.processes.values()))
         self._finish([self.start("last")])
-        stage.command("verify")
-        stage.command("backup", stage.folder / "backup")
+        for words in ["verify"], ["backup", f"{stage.folder}/backup"]:
+            try:
+                stage.command(*words)
+            except Failed as error:
+                stage.note("problem", str(error))
 
     def start(self, name: str) -> subprocess.Popen[bytes]:
         number = name.rpartition("-")[2]
