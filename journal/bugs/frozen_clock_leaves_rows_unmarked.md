@@ -71,6 +71,7 @@ One worker and one relay, a read token. After three writes of 300,000 edges, eve
 | `connect`, median and slowest of 18, ms | 20 and 156 | 26 and 208 |
 | the first read | 3.3 and 9.3 | 3.8 and 96 |
 | the same without a relay | 1.5 and 3.3 | 1.3 and 1.8 |
+| a read after 2.3 or 11 s of silence, of 36 | 20 and 33 | 1.8 and 8.1, in a later run with the questions every 1.5 s |
 
 ## Why a new client must wait
 
