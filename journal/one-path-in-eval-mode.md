@@ -98,7 +98,7 @@ The first form of that retry left out `group` and `group_dict` together when eit
 
 ## A second author's trial
 
-Someone who had not written the gate then wrote 320 small models, sound and unsound, and gave each to `7adf3aaf` and to the gate. Most that were served were also compared with the model
+Someone who had not written the gate then wrote about 400 small models, sound and unsound, and gave each to `7adf3aaf` and to the gate. Most that were served were also compared with the model
 on graphs of 3 to 6,000 vertices. They also built 219 pairs of a model class and an example from PyG's and OGB's examples and benchmarks: 87 exported before, and the same 87 do now, with the same rows.
 
 | what was wrong | options | chosen |
@@ -112,6 +112,7 @@ on graphs of 3 to 6,000 vertices. They also built 219 pairs of a model class and
 | `os.environ.get` is a method of `Mapping`, which is allowed. | | What `collections` calls is judged as if the model had called it. |
 
 The digest first crashed the process on PyG's reversible layers, which free their input's memory and keep its shape. The examples found that, and no model that was written for the purpose did.
+The first rule for pairs refused the usual recommender, which splits its rows into users and items and only then looks them up. A lookup in rows that were picked now names pairs too.
 
 Sound models that the gate had begun to refuse export again: hooks that append to a dict of lists, `x.new(len(x), 4)`, `gc.collect()`, `torch.distributed.is_initialized()`, and code that needs a real GPU once it is told that it has one.
 These stay refused, by the rules above: clamping weights in `forward`, a cache or a flag that is first filled during export, `np.prod`, an f-string of a shape in a log, and a context manager of the model's own class.

@@ -11,6 +11,7 @@ from graphtide.pyg.translation import translate
 from tests.pyg.custom import COUNT, WIDTH, graph, model_with, served
 
 SOME, BACKWARDS = torch.arange(20), torch.arange(COUNT).flip(0)
+OTHERS = np.array([4, 5, 6])
 LONG = 1000  # more vertices than any trial has
 
 
@@ -64,6 +65,9 @@ def test_a_head_on_some_vertices_is_not_taken_for_a_decoder(function):
         lambda m, h, e: (h[:20] @ h[20:].t()).topk(3),
         lambda m, h, e: m.head(h[:20, None] * h[None, 20:]),
         lambda m, h, e: (h[:20] * h[20:40]).sum(dim=1),
+        lambda m, h, e: m.head(h[:20][SOME[:9]] * h[20:][SOME[:9]]),
+        lambda m, h, e: m.head(h[[1, 2, 3]] * h[OTHERS]),
+        lambda m, h, e: h[:20][SOME[:9]] @ h[20:].t(),
         lambda m, h, e: m.head(h.index_select(0, index=e[0]) * h.index_select(0, index=e[1])),
         lambda m, h, e: h[e].prod(dim=0).sum(dim=1),
         lambda m, h, e: (m.head(h[e[0]]) * h[e[1]]).sum(dim=1).sigmoid(),

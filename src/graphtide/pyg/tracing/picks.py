@@ -1,10 +1,11 @@
 """Rows that a model picks out of its embeddings, and whether it goes on to score them in pairs."""
 
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import combinations, permutations
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -24,7 +25,7 @@ class Pick:
     tensor: Tensor
     key: Hashable = None  # which two picks share if they are of the same vertices
     length: int = 0  # how many were picked
-    is_by_ids: bool = False  # they are listed in a tensor, and are not a slice or a single row
+    is_by_ids: bool = False  # they are listed, and are not a slice or a single row
     is_by_argument: bool = False  # the example says which, as with an edge_label_index
     is_by_graph: bool = False  # they are chosen by its size or its rows
 
@@ -39,7 +40,13 @@ class Picks(NamedTuple):
 
 
 def picks_of(
-    rows: Rows, type: object, tensor: Tensor, ids: Tensor, given: Any, symbols: list[Symbol]
+    rows: Rows,
+    type: object,
+    tensor: Tensor,
+    ids: Tensor,
+    given: Any,
+    symbols: list[Symbol],
+    is_by_ids: bool,
 ) -> Picks:
     """Those of a function that is `PICKING`, which has taken these `ids` of the tensor's vertices.
 
@@ -48,8 +55,7 @@ def picks_of(
     added = ids.dim() - len(rows.shape)
     if rows.axis or ids.shape[added + 1 :] != rows.shape[1:]:
         return Picks()
-    indices = [each for each in leaves(given) if isinstance(each, Tensor) and each.dim()]
-    is_masked = any(each.dtype == torch.bool for each in indices)
+    is_masked = any(isinstance(x, Tensor) and x.dtype == torch.bool for x in leaves(given))
     is_by_argument = not is_masked and any(isinstance(each, Ids | Refused) for each in symbols)
     is_by_graph = any(isinstance(each, Refused) and each.is_of_graph for each in symbols)
     for _ in rows.shape[1:]:
@@ -58,7 +64,7 @@ def picks_of(
     key = type, ids.numpy().tobytes() or repr(given)
     # As in h[edge_index]. But h[ids[:, None]] has one vertex in each row.
     are_pairs = added > 0 and (2 in ids.shape or min(ids.shape) > 1)
-    pick = Pick(rows, tensor.clone(), key, ids.numel(), bool(indices), is_by_argument, is_by_graph)
+    pick = Pick(rows, tensor.clone(), key, ids.numel(), is_by_ids, is_by_argument, is_by_graph)
     return Picks(frozenset([pick]), True, are_pairs, are_pairs)
 
 
@@ -67,11 +73,29 @@ def numbered(tensor: Tensor) -> Tensor:
     return torch.arange(len(tensor)).view(-1, *[1] * (tensor.dim() - 1)).expand(tensor.shape)
 
 
-def picks_after(name: str, args: Any, given: list[Picks], result: Tensor) -> Picks:
-    """Those of any other function's result, whose followed arguments have the `given` ones."""
+def listed_ids(name: str, args: Any, kwargs: dict[str, Any]) -> int | None:
+    """How many rows a function looks up by a tensor or a list of ids, if it does."""
+    if name == "getitem":
+        index = args[1][0] if type(args[1]) is tuple and args[1] else args[1]
+    elif name == "index_select":
+        index = kwargs.get("index", args[-1] if args else None)
+    else:
+        index = args[0] if name == "embedding" and args else None
+    if not isinstance(index, Tensor | np.ndarray | list) or not np.ndim(ids := np.asarray(index)):
+        return None
+    return int(ids.sum() if ids.dtype == bool else ids.size)
+
+
+def picks_after(name: str, args: Any, given: list[Picks], result: Tensor, ids: int | None) -> Picks:
+    """Those of any other function's result, whose followed arguments have the `given` ones.
+
+    It may have looked up so many `ids` in rows that were picked before, as in `h[:users][ids]`.
+    """
     picked = [each for each in given if each.sources]
     sources = frozenset(pick for each in picked for pick in each.sources)
     were_paired = any(each.are_paired for each in picked)
+    if ids is not None and not were_paired:
+        sources = frozenset(replace(pick, length=ids, is_by_ids=True) for pick in sources)
     is_pooled = name in _POOLING and bool(args) and result.shape[:1] != args[0].shape[:1]
     if (
         name.startswith(_AGGREGATING)

@@ -40,7 +40,7 @@ from graphtide.pyg.tracing.gate import (
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
 from graphtide.pyg.tracing.interception import Function, intercepted
-from graphtide.pyg.tracing.picks import PICKING, Picks, numbered, picks_after, picks_of
+from graphtide.pyg.tracing.picks import PICKING, Picks, listed_ids, numbered, picks_after, picks_of
 from graphtide.pyg.tracing.row_functions import CASTS
 from graphtide.pyg.tracing.sizes import Sizes
 from graphtide.pyg.tracing.state import State
@@ -512,15 +512,18 @@ class Tracer(TorchFunctionMode):
     def _picks(self, call: Call, place: int, args: Any, kwargs: Any, notes: Any) -> Picks:
         """Those of the result at this place among the call's."""
         name, first = _name(call.function), notes.get(id(args[0])) if args else None
+        listed = listed_ids(name, args, kwargs)
         if name in PICKING and first and self.is_of_vertices(first.symbol):
             rows, given = first.symbol, [args[1:], kwargs, place]
             ids = leaves(call.function(numbered(args[0]), *args[1:], **kwargs))[place]
             symbols = [notes[id(each)].symbol for each in leaves(given) if id(each) in notes]
-            return picks_of(rows, self._type_of(rows), args[0], ids, given, symbols)
+            return picks_of(
+                rows, self._type_of(rows), args[0], ids, given, symbols, listed is not None
+            )
         if any(self.is_of_vertices(note.symbol) for note in notes.values()):
             return Picks()
         picks = [note.picks for note in notes.values()]
-        return picks_after(name, args, picks, leaves(call.result)[place])
+        return picks_after(name, args, picks, leaves(call.result)[place], listed)
 
     def _is_in_convolution(self) -> bool:
         return any(isinstance(x, nn.MessagePassing) for x in self._modules)
