@@ -1,5 +1,6 @@
 """Lists, against Python's own containers, and the memory that they take."""
 
+import os
 from collections import Counter
 
 import numpy as np
@@ -14,6 +15,7 @@ from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS
 from graphtide.graph.lists import Lists
 from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import Pool
+from graphtide.node.memory import resident_bytes
 from tests.graph.layout import blocks_of, entries_of, is_wide, leaf_lengths
 
 LAST_NARROW = (1 << 29) - 1
@@ -112,6 +114,26 @@ def test_lists_that_grow_together_and_then_churn_take_under_six_bytes_an_arc(len
             change(lists, random.permutation(numbers), 1 + step - length, -1)
     assert lists.copies == len(numbers) * length
     assert lists.size_bytes < 6 * lists.copies
+
+
+@pytest.mark.parametrize("width", [64, 1024])
+def test_a_few_lists_with_wide_attributes_take_little_memory_on_many_cores(width):
+    """Each core begins a page for each size of block, and such pages have 1 or 16 MiB."""
+    numbers = np.arange(1, 2049).repeat(1 + np.arange(2048) % 16)
+    arcs = Arcs(numbers, numbers << TAG_BITS, 0 * numbers + 1, np.ones((len(numbers), width), "f"))
+    for cores in (1, 32):  # the first loads the kernels
+        lists = Lists(8, Pool(cores), 1, width)
+        lists.extend_to(2049)
+        before = resident_bytes()
+        lists.change(arcs)
+    assert resident_bytes() - before < 1.5 * arcs.attributes.nbytes + (16 << 20)
+
+
+def test_blocks_are_never_copied_however_much_of_the_machine_they_fill():
+    lists = empty_lists(1)
+    change(lists, 1, np.arange(1_000_000), 1)
+    address_space = lists.adjacency.words.base
+    assert address_space.nbytes > 1.25 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
 @pytest.mark.parametrize(

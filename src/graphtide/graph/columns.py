@@ -8,7 +8,7 @@ whoever holds the array as it was may go on reading it.
 import contextlib
 import mmap
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -19,11 +19,20 @@ from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Int64s
 
 _SMALL_BYTES = 1 << 21
-_RESERVED_BYTES = 1 << 36
 _MAP_NORESERVE = 0x4000
 _FLAGS_IN_A_BLOCK = 1 << 14
 _BLOCKS_AT_ONCE = 32
 _BLOCKS_FOR_A_THREAD = 256  # counting fewer takes no longer than waking one
+
+
+class Reservation(NamedTuple):
+    """The address space of a large column. One that outgrows it is copied."""
+
+    size_bytes: int = 1 << 36
+    is_dense: bool = True  # it is used from its start on, so it may have the system's huge pages
+
+
+_USUAL = Reservation()
 
 
 def distinct(values: Int64s) -> Int64s:
@@ -43,14 +52,14 @@ def places_in(ordered: Int64s, values: Int64s) -> tuple[Int64s, Bools]:
     return places, ordered.searchsorted(values, "right") > places
 
 
-def room_for(length: int, like: NDArray[Any]) -> NDArray[Any]:
+def room_for(length: int, like: NDArray[Any], reserved: Reservation = _USUAL) -> NDArray[Any]:
     """Zeros with rows like those of `like`, and at least twice `length` of them."""
     row_bytes = int(np.prod(like.shape[1:])) * like.itemsize
     if length * row_bytes > _SMALL_BYTES:
-        size = max(2 * length, _RESERVED_BYTES // row_bytes) * row_bytes
+        size = max(2 * length, reserved.size_bytes // row_bytes) * row_bytes
         with contextlib.suppress(OSError):  # where address space is limited, doubling still works
             space = mmap.mmap(-1, size, mmap.MAP_PRIVATE | _MAP_NORESERVE)
-            space.madvise(mmap.MADV_HUGEPAGE)
+            space.madvise(mmap.MADV_HUGEPAGE if reserved.is_dense else mmap.MADV_NOHUGEPAGE)
             return np.frombuffer(space, like.dtype).reshape(-1, *like.shape[1:])
     return aligned_zeros((2 * length, *like.shape[1:]), like.dtype)
 
@@ -58,8 +67,14 @@ def room_for(length: int, like: NDArray[Any]) -> NDArray[Any]:
 class Column:
     """One value, or one row of `width` values, for each number. New ones start as `blank`."""
 
-    def __init__(self, dtype: DTypeLike, width: int | None = None, blank: Any = None) -> None:
-        self._blank = blank
+    def __init__(
+        self,
+        dtype: DTypeLike,
+        width: int | None = None,
+        blank: Any = None,
+        reserved: Reservation = _USUAL,
+    ) -> None:
+        self._blank, self._reserved = blank, reserved
         self._space = aligned_zeros((0,) if width is None else (0, width), dtype)
         self.array = self._space
 
@@ -69,7 +84,7 @@ class Column:
         if length <= used:
             return
         if length > len(self._space):
-            self._space = room_for(length, self.array)
+            self._space = room_for(length, self.array, self._reserved)
             self._space[:used] = self.array
         self.array = self._space[:length]
         if self._blank is not None:

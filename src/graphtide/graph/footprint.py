@@ -4,13 +4,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.graph.pages import MOST_DENSE_PAGE_BYTES
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Float64s, Int64s
 
 _LISTS_OF_AN_ARC = 2  # that of its vertex, and between hubs that of its links
 _SEGMENTS_FOR_A_SHORT_LIST = 16  # in a new hub's directory, and in those that it has outgrown
 _DIRECTORY_BYTES = 16  # for a segment
-_BEGUN_PAGE_BYTES = 1 << 19  # for each core: a page of each size class
+_BEGUN_PAGES = 48  # for each core: those that are spare, and one of each usual size class
 
 
 class Doublings(NamedTuple):
@@ -41,7 +42,8 @@ class Footprint:
         """A new block for every short list. Hubs' leaves count too, since removals merge them."""
         blocks, block_bytes, spare_bytes = self._usage
         lacking_bytes = max(0, int(blocks @ block_bytes) - spare_bytes)
-        return lacking_bytes + _BEGUN_PAGE_BYTES * self._graph.pool.cores
+        begun_bytes = min(self._graph.lists.page_bytes, MOST_DENSE_PAGE_BYTES)
+        return lacking_bytes + _BEGUN_PAGES * begun_bytes * self._graph.pool.cores
 
     def longest_list_bytes(self) -> int:
         """It is read whole, to be removed."""

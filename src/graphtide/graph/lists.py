@@ -103,8 +103,10 @@ class Lists:
         self.rehashed = Flags()
         self._threads, self._multiplier = threads, hash_key * 0x9E3779B97F4A7C15 % 2**63 | 1
         self._heads, self._published, self._directories = (Column(np.int64) for _ in range(3))
-        self._words, self._pages = Column(np.uint32), Column(np.int32, pages.PAGE_CELLS)
         self._page_order = pages.page_order_for(attribute_width)
+        self._reserved = pages.reservation_for(self.page_bytes, threads.cores)
+        self._words = Column(np.uint32, reserved=self._reserved)
+        self._pages = Column(np.int32, pages.PAGE_CELLS)
         self._allocators = np.zeros((threads.cores, pages.ALLOCATOR_CELLS), np.int64)
         self._tops = np.array(pages.FIRST_TOPS)
 
@@ -157,7 +159,9 @@ class Lists:
     def usage(self) -> Usage:
         """Any thread may ask."""
         allocators, words = self._allocators.copy(), pages.class_words(self._page_order)
-        spares = max(0, int(allocators[:, pages.SPARES].min()) - pages.SPARE_PAGES)
+        # Those that may never have been filled, and so have yet to take their memory.
+        unfilled = pages.SPARE_PAGES + (0 if self._reserved.is_dense else len(words))
+        spares = max(0, int(allocators[:, pages.SPARES].min()) - unfilled)
         blocks = allocators[:, pages.USED :][:, : len(words)].sum(axis=0)
         return Usage(blocks, _WORD_BYTES * words, len(allocators) * spares * self.page_bytes)
 

@@ -9,6 +9,7 @@ A kernel cannot make an array longer. So before each change `has_room` makes sur
 pages for any change, and a kernel that finds none returns to Python.
 """
 
+import os
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from graphtide.graph.cells import (
     Adjacency,
     start_of,
 )
+from graphtide.graph.columns import Reservation
 from graphtide.kernels.compiling import inline, uncompiled
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import compare_and_swap, fetch_add
@@ -29,6 +31,9 @@ from graphtide.protocol.arrays import Int32s, Int64s
 CLASSES = 1 << START_SHIFT - CLASS_SHIFT
 MOST_CELLS_IN_A_BLOCK = 2048
 SPARE_PAGES = 8  # no change makes more blocks than this
+# Wide payloads make larger pages. Most of those are barely begun, unless the graph is very large,
+# so they take memory only as far as they have been written.
+MOST_DENSE_PAGE_BYTES = 1 << 18
 
 # An allocator's cells. Lists of pages and of directories are linked, and end at 0.
 PARTIAL = 0  # by class: the first page that has room
@@ -63,6 +68,16 @@ class Heap(NamedTuple):
 def page_order_for(payload: int) -> int:
     """That of a page which holds the longest block."""
     return (MOST_CELLS_IN_A_BLOCK * (2 + payload) - 1).bit_length()
+
+
+def reservation_for(page_bytes: int, allocators: int) -> Reservation:
+    """Address space for all the pages that this machine could hold, so that they are never copied.
+
+    It has twice the memory, since room is made ahead, and the pages that are spare or only begun.
+    """
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    unfilled_bytes = allocators * (SPARE_PAGES + CLASSES) * page_bytes
+    return Reservation(2 * (memory_bytes + unfilled_bytes), page_bytes <= MOST_DENSE_PAGE_BYTES)
 
 
 @inline
