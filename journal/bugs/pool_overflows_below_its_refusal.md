@@ -14,3 +14,6 @@ a copy of every short list, and each table that the admitted additions could dou
 **Test.** `tests/graph/test_limits.py`, and the pool's test in `tests/node/worker/test_capacity.py`.
 
 **Cost.** A worker admits about 650M arcs, where it admitted 1,140M that it could not always have kept.
+
+**Since then** the pool has been replaced by pages, with no list that doubles and no limit of 2^31 cells, so that reserve and its tests are gone. The one limit that all lists share is 2^32 cells of hubs' directories,
+at one for about 64 arcs. Writes are refused when three times their cells come to 80% of that, so every directory can still double.

@@ -90,7 +90,7 @@ def test_each_size_has_the_smallest_class_that_holds_it():
 
 def test_a_list_is_hashed_while_long_and_gives_its_space_back():
     lists, keys = empty_lists(1), np.arange(1, 100_001)
-    only, sizes = np.ones(1, np.int64), []
+    only, sizes, directories = np.ones(1, np.int64), [], set()
     for cycle in range(5):
         change(lists, 1, keys + cycle, 1)
         assert lists.are_hashed(only)
@@ -100,7 +100,9 @@ def test_a_list_is_hashed_while_long_and_gives_its_space_back():
         change(lists, 1, keys[:50] + cycle, -1)
         assert lists.heads[1] == 0
         sizes.append(lists.size_bytes)
+        directories.add(lists.fullness)
     assert sizes[-1] <= 1.05 * sizes[0]
+    assert (bytes_in_use(lists), len(directories)) == (0, 1)
 
 
 @pytest.mark.parametrize("length", [24, 200, 2000])
