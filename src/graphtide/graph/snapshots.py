@@ -21,7 +21,7 @@ from graphtide.graph.cells import MAX_LENGTH
 from graphtide.graph.changes import Changes
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
 from graphtide.graph.columns import distinct, places_in
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS, copy_attributes
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE
 from graphtide.graph.partition import Partition
@@ -30,9 +30,9 @@ from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
 from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.lanes import address_of, prefetch
 from graphtide.kernels.threads import Pool, Work, claims
-from graphtide.protocol.arrays import Bools, Bytes, Int64s
+from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
 from graphtide.protocol.formats import UnknownFormat
 
 _ENTRIES_AT_ONCE = 1 << 18  # for each thread
@@ -40,7 +40,7 @@ _CELLS_IN_A_SLICE = 1 << 20  # of 8 bytes, for each thread: a few milliseconds
 _WORDS_FOR_A_VERTEX = 8  # two in an image, and the rest while it is copied
 _CELLS_FOR_A_LOOK_UP = 32  # of an id: so many take about as long to copy
 _CELLS_FOR_A_NAME = 4  # likewise, of the id that an entry's number stands for
-_ARCS_AT_ONCE = 1 << 14
+_STRIPS_FOR_A_THREAD = 16  # of those entries, when they are restored
 _AHEAD = 32
 
 
@@ -300,13 +300,18 @@ def _number(graph: Partition, ids: Int64s) -> Int64s:
 
 
 def _fill_lists(graph: Partition, image: Image, vertices: Int64s, number_of: Int64s) -> None:
-    size = max(1, _ENTRIES_AT_ONCE * graph.pool.cores // graph.lists.arc_size)
-    source = (vertices, np.append(0, image.lengths.cumsum()), image.entries, number_of, graph.flags)
-    for first in range(0, len(image.entries), size):
-        count = min(size, len(image.entries) - first)
-        arcs = Arcs.empty(count, 0)._replace(attributes=image.attributes[first : first + size])
+    """Each slice consists of *strips* from all over the image. A list is filled by one thread, so
+    with a slice in one piece, a giant's entries would leave the other threads idle."""
+    pool, total = graph.pool, len(image.entries)
+    strip = max(1, _ENTRIES_AT_ONCE // _STRIPS_FOR_A_THREAD // graph.lists.arc_size)
+    stride = strip * -(-total // (strip * _STRIPS_FOR_A_THREAD * pool.cores))
+    starts = np.append(0, image.lengths.cumsum())
+    source = (vertices, starts, image.entries, image.attributes, number_of, graph.flags)
+    for first in range(0, min(stride, total), strip):
+        strips = np.arange(first, total, stride)
+        arcs = Arcs.empty(np.minimum(strip, total - strips).sum(), graph.widths.attributes)
         for into_mirrors in (False, True)[: 1 + (graph.workers > 1)]:
-            graph.pool.share(count, _ARCS_AT_ONCE, _as_arcs, *source, first, into_mirrors, arcs)
+            pool.share(len(strips), 1, _as_arcs, *source, strips, strip, into_mirrors, arcs)
             graph.lists.change(arcs)
 
 
@@ -326,30 +331,30 @@ def _as_arcs(
     vertices: Int64s,
     starts: Int64s,
     entries: Int64s,
+    attributes: Float32s,
     number_of: Int64s,
     flags: Bytes,
-    first: int,
+    strips: Int64s,
+    length: int,
     into_mirrors: bool,
     arcs: Arcs,
 ) -> None:
-    """The entries from `first` on: as they are, or reversed for the neighbours that are mirrors."""
+    """Up to `length` entries from the start of each strip on: as they are, or reversed for the
+    neighbours that are mirrors."""
     for some in claims(work):
-        owner = np.searchsorted(starts, first + some.start, side="right") - 1
-        for i in some:
-            while starts[owner + 1] <= first + i:
-                owner += 1
-            prefetch(number_of, entries[min(first + i + _AHEAD, len(entries) - 1)] >> NUMBER_SHIFT)
-            entry = entries[first + i]
-            vertex, neighbour = vertices[owner], number_of[entry >> NUMBER_SHIFT]
-            tag, copies = entry >> COPY_BITS & TAG_MASK, entry & MAX_COPIES
-            if into_mirrors:
-                vertex, neighbour, tag = (
-                    neighbour * (flags[neighbour] & OWNED == 0),
-                    vertex,
-                    tag ^ 1,
-                )
-            arcs.vertices[i], arcs.keys[i], arcs.copies[i] = (
-                vertex,
-                neighbour << TAG_BITS | tag,
-                copies,
-            )
+        for strip in some:
+            first, stop = strips[strip], min(strips[strip] + length, len(entries))
+            owner = np.searchsorted(starts, first, side="right") - 1
+            for at in range(first, stop):
+                while starts[owner + 1] <= at:
+                    owner += 1
+                prefetch(number_of, entries[min(at + _AHEAD, stop - 1)] >> NUMBER_SHIFT)
+                entry, i = entries[at], strip * length + at - first
+                vertex, neighbour = vertices[owner], number_of[entry >> NUMBER_SHIFT]
+                tag = entry >> COPY_BITS & TAG_MASK
+                if into_mirrors:
+                    mirror = neighbour * (flags[neighbour] & OWNED == 0)
+                    vertex, neighbour, tag = mirror, vertex, tag ^ 1
+                arcs.vertices[i], arcs.keys[i] = vertex, neighbour << TAG_BITS | tag
+                arcs.copies[i] = entry & MAX_COPIES
+                copy_attributes(address_of(attributes, at), arcs.attributes, i)
