@@ -45,6 +45,13 @@ A hub is a directory of leaves of about 64 arcs, grown by linear hashing, so a c
 A change of level still scans the hub again, as a doubling did.
 
 A restore used to size each list first. It now adds arcs like any window, which removed two kernels. One thread fills a giant, so the streaming loader should build leaves directly.
+That costs about 40 ns an arc in a short list and 100 in a hashed one. And a slice that was all one giant's left every other thread idle, so a slice now consists of strips from all over the image.
+These are seconds for 1M vertices with 20M arcs, on 5 cores of a busy machine, in six runs each. The gain should grow with the cores, which we have not measured.
+
+| | `7adf3aaf` | slices in one piece | strips |
+|---|---|---|---|
+| no hub | 0.33 to 0.77 | 0.53 to 0.72 | 0.59 to 0.69 |
+| with five giants of 2M arcs more | 0.61 to 0.69 | 1.70 to 2.20 | 1.38 to 1.58 |
 
 ## Views
 

@@ -11,7 +11,7 @@ from graphtide.protocol.arrays import Float64s, Int64s
 _LISTS_OF_AN_ARC = 2  # that of its vertex, and between hubs that of its links
 _SEGMENTS_FOR_A_SHORT_LIST = 16  # in a new hub's directory, and in those that it has outgrown
 _DIRECTORY_BYTES = 16  # for a segment
-_BEGUN_PAGES = 48  # for each core: those that are spare, and one of each usual size class
+_BEGUN_PAGES = 32  # for each core: about one of each usual size class
 
 
 class Doublings(NamedTuple):
