@@ -98,7 +98,7 @@ The first form of that retry left out `group` and `group_dict` together when eit
 
 ## A second author's trial
 
-Someone who had not written the gate then wrote about 400 small models, sound and unsound, and gave each to `7adf3aaf` and to the gate. Most that were served were also compared with the model
+Someone who had not written the gate then wrote about 350 small models, sound and unsound, and gave each to `7adf3aaf` and to the gate. Most that were served were also compared with the model
 on graphs of 3 to 6,000 vertices. They also built 219 pairs of a model class and an example from PyG's and OGB's examples and benchmarks: 87 exported before, and the same 87 do now, with the same rows.
 
 | what was wrong | options | chosen |
