@@ -78,6 +78,9 @@ It is the scenario `typed`, or `chaos record --typed`. Its rules were those of `
 Every run now reads every vertex at position 0, as only this one did. Its file `faults`, which added each fault's cost to the printout and was not judged, is gone.
 Its clients are now the shared ones: the writers use the blocking client, reads have the sizes of `independent`'s, and they must finish in 60 s and not 120.
 
+**Its oracle was wrong in one case.** The first merged run of `typed` broke `saved` and `exact`: three follows between the two hub users were missing. The contract says that the removal of an undirected
+edge finds it in either order, and the oracle, which had been moved unchanged, looked in only one. It now looks in both. The same record then passed, with a largest error of 0.012 of the tolerance.
+
 ### Trials
 
 They are in `checkers/trials/`, with the same names and assertions.

@@ -19,7 +19,6 @@ import numpy as np
 from graphtide_lab.checkers.black_box.case import Case, model_name, rule
 from graphtide_lab.checkers.black_box.oracle import Graph, load_model
 from graphtide_lab.checkers.black_box.record import Answer, Handover
-from graphtide_lab.workloads.checked.batches import Batch
 
 FRESH_S = 2.0
 SMALL_READERS = ("ranker", "search", "views", "forking")  # these never ask for 1,024 ids at once
@@ -85,7 +84,7 @@ def exact(case: Case) -> Iterator[str]:
     cores = min(len(os.sched_getaffinity(0)), MOST_PROCESSES)
     count = min(cores, 1 + len(groups) // POSITIONS_PER_PROCESS)
     is_typed = case.scenario.workload == "typed"
-    compare = partial(_compare, case.log, case.vertex_count, case.models, is_typed)
+    compare = partial(_compare, case.graph(), case.models, is_typed)
     if count == 1:
         found = [compare(groups)]
     else:
@@ -207,14 +206,12 @@ def _may_differ(case: Case, answer: Answer) -> bool:
 
 
 def _compare(
-    log: list[tuple[int, Batch]],
-    vertex_count: int,
+    graph: Graph,
     models: dict[str, Path],
     is_typed: bool,
     groups: list[Group],
 ) -> tuple[list[str], float, int]:
     """Returns the violations, the largest share of a tolerance, and how many of those were 1e-5."""
-    graph = Graph(log, vertex_count)
     references = {name: _reference(graph, path, is_typed) for name, path in models.items()}
     violations, worst, flat = [], 0.0, 0
     for (position, model), rows in groups:

@@ -51,7 +51,7 @@ class Case:
 
     def graph(self) -> Graph:
         """The acknowledged batches, ready to be replayed."""
-        return Graph(self.log, self.vertex_count)
+        return Graph(self.log, self.vertex_count, self.workload.undirected_kinds)
 
     def backup(self, name: str) -> Graph:
         graph = Graph([(0, self.workload.read_graph(self.folder / name))], self.vertex_count)

@@ -5,7 +5,7 @@ position, and nothing is kept from the position before. `with_pyg` is there to c
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar, cast
 
@@ -38,8 +38,11 @@ def edge_keys(src: Array, dst: Array, kind: Array) -> Array:
 class Graph:
     """Replays a log, whose first batch is the loaded graph at position 0."""
 
-    def __init__(self, log: list[tuple[int, Batch]], vertex_count: int) -> None:
-        self._count = vertex_count
+    def __init__(
+        self, log: list[tuple[int, Batch]], vertex_count: int, undirected: Sequence[int] = ()
+    ) -> None:
+        """A removal of an `undirected` kind that finds no copy takes one in the other order."""
+        self._count, self._undirected = vertex_count, undirected
         self._pending = log[::-1]
         keys = [edge_keys(batch.src, batch.dst, batch.kind) for _, batch in log]
         self.keys = np.unique(np.concatenate(keys))
@@ -60,7 +63,11 @@ class Graph:
         while self._pending and self._pending[-1][0] <= position:
             op, src, dst, kind, rows = self._pending.pop()[1]
             edges = np.searchsorted(self.keys, edge_keys(src, dst, kind))
-            _apply(op, src, edges, rows, self.copies, self.features, *self._incident)
+            backwards = edge_keys(dst, src, kind)
+            others = np.searchsorted(self.keys, backwards).clip(max=len(self.keys) - 1)
+            has_other = (self.keys[others] == backwards) & np.isin(kind, self._undirected)
+            others = np.where(has_other, others, edges)
+            _apply(op, src, edges, others, rows, self.copies, self.features, *self._incident)
 
     def differences(self, expected: "Graph") -> Iterator[str]:
         copies: Counter[int] = Counter()
@@ -124,6 +131,7 @@ def _apply(
     op: Array,
     src: Array,
     edges: Array,
+    others: Array,
     rows: Array,
     copies: Array,
     features: Array,
@@ -135,7 +143,8 @@ def _apply(
         if op[at] == ADD:
             copies[edges[at]] += 1
         elif op[at] == REMOVE:
-            copies[edges[at]] = max(0, copies[edges[at]] - 1)
+            edge = edges[at] if copies[edges[at]] else others[at]
+            copies[edge] = max(0, copies[edge] - 1)
         elif op[at] == SET_FEATURES:
             features[vertex] = rows[row]
             row += 1

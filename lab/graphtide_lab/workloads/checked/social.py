@@ -62,6 +62,7 @@ class Workload:
     """It also translates between the record's numbers and what a cluster is sent and gives."""
 
     vertex_count = VERTICES  # that there are before any batch is sent
+    undirected_kinds: tuple[int, ...] = ()  # whose removals find a copy in either order
 
     def __init__(self, width: int) -> None:
         self.width, self._random = width, np.random.default_rng()

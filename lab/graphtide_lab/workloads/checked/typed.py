@@ -99,6 +99,7 @@ class TypedWorkload(Workload):
     """Rows of narrow types are padded with zeros."""
 
     vertex_count = VERTICES
+    undirected_kinds = tuple(CODES[FOLLOWS].tolist())
 
     def __init__(
         self, width: int = 0, crowd: dict[str, np.ndarray] = CROWD, seed: int | None = None
