@@ -1,10 +1,13 @@
-"""What is made of the brokers' answers about offsets."""
+"""What is made of the client library's odd answers, or of none."""
 
+import threading
 from concurrent.futures import Future
 from types import SimpleNamespace
 
+import pytest
 from confluent_kafka import OFFSET_INVALID
 
+from graphtide.connectors.kafka import consumer
 from graphtide.connectors.kafka.topics import Topics
 
 
@@ -19,3 +22,12 @@ def test_an_answer_without_an_offset_is_asked_for_again() -> None:
     topics = object.__new__(Topics)
     topics._admin = SimpleNamespace(list_offsets=list_offsets)
     assert topics.start(("follows", 0)) == 7
+
+
+def test_a_consumer_that_never_closes_holds_up_no_stop(
+    monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    monkeypatch.setattr(consumer, "LEAVE_S", 0.01)
+    consumer.leave_group(SimpleNamespace(close=(release := threading.Event()).wait))
+    release.set()
+    assert "without having left the group" in caplog.text

@@ -12,6 +12,7 @@ while one has no leader, it joins again with that one set aside, and once more w
 """
 
 import logging
+import threading
 import time
 from collections import deque
 from contextlib import ExitStack, suppress
@@ -43,6 +44,7 @@ from graphtide.protocol.errors import InvalidInput
 POLL_S = 0.05
 COMMIT_S = 0.5
 KEEP_ALIVE_S = 1.0
+LEAVE_S = 10.0
 MOST_POLLED = 10_000  # each poll during a long reading may bring a record, which has to wait
 
 _DEFAULTS = {
@@ -143,7 +145,7 @@ class KafkaSource:
             while self._partitions:
                 self._partitions.popitem()[1].close()
             self._group.gaps.close()
-            consumer.close()
+            leave_group(consumer)
 
     def lag(self) -> dict[str, int]:
         """For each partition of this process. It asks the brokers, and may run in any thread."""
@@ -237,6 +239,17 @@ class KafkaSource:
             raise SourceError(f"Kafka: {self._refusal.str()}")
 
     def _on_assign(self, consumer: Consumer, partitions: list[TopicPartition]) -> None:
+        is_cooperative = self._settings.get("group.protocol") == "consumer" or (
+            "cooperative" in self._settings.get("partition.assignment.strategy", "")
+        )
+        starts: list[TopicPartition] = []
+        try:
+            starts = self._begin(consumer, partitions)
+        finally:  # or the library would assign them all, at the group's offsets
+            (consumer.incremental_assign if is_cooperative else consumer.assign)(starts)
+
+    def _begin(self, consumer: Consumer, partitions: list[TopicPartition]) -> list[TopicPartition]:
+        """Returns where to read each from."""
         aside = self._topics.leaderless() & {(each.topic, each.partition) for each in partitions}
         for key in aside:
             logger.warning("%s[%d] has no leader, so the others go on without it", *key)
@@ -252,10 +265,7 @@ class KafkaSource:
         starts += [TopicPartition(*key, OFFSET_END) for key in aside]
         self._unsettled.extend(opened.values())
         self._opening = {}
-        is_cooperative = self._settings.get("group.protocol") == "consumer" or (
-            "cooperative" in self._settings.get("partition.assignment.strategy", "")
-        )
-        (consumer.incremental_assign if is_cooperative else consumer.assign)(starts)
+        return starts
 
     def _open(self, committed: list[TopicPartition]) -> dict[Key, KafkaPartition]:
         """All or none. One message names all that have lost records, to spare a start for each."""
@@ -294,6 +304,17 @@ class KafkaSource:
         offsets = [each.to_commit() for each in self._partitions.values()]
         if saved := [each for each in offsets if each is not None]:
             consumer.commit(offsets=saved, asynchronous=True)
+
+
+def leave_group(consumer: Consumer) -> None:
+    """The library's `close` has no timeout, and now and then never returns after a rebalance.
+
+    That would hide the reason for a stop. Nothing depends on it, since the bookmarks decide.
+    """
+    (closing := threading.Thread(target=consumer.close, name="leaving", daemon=True)).start()
+    closing.join(LEAVE_S)
+    if closing.is_alive():
+        logger.warning("going on without having left the group, which will time this member out")
 
 
 def _described(error: Exception) -> str:
