@@ -92,7 +92,7 @@ def test_every_phase_is_timed_and_a_stall_is_traced_to_its_worker(rig: Rig, curl
 
 def test_the_alerts_in_the_docs_use_metrics_that_exist(curl: Curl) -> None:
     text = (Path(__file__).parents[2] / "docs" / "operations.md").read_text()
-    named = set(re.findall(r"(?<!/)\bgraphtide_(\w+)", text))
+    named = set(re.findall(r"\bgraphtide_(?!lab\b)(\w+)", text))
     assert len(named) > 10
     eventually(lambda: named <= {key[0] for key in scrape(curl) | scrape(curl, "/metrics/workers")})
 
