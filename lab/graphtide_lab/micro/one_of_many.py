@@ -149,7 +149,7 @@ def chunks_of(
         slots, none = np.arange(1, len(some) + 1, dtype=np.int32), np.zeros((1, 1), np.int64)
         rows = Versions(new, old, slots, none[0], none, True)
         index = SimpleNamespace(hashes=graph.index.hashes[numbers[some]])
-        sender: Any = SimpleNamespace(worker=0, ids=graph.ids[numbers[some]], index=index)
+        sender: Any = SimpleNamespace(worker=0, ids=graph.ids[numbers[some]], lookup=index)
         are_whole, audiences = np.full(len(some), draw is first_rows), np.ones_like(slots)
         packed = pack(sender, rows, step, np.arange(len(some)), are_whole, audiences[np.newaxis])
         senders, counts = np.unique(owners[some], return_counts=True)
