@@ -143,6 +143,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [kestrelmart.md](kestrelmart.md): the first run at full size, how it was fitted into 25 minutes, and why no step held
 - [seventeen-machines.md](seventeen-machines.md): the pipeline at Kestrelmart's rows for each worker, and what still keeps it from holding
 - [judging-histories.md](judging-histories.md): recording clients under faults
+- [one-lab.md](one-lab.md): how four judges became one, where each rule and fault went, and the experiments that were removed
 - [earlier-fault-runs.md](earlier-fault-runs.md): the runs and independent checks up to `4293658`
 - [what-faults-found.md](what-faults-found.md): the bugs that fault runs found
 - [soak.md](soak.md): an hour with a fault every minute, and whether the machine or the engine slowed
