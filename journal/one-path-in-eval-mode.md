@@ -80,9 +80,8 @@ Torch and PyG are trusted, and it is no sandbox. These are still served, and eac
 
 - state that is changed by `setattr` on the model's own Python module, or that is only the number of keys in a dict; the clock by way of `object.__getattribute__` or a log record;
 - reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`;
-- a size that one of PyG's classes outside `utils` and `data` returns, as `EdgeIndex.get_num_rows` does;
-- code for an `adj_t` that has no branch, and differs from the code for an `edge_index` only beyond every trial, as a degree that is clamped at 1,000 in just one of them does;
-- two slices that are both longer than the example and every trial, as in `h[:1000] + h[-1000:]`.
+- code for an `adj_t` that applies the same functions as the code for an `edge_index`, at another scale that shows only beyond every trial;
+- a branch on a size behind a test of precision that names no dtype, such as `torch.ones(()) + 1e-10 == 1` ([open](bugs/export_misses_what_no_trial_reaches.md)).
 
 ## Serving what the call returns
 
@@ -119,3 +118,18 @@ These stay refused, by the rules above: clamping weights in `forward`, a cache o
 
 We looked for code that the gate has made dead, by the lines that `tests/pyg` runs, and found one handler of four lines. The other lines that no test runs translate rarer models, or word a refusal.
 `sizes.py` and `scaling.py` stay: the gate stops Python from reading a size, but a tensor whose length hides one, such as `ones(len(x) // 1000 + 1)`, must still be followed.
+
+## Four kinds that the second author left
+
+21 small models of these kinds were all accepted, and are now refused (`tests/pyg/test_large_graphs.py`).
+
+| what was served | options | chosen |
+|---|---|---|
+| A branch on `EdgeIndex(e).get_num_rows()`. | Forbid its methods that give sizes, or the class. | The class, and `Index`. Its `size(1)` leaks too, and a convolution that was given one made in `forward` was refused already. The example may still hold one. |
+| A branch on a size behind `element_size()`, `itemsize`, `nbytes`, `type()`, `result_type` or `isinstance(x, torch.FloatTensor)`. | Forbid the questions, or answer them both ways, as `dtype` is. | Both ways, since `x.type(y.type())` is ordinary. The call with an `adj_t` now gets each answer too. |
+| The same behind `x.dtype == torch.float16`. A model of 16 bits is told of float32. | Tell it the truth, or watch one more call. | One more call, whose result is not used. With the truth, `h.to(x.dtype)` would round and be refused. |
+| Code for an `adj_t` that clamps a degree at 1,000, where the code for an `edge_index` does not. | Refuse all code that only one call reaches; match its functions by name and constants; or match them by their inputs too. | The second, though it misses `(d / 1000).clamp(min=1)` against `(d / 2000).clamp(min=1)`. The first refuses every `message_and_aggregate`. The third was built and caught that, but refused 5 of 12 sound models, such as a copy of GCN before a `relu`: their two calls need not have the same numbers on the way. |
+| `h[:1000] + h[-1000:]`, which is `2 * h` in every trial. | Refuse every long slice from the end, or only its use with rows that are counted otherwise. | The second, so that `h[:users], h[-items:]` is judged as before. |
+
+The rule for an `adj_t` refuses some sound code: a `message_and_aggregate` that makes its own mean with `clamp(min=1)`, beside PyG's `aggr="mean"`. The remedy is an example with an `edge_index`.
+It trusts PyG's functions, and a list of those that do not bend. That list has `eq`, `where` and casts to integers, which GCN's usual code needs, so `degree == 1000` on one path is not seen.

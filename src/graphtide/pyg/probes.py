@@ -63,6 +63,8 @@ def _check_other_settings(subject: Subject, program: Program, trial: Trial, run:
         for other in sorted({Setting(*each) for each in product(*answers)} - {*settings}):
             try:
                 traced = subject.trace(trial, setting=other)
+                if other.has_own_dtype:
+                    subject.watch_with_16_bits(trial, other)
             except InvalidCall:
                 if other.is_on_a_gpu and not torch.cuda.is_available():
                     continue  # It needs a real one to go on, as for `torch.cuda.FloatTensor`.

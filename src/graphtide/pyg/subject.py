@@ -20,6 +20,7 @@ from graphtide.pyg.borrowing import forget_graph, one_at_a_time
 from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
 from graphtide.pyg.layout import Layout, digest_of
 from graphtide.pyg.own_output import Place
+from graphtide.pyg.tracing.bends import unmatched
 from graphtide.pyg.tracing.builder import Arcs, Attributes, Input
 from graphtide.pyg.tracing.counts import Count
 from graphtide.pyg.tracing.graph_functions import OTHER_TYPE
@@ -175,22 +176,35 @@ class Subject:
     def _tracer(self, trial: Trial, setting: Setting) -> Tracer:
         counts = {type or "": count for type, count in trial.counts.items()}
         dtype = calling.dtype_of(self.original, self.example)
-        return Tracer(self._model, counts, self._order, dtype, self._state, setting)
+        tracer = Tracer(self._model, counts, self._order, dtype, self._state, setting)
+        tracer.notes_bends = bool(self.example.matrices)
+        return tracer
 
     def _run(self, tracer: Tracer, call: Callable[[], object], may_draw: bool = False) -> object:
         with calling.uncompiled():
             return tracer.run(call, self.invocation.advice, may_draw)
 
-    def run_plainly(self, trial: Trial, may_draw: bool = False, is_guarded: bool = False) -> object:
-        """In float64, and with an adj_t where the example has one.
+    def run_plainly(self, trial: Trial, may_draw: bool = False) -> object:
+        """In float64, and with an adj_t where the example has one."""
+        call = self.invocation.of(
+            self._model, trials.as_matrices(self.example, trial), trial.counts
+        )
+        return self._run(self._tracer(trial, _AS_IT_IS), call, may_draw)
 
-        If it `is_guarded`, the model's own code may not branch on the graph.
-        """
-        tensors, tracer = trials.as_matrices(self.example, trial), self._tracer(trial, _AS_IT_IS)
-        if is_guarded:
-            tracer.guard(x for (_, name), x in tensors.items() if name in ("x", "edge_index"))
-        call = self.invocation.of(self._model, tensors, trial.counts)
-        return self._run(tracer, call, may_draw)
+    def _run_beside(self, trial: Trial, traced: Tracer, setting: Setting) -> object:
+        """With an adj_t, and under the rules that the `traced` call with an edge_index has kept."""
+        tensors, tracer = trials.as_matrices(self.example, trial), self._tracer(trial, setting)
+        tracer.guard(x for (_, name), x in tensors.items() if name in ("x", "edge_index"))
+        result = self._run(tracer, self.invocation.of(self._model, tensors, trial.counts))
+        if refused := unmatched(traced.bends, tracer.bends):
+            raise tracer.refusal(refused)
+        traced.asked = Setting(*map(max, traced.asked, tracer.asked))
+        return result
+
+    def watch_with_16_bits(self, trial: Trial, setting: Setting) -> None:
+        """If it has so few. Its result is rounded and is not served, but it must have one path."""
+        if calling.dtype_of(self.original, self.example).itemsize < 4:
+            self._call(trial, setting._replace(has_16_bits=True))
 
     def optional_labels(self) -> list[str]:
         return calling.Method(self._model, self.invocation.method).optional_labels(self.example)
@@ -247,14 +261,12 @@ class Subject:
         numbers = {id(leaf): number for number, leaf in enumerate(leaves(result))}
         places = {t: Place(numbers.get(id(x.tensor)), x.rows.axis) for t, x in outputs.items()}
         if self.example.matrices:
-            outputs = self._with_matrices(trial, result, outputs, is_random)
+            own = self._run_beside(trial, tracer, setting) if is_random else self.run_plainly(trial)
+            outputs = self._with_matrices(result, self.invocation.chosen(own), outputs)
         return Run(tracer, outputs, places)
 
-    def _with_matrices(
-        self, trial: Trial, traced: object, outputs: dict[int, Pick], is_random: bool
-    ) -> Any:
+    def _with_matrices(self, traced: object, result: object, outputs: dict[int, Pick]) -> Any:
         """An adj_t is traced as an edge_index, so the model's own results take another run."""
-        result = self.invocation.chosen(self.run_plainly(trial, is_guarded=is_random))
         own = dict(zip(map(id, leaves(traced)), leaves(result), strict=True))
         if not all(id(pick.tensor) in own for pick in outputs.values()):
             raise InvalidInput(

@@ -39,6 +39,7 @@ _EXCEPT = """
     torch.cuda.memory torch.cuda.streams torch.jit.ScriptFunction torch._C.ScriptMethod
     torch.ScriptMethod torch.get_num_threads torch.get_num_interop_threads
     torch_geometric.datasets torch_geometric.io torch_geometric.loader
+    torch_geometric.edge_index.EdgeIndex torch_geometric.index.Index
     torch_geometric.profile torch_geometric.sampler torch_geometric.seed
     contextlib.suppress contextlib.ExitStack contextlib._BaseExitStack
     operator.attrgetter operator.methodcaller

@@ -46,6 +46,7 @@ REMEDY = (
 DRAWS = "it draws random numbers even in eval mode"
 _CATCHES = "it computes where it catches errors, so another graph may take another path"
 _USES = "it uses {}, which is not known to give the same answer at every call"
+_UNFOLLOWED = "it uses PyG's {}, which gives sizes of the graph as plain numbers, unlike a tensor"
 _KEEPS = "it reads and changes {}, so a later call may take another path"
 _WRITES = "it writes the {} variable {}, so a later call may take another path"
 _UNWATCHED = "a debugger or another tracer took over while export was watching it"
@@ -58,6 +59,8 @@ _OF_COLLECTIONS = ("collections", "collections.abc")
 _OF_PYG = ("torch_geometric.utils", "torch_geometric.data")
 _OF_TORCH = ("torch.overrides", "torch._tensor", "torch.functional")
 _ANSWERING_THEIR_CALLER = ("graphtide.pyg.tracing", *_OF_TORCH, *_OF_PYG)
+
+Site = tuple[tuple[CodeType, int], ...]  # an instruction of the model's, and those that led to it
 
 
 class Line(NamedTuple):
@@ -195,6 +198,8 @@ class Gate:
     def _refuse_a_use(self, name: str) -> Offence:
         if (name := name.lstrip("_")).startswith("contextlib."):
             return self.refuse(_CATCHES)
+        if kinds := {"EdgeIndex", "Index"} & {*name.split(".")}:
+            return self.refuse(_UNFOLLOWED.format(*kinds))
         is_random = "random" in name.lower() or name.endswith(".Generator")
         return self.refuse(f"{DRAWS}, by {name}" if is_random else _USES.format(name))
 
@@ -363,6 +368,14 @@ def is_computing_for_edges(count: int) -> bool:
     with torch._C.DisableTorchFunction():
         has_them = any(isinstance(x, torch.Tensor) and x.shape[:1] == (count,) for x in given)
     return has_them and code.co_name in ("message", "edge_update")
+
+
+def own_site() -> Site:
+    """Where the model's code has asked torch for the current call. It is empty if PyG has asked."""
+    for frame in takewhile(lambda each: not _is_own(each), _frames_from(sys._getframe(1))):
+        if module_of(frame.f_globals).startswith("torch_geometric"):
+            return ()
+    return tuple((each.f_code, each.f_lasti) for each in _own_frames())
 
 
 def own_line() -> Line | None:

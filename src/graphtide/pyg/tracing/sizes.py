@@ -58,6 +58,10 @@ _SPLITS = (
     "it splits or loops over the vertices or edges, so a larger graph would have more pieces than "
     "export has seen"
 )
+_OUT_OF_LINE = (
+    "it combines rows that are counted from the end with others, which on a larger graph are of "
+    "other vertices. Compute on all rows at once, or name what gives the embeddings with method="
+)
 _UP_TO_AN_EDGE = (
     "it adds self loops only up to the last vertex that has an edge; pass num_nodes=x.size(0)"
 )
@@ -96,6 +100,7 @@ class Sizes:
         self._numberings: Any = WeakIdKeyDictionary()  # which are 0, 1, 2... up to a count
         self._vague: Any = WeakIdKeyDictionary()  # of which any length may grow
         self.cut: Any = WeakIdKeyDictionary()  # that come from a slice such as x[:1000]
+        self._starts: Any = WeakIdKeyDictionary()  # of the slices such as x[-1000:] that led to it
         self._whole = set(counts.vertices)  # and the numbers of arcs that have been seen
         self._given = set(counts.vertices)  # and the numbers of arcs that the model is given
 
@@ -155,8 +160,12 @@ class Sizes:
         is_cut = _is_capped(step) or any(x.is_cut for x in counts_in([step.counts, step.shapes]))
         if step.name == "squeeze" and is_asked_by_the_model():
             self.has_squeezed |= any(each.owner is None for each in counts_in(step.shapes))
-        is_vague = self._is_vague(step)
+        is_vague, starts = self._is_vague(step), self._starts_in(step)
         for tensor in (each for each in leaves(changed) if isinstance(each, Tensor)):
+            if any(starts) and isinstance(self._symbol_of(tensor), Rows):
+                self._starts[tensor] = max(starts)
+                if len(starts) > 1:
+                    yield tensor, _OUT_OF_LINE
             if is_cut and step.name not in _ADDING_LOOPS and not _is_given(step, {tensor}):
                 self.cut[tensor] = True
             if is_vague and self._axis_of(tensor) is None:
@@ -176,6 +185,15 @@ class Sizes:
                     yield tensor, OF_SIZE
             elif tensor is result and self._is_of_graph(tensor):  # as `arange(edge_index.max())` is
                 self._lengths[tensor] = _hidden_lengths(step, tensor, is_pygs)
+
+    def _starts_in(self, step: Step) -> set[tuple[int, ...]]:
+        """For each argument that grows, the starts of the slices that count it from the end."""
+        tensors = (each for each in leaves([step.args, step.kwargs]) if isinstance(each, Tensor))
+        parts = _along_what_grows(step.args[1], step.shapes[0]) if step.name == "getitem" else []
+        starts = [part.start for part, _ in parts if type(part) is slice]
+        new = [int(x) for x in starts if x is not None and type(x) is not Count and x < 0]
+        pairs = zip(tensors, step.shapes, strict=True)
+        return {(*self._starts.get(x, ()), *new) for x, shape in pairs if counts_in(shape)}
 
     def _is_of_graph(self, tensor: Tensor) -> bool:
         symbol = self._symbol_of(tensor)

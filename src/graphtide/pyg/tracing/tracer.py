@@ -26,6 +26,7 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing import devices, sizes
+from graphtide.pyg.tracing.bends import STRAIGHT, Bend, bend_of
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.counts import READS, Count, Counts, as_int, counts_in, plain
 from graphtide.pyg.tracing.gate import (
@@ -36,6 +37,7 @@ from graphtide.pyg.tracing.gate import (
     is_asked_by_the_model,
     line_of,
     own_line,
+    own_site,
     stand_ins,
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
@@ -66,6 +68,14 @@ _SAME_NUMBERS = {*CASTS, "int", "clone", "contiguous", "detach", "cpu", "data", 
 _SAME_NUMBERS |= {"flatten", "squeeze", "unsqueeze"}
 _PRODUCTS = {"linear", "matmul", "mm", "addmm", "t", "T"}
 _AUTOCAST = {"linear", "matmul", "rmatmul", "mm", "mv", "addmm", "einsum", "tensordot", "prelu"}
+_OF_PRECISION: dict[str, Callable[[Tensor, torch.dtype], object]] = {
+    "dtype": lambda _, dtype: dtype,
+    "result_type": lambda _, dtype: dtype,
+    "element_size": lambda _, dtype: dtype.itemsize,
+    "itemsize": lambda _, dtype: dtype.itemsize,
+    "nbytes": lambda tensor, dtype: tensor.numel() * dtype.itemsize,
+    "type": lambda _, dtype: torch.tensor([], dtype=dtype).type(),
+}
 _SHARED = "it changes a tensor in place that another shares; do that out of place"
 _ROUNDED = (
     "it rounds to fewer bits than float32 has, by a cast or by autocast, and rounding is not "
@@ -103,6 +113,7 @@ class Setting(NamedTuple):
 
     is_on_a_gpu: bool = False
     has_own_dtype: bool = False  # that of its weights as they were trained, and not the copy's
+    has_16_bits: bool = False  # if those do. Otherwise it is told of float32, and so does not round
 
 
 class Tracer(TorchFunctionMode):
@@ -125,7 +136,9 @@ class Tracer(TorchFunctionMode):
         self._gate = Gate(model, state)
         self.sizes = Sizes(Counts(counts.values(), self._gate), self._symbol_of, self._type_of)
         self._setting, self.asked = setting, Setting()  # which questions the model has asked
-        self._dtype = torch.promote_types(dtype, torch.float32)
+        self._dtype = dtype if setting.has_16_bits else torch.promote_types(dtype, torch.float32)
+        self.bends: list[Bend] = []
+        self.notes_bends = False  # which only an example with an adj_t needs
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
@@ -251,7 +264,7 @@ class Tracer(TorchFunctionMode):
         methods: dict[Any, Function] = {(Tensor, name): by_name for name in sizes.METHODS}
         methods |= {(Tensor, "new"): _new}
         methods |= {each: partial(self._follow, its) for each, its in PYG_METHODS.items()}
-        builtins = {"int": as_int} | stand_ins(self._gate)
+        builtins = {"int": as_int, "isinstance": _is_instance} | stand_ins(self._gate)
         return intercepted(functions, methods | devices.AUTOCAST, builtins)
 
     def _length(self, function: Function, sized: Any) -> Any:
@@ -275,10 +288,12 @@ class Tracer(TorchFunctionMode):
             return self._in_float64(function, plain(args), plain(kwargs))
         self._is_inside, self._last_function = True, (name := _name(function))
         try:
-            if (answer := self._answer(name, args)) is not None:
+            if (answer := self._answer(name, args, kwargs)) is not None:
                 return answer
             if not _is_harmless(name):
                 self._gate.require_uncaught()
+                if self.notes_bends and name not in STRAIGHT and (site := own_site()):
+                    self.bends.append(bend_of(site, name, args, kwargs))
             step = self.sizes.before(name, function, args, kwargs)
             if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
                 self.sizes.counts.forbid(_PRINTS)
@@ -289,14 +304,18 @@ class Tracer(TorchFunctionMode):
         finally:
             self._is_inside = False
 
-    def _answer(self, name: str, args: Any) -> object:
+    def _answer(self, name: str, args: Any, kwargs: dict[str, Any]) -> object:
         """What the setting tells the model of its device or its dtype, if not the truth."""
         if name in devices.ON_A_GPU and is_asked_by_the_model():
             self.asked = self.asked._replace(is_on_a_gpu=True)
             return devices.ON_A_GPU[name] if self._setting.is_on_a_gpu else None
-        if name == "dtype" and args[0].dtype == torch.float64 and is_asked_by_the_model():
+        if name not in _OF_PRECISION or (name == "type" and (args[1:] or kwargs)):
+            return None
+        wide = [x for x in leaves([args, kwargs]) if _is_float(x) and x.dtype == torch.float64]
+        if wide and is_asked_by_the_model():
             self.asked = self.asked._replace(has_own_dtype=True)
-            return self._dtype if self._setting.has_own_dtype else None
+            if self._setting.has_own_dtype:
+                return _OF_PRECISION[name](wide[0], self._dtype)
         return None
 
     def _follow_sizes(self, step: sizes.Step, function: Function, handler: Any) -> Any:
@@ -556,6 +575,16 @@ class Tracer(TorchFunctionMode):
 
     def _leave(self, module: torch.nn.Module, args: Any, result: object) -> None:
         self._modules.pop()
+
+
+def _is_instance(value: object, kinds: Any) -> bool:
+    """What the model calls in place of `isinstance`. A `torch.FloatTensor` names a setting."""
+    if isinstance(kinds, tuple):
+        return any(_is_instance(value, each) for each in kinds)
+    if type(kinds) is type(torch.FloatTensor) and isinstance(value, Tensor):
+        kind: Any = kinds
+        return (value.dtype, value.is_cuda, value.layout) == (kind.dtype, kind.is_cuda, kind.layout)
+    return isinstance(value, kinds)
 
 
 def _new(function: Function, tensor: Tensor, *args: Any, **kwargs: Any) -> Any:

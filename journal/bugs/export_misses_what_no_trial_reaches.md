@@ -1,0 +1,18 @@
+# Export misses some code that no trial reaches
+
+**Open,** for what is listed as left.
+
+**How it showed.** Models that compute something else on a graph of over 1,000 vertices were exported: a branch on `EdgeIndex(e).get_num_rows()`, a branch on a size behind a test of precision,
+code for an `adj_t` that alone clamps a degree, and `h[:1000] + h[-1000:]`.
+
+**Cause.** Trials are small, and run in float64. Sizes were followed only in plain tensors, and only `dtype` was answered both ways.
+
+**Fix.** [Those are refused](../one-path-in-eval-mode.md#four-kinds-that-the-second-author-left).
+
+**What is left.**
+
+- A model may learn its precision from rounding, as `torch.ones(()) + 1e-10 == 1` does, and only then compare a size. No watched call rounds as float32 does.
+- Code for an `adj_t` may clamp as the code for an `edge_index` does, but at another scale: `(d / 1000).clamp(min=1)` against `(d / 2000).clamp(min=1)`.
+  By reading, it may also differ by a test for equality or a cast to integers, as in `degree == 1000` or `(degree / 1000).long()`.
+
+**Test.** `tests/pyg/test_large_graphs.py`, with a strict expected failure for each.
