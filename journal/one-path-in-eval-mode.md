@@ -81,7 +81,7 @@ Torch and PyG are trusted, and it is no sandbox. These are still served, and eac
 - state that is changed by `setattr` on the model's own Python module, or that is only the number of keys in a dict; the clock by way of `object.__getattribute__` or a log record;
 - reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`;
 - code for an `adj_t` that applies the same functions as the code for an `edge_index`, at another scale that shows only beyond every trial;
-- a branch on a size behind a test of precision that names no dtype, such as `torch.ones(()) + 1e-10 == 1` ([open](bugs/export_misses_what_no_trial_reaches.md)).
+- a branch on a size behind a test of precision that does not ask torch for a dtype, such as `torch.ones(()) + 1e-10 == 1` ([open](bugs/export_misses_what_no_trial_reaches.md)).
 
 ## Serving what the call returns
 

@@ -11,7 +11,7 @@ code for an `adj_t` that alone clamps a degree, and `h[:1000] + h[-1000:]`.
 
 **What is left.**
 
-- A model may learn its precision from rounding, as `torch.ones(()) + 1e-10 == 1` does, and only then compare a size. No watched call rounds as float32 does.
+- A model may learn its precision from rounding, as `torch.ones(()) + 1e-10 == 1` does, or from a weight as a NumPy array, and only then compare a size. No watched call really runs in float32.
 - Code for an `adj_t` may clamp as the code for an `edge_index` does, but at another scale: `(d / 1000).clamp(min=1)` against `(d / 2000).clamp(min=1)`.
   By reading, it may also differ by a test for equality or a cast to integers, as in `degree == 1000` or `(degree / 1000).long()`.
 

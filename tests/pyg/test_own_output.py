@@ -137,9 +137,9 @@ def by_dtype(m, x, edge_index):
     return m.conv(x, edge_index) * (1 if x.dtype == torch.float64 else 1.01)
 
 
-def by_rounding(m, x, e):
-    """It does not ask for its dtype, so only the run of the model itself tells."""
-    return m.conv(x, e) * (1 + (x.new_ones(()) + 1e-10 - 1) * 1e10)
+def by_size_of_numbers(m, x, e):
+    """It does not ask torch for its dtype, so only the run of the model itself tells."""
+    return m.conv(x, e) * m.head.bias.detach().numpy().itemsize
 
 
 def by_dtype_then_scores(m, x, edge_index):
@@ -155,8 +155,8 @@ NOT_THE_SAME = [
     (lambda m, x, e: m.conv((x + 1).float(), e), {"x": torch.ones(COUNT, 4).long()}, "Cast it"),
     (by_dtype, {}, "asks for its dtype"),
     (by_dtype_then_scores, {}, "asks for its dtype"),
-    (by_rounding, {}, "from its own output"),
-    (lambda m, x, e: by_rounding(m, x, e)[e].prod(0).sum(1), {}, "from its own output"),
+    (by_size_of_numbers, {}, "from its own output"),
+    (lambda m, x, e: by_size_of_numbers(m, x, e)[e].prod(0).sum(1), {}, "from its own output"),
 ]
 
 
