@@ -11,7 +11,7 @@ if one is dead and sends no refusal. Then the new worker, like any spare, called
 It tells each new worker whom it has lost. Their assignments are taken after two missed calls, unless they answer one. The new worker still tests
 itself, and the registry's compare-and-set still decides.
 
-On four full cores it now takes [18 to 23 s](../../checks/PROMISES.md#the-missed-times-measured-again), of which 5 to 8 s go to starting the processes. So 20 s can still be missed there.
+On four full cores it now takes [18 to 23 s](../runs/promise-checks.md#the-missed-times-measured-again), of which 5 to 8 s go to starting the processes. So 20 s can still be missed there.
 
 **What is left** is the 10 s of silence, the two last calls, and work for the cores. We timed each step, with no cached bytecode:
 

@@ -1,7 +1,7 @@
 # After every node was killed and one disk went bad, writes could take over 10 s to resume
 
 **How it showed.** On four busy cores, writes resumed 10.2 to 11.5 s after `up` began, where the check allows 10. Nothing was lost.
-[Run alone](../../checks/PROMISES.md#the-missed-times-measured-again), 3 of 8 such faults took 10.1 to 10.5 s, and one of those was at `3266c08`. Of four more, one took 11.8 s.
+[Run alone](../runs/promise-checks.md#the-missed-times-measured-again), 3 of 8 such faults took 10.1 to 10.5 s, and one of those was at `3266c08`. Of four more, one took 11.8 s.
 
 **Found by.** The independent check.
 
