@@ -144,14 +144,17 @@ def test_copies_of_one_edge_with_distinct_attributes_spread_over_the_leaves():
 
 
 def test_memory_follows_the_size_of_the_graph_and_not_its_history():
+    """Attributes decide the leaves' lengths. New ones would now and then need one more page."""
     graph, random, sizes = partition(TYPED), np.random.default_rng(0), []
+    attributes = random.random((5, 500, 3))
     for turn in range(30):
         ids, rows = np.arange(500) + 500 * (turn % 2), random.random((500, 40))
         write(graph, TYPED, Op.SET_FEATURES, ids, features=rows, type="film")
-        write(graph, TYPED, Op.ADD_EDGE, ids % 7, ids, 0, attributes=rows[:, :3])
+        write(graph, TYPED, Op.ADD_EDGE, ids % 7, ids, 0, attributes=attributes[turn % 5])
         publish(graph)
         write(graph, TYPED, Op.REMOVE_VERTEX, ids, type="film")
         publish(graph)
+        assert not graph.lists.usage().blocks.any()
         sizes.append((graph.lists.size_bytes, len(graph.raw_features._tables[1].rows.array)))
     assert sizes[-1] == sizes[9]
     assert sizes[-1][1] == 501
