@@ -66,17 +66,30 @@ class Patience:
     def checking(self, check: Callable[[], None]) -> "Patience":
         return replace(self, check=check)
 
-    def wait(self, step: Awaitable[T], activity: Callable[[], str]) -> T:
-        """Run a step that would otherwise wait for ever."""
-        return asyncio.run(self._watch(step, activity))
+    def wait(
+        self,
+        step: Awaitable[T],
+        activity: Callable[[], str],
+        fraction: Callable[[], float | None] = lambda: None,
+    ) -> T:
+        """Run a step that would otherwise wait for ever.
 
-    async def _watch(self, step: Awaitable[T], activity: Callable[[], str]) -> T:
+        The time counts from when the `fraction` that is done was last higher than ever before. So
+        a step that keeps beginning again runs out of time too.
+        """
+        return asyncio.run(self._watch(step, activity, fraction))
+
+    async def _watch(
+        self, step: Awaitable[T], activity: Callable[[], str], fraction: Callable[[], float | None]
+    ) -> T:
         task = asyncio.ensure_future(step)
-        deadline = time.monotonic() + self.timeout_s
+        furthest, advanced_s = 0.0, time.monotonic()
         while not task.done():
-            if time.monotonic() > deadline:
+            if (done := fraction()) and done > furthest:
+                furthest, advanced_s = done, time.monotonic()
+            if time.monotonic() - advanced_s > self.timeout_s:
                 raise ClusterError(f"gave up after {self.timeout_s:g} s of {activity()}")
-            self.report(activity(), None)
+            self.report(activity(), done)
             self.check()
             await asyncio.wait([task], timeout=CHECK_INTERVAL_S)
         return task.result()
@@ -205,14 +218,14 @@ def await_stores(access: Access, workers: int, patience: Patience) -> None:
 
 def await_healthy(access: Access, patience: Patience, roster: Roster = NO_ROSTER) -> None:
     """Wait until reads are fresh and every node that is not excused has caught up."""
-    amiss: str | None = "the log"
+    found: tuple[str | None, float | None] = "the log", None
 
     async def watch() -> None:
-        nonlocal amiss
-        while amiss := await what_is_amiss(access, roster):  # noqa: ASYNC110
+        nonlocal found
+        while (found := await what_is_amiss(access, roster))[0]:  # noqa: ASYNC110
             await asyncio.sleep(CHECK_INTERVAL_S)
 
-    patience.wait(watch(), lambda: f"waiting for {amiss}")
+    patience.wait(watch(), lambda: f"waiting for {found[0]}", lambda: found[1])
 
 
 def require_room(access: Access, patience: Patience, nodes: int | None, *, is_new: bool) -> None:

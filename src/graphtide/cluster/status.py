@@ -144,15 +144,17 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     )
 
 
-async def what_is_amiss(access: Access, roster: Roster) -> str | None:
-    """What the cluster still lacks to serve and to survive a fault, not counting excused nodes.
+async def what_is_amiss(access: Access, roster: Roster) -> tuple[str | None, float | None]:
+    """What the cluster still lacks to serve and to survive a fault, not counting excused nodes,
+    and while workers build their graphs, the fraction of that which is done.
 
     A log node's problem, such as a disk that is nearly full, counts only as a likely cause.
     """
     answers = await _connect_and_ask(access, roster)
     if amiss := answers.alarm or _amiss(answers, roster):
-        return ", and ".join([amiss, *answers.health.problems().values()])
-    return None
+        amiss = ", and ".join([amiss, *answers.health.problems().values()])
+    restored = [each.restored for each in answers.workers if each.assignment]
+    return amiss, sum(restored) / len(restored) if 0 < sum(restored) < len(restored) else None
 
 
 def is_ready(access: Access, name: str) -> bool:

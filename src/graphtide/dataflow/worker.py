@@ -80,6 +80,14 @@ class Tuning(NamedTuple):
     budget: Budget = Budget()  # to begin with
 
 
+class Start(NamedTuple):
+    """A graph that is yet to be built. `fill` is given an empty one, and whom to tell how much of
+    its work is done."""
+
+    position: int
+    fill: Callable[[Partition, Callable[[float], None]], None]
+
+
 def hub_order_for(model: Model) -> int:
     """A read folds a whole list unless it is a hub's. With wide rows, only short ones are cheap."""
     lines = model.layers[-1].aggregation.cache_lines
@@ -87,7 +95,7 @@ def hub_order_for(model: Model) -> int:
 
 
 class Worker:
-    """Partition `index` of `workers`, starting from an image, a `Repartition` or an empty graph.
+    """Partition `index` of `workers`, from an image, a `Repartition`, a `Start` or an empty graph.
 
     Call `join` first, and again after any interruption. Then call `window` and `audit` by turns, in
     step with all. Those use the threads of `pool`, and `read` uses its caller's.
@@ -98,7 +106,7 @@ class Worker:
         model: Model,
         index: int,
         workers: int,
-        start: Image | Repartition | None,
+        start: Image | Repartition | Start | None,
         tuning: Tuning | None = None,
         *,
         partitioner: Partitioner = UNKEYED,
@@ -128,6 +136,7 @@ class Worker:
         )
         self.position = image.position if image else 0
         self._unrestored = image
+        self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
         self.audits: deque[AuditReport] = deque(maxlen=_AUDITS_KEPT)
         self._due_audit: Audit | None = None
@@ -172,6 +181,7 @@ class Worker:
 
     def image(self) -> Image:
         """A copy of the graph at `position`."""
+        assert not isinstance(self._unrestored, Start)
         return self._unrestored or take_image(self.graph, self.position)
 
     def begin_image(self) -> ImageCopy:
@@ -221,9 +231,12 @@ class Worker:
         self._agreed_to, self._whole_at = min(positions), max(wholes)
         self._router = SlicingRouter(self.graph, positions, self.counters)
         feed.seek(self._agreed_to)
-        if self._unrestored:  # only now, so that every worker's feed fills meanwhile
+        # Only now, so that every worker's feed fills meanwhile.
+        if isinstance(self._unrestored, Start):
+            self._unrestored.fill(self.graph, lambda done: setattr(self, "restored", done))
+        elif self._unrestored:
             restore(self.graph, self._unrestored)
-            self._unrestored = None
+        self._unrestored, self.restored = None, 1.0
         if self.position >= whole_at:
             self._repartition = None
 
@@ -231,7 +244,6 @@ class Worker:
         """Before the first window: touch what it will need, so that it waits for no fresh page."""
         for layer in self.layers:
             layer.claim_memory()
-        self.image()  # the allocator keeps what this frees, for the first snapshot
 
     def window(self, feed: Feed) -> Iterator[Round]:
         """Take in as much of the log as every worker has ready. It may raise `Outdated`."""

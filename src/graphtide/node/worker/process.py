@@ -312,7 +312,7 @@ class _Running(NamedTuple):
     def describe(self, status: WorkerStatus, view: ServedView) -> None:
         worker, lag_s = self.driver.worker, view.lag_s()
         status.epoch = self.epochs.joined
-        status.position = worker.position
+        status.position, status.restored = worker.position, worker.restored
         status.published = view.published
         status.serving = status.published is not None
         status.recovering = worker.recovering

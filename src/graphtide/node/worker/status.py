@@ -49,6 +49,7 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     assignment: Assignment | None = None
     epoch: int | None = None  # None while it is not connected to its peers
     position: int | None = None  # of its graph, once that is loaded
+    restored: float = 0.0  # the fraction of its graph that it has built
     published: int | None = None  # what reads see, once it answers them
     serving: bool = False
     recovering: bool = False
