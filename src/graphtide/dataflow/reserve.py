@@ -7,6 +7,7 @@ Work that can be sliced is, and is not counted here. What is left grows with the
 - A snapshot copies the graph, and a dump the embeddings. Both may be held during such a window.
   Until a dump is whole, it also keeps the rows that windows change.
 - A full list moves and the index doubles, so one more edge may cost far more than its share.
+- A column that was refused its address space is copied when it grows.
 
 A restart needs less than all that, since it has no readers. Any thread may ask. Figures that are
 read during a window may be off by that window's changes.
@@ -17,6 +18,7 @@ from typing import NamedTuple
 from graphtide.dataflow.exchange.rounds import HELD_BYTES
 from graphtide.dataflow.serving.dump import most_rows_kept
 from graphtide.dataflow.worker import Worker
+from graphtide.graph.columns import unreserved_bytes
 from graphtide.graph.footprint import Doublings, Footprint, HubPrices
 from graphtide.graph.snapshots import image_bytes
 from graphtide.model.update import GROUP
@@ -49,7 +51,7 @@ def reserve_for(worker: Worker) -> Reserve:
     stored = Footprint(graph, prices)
     dump_bytes = graph.owned_count * (2 * 8 + 4 * worker.layers[-1].inputs.weights.output_width)
     return Reserve(
-        _undo_bytes(worker) + stored.copy_on_write_bytes(),
+        _undo_bytes(worker) + stored.copy_on_write_bytes() + unreserved_bytes(),
         image_bytes(graph) + dump_bytes,
         _working_bytes(worker, stored.hub_lengths) + stored.longest_list_bytes(),
         stored.doublings(),

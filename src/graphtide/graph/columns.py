@@ -3,10 +3,15 @@
 A small column grows by doubling. A large one reserves address space once and grows in place, since
 copying hundreds of megabytes to fresh pages would hold up a window for a second. Either way,
 whoever holds the array as it was may go on reading it.
+
+Where the system refuses a reservation, as under `ulimit -v`, a large column doubles too. A worker
+then keeps `unreserved_bytes` of its memory free for those copies.
 """
 
 import contextlib
 import mmap
+import os
+import weakref
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -18,6 +23,8 @@ from graphtide.kernels.lanes import aligned_zeros
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Int64s
 
+MACHINE_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+
 _SMALL_BYTES = 1 << 21
 _MAP_NORESERVE = 0x4000
 _FLAGS_IN_A_BLOCK = 1 << 14
@@ -26,13 +33,15 @@ _BLOCKS_FOR_A_THREAD = 256  # counting fewer takes no longer than waking one
 
 
 class Reservation(NamedTuple):
-    """The address space of a large column. One that outgrows it is copied."""
+    """The address space of a large column: the smaller of two sizes that it cannot outgrow."""
 
-    size_bytes: int = 1 << 36
+    size_bytes: int = 2 * MACHINE_BYTES
+    rows: int = 1 << 32
     is_dense: bool = True  # it is used from its start on, so it may have the system's huge pages
 
 
 _USUAL = Reservation()
+_unreserved: dict[int, int] = {}  # the bytes of each large array that has no reservation
 
 
 def distinct(values: Int64s) -> Int64s:
@@ -55,13 +64,24 @@ def places_in(ordered: Int64s, values: Int64s) -> tuple[Int64s, Bools]:
 def room_for(length: int, like: NDArray[Any], reserved: Reservation = _USUAL) -> NDArray[Any]:
     """Zeros with rows like those of `like`, and at least twice `length` of them."""
     row_bytes = int(np.prod(like.shape[1:])) * like.itemsize
-    if length * row_bytes > _SMALL_BYTES:
-        size = max(2 * length, reserved.size_bytes // row_bytes) * row_bytes
-        with contextlib.suppress(OSError):  # where address space is limited, doubling still works
-            space = mmap.mmap(-1, size, mmap.MAP_PRIVATE | _MAP_NORESERVE)
-            space.madvise(mmap.MADV_HUGEPAGE if reserved.is_dense else mmap.MADV_NOHUGEPAGE)
-            return np.frombuffer(space, like.dtype).reshape(-1, *like.shape[1:])
-    return aligned_zeros((2 * length, *like.shape[1:]), like.dtype)
+    if length * row_bytes <= _SMALL_BYTES:
+        return aligned_zeros((2 * length, *like.shape[1:]), like.dtype)
+    rows = max(2 * length, min(reserved.rows, reserved.size_bytes // row_bytes))
+    try:
+        space = mmap.mmap(-1, rows * row_bytes, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+    except OSError:
+        zeros = aligned_zeros((2 * length, *like.shape[1:]), like.dtype)
+        _unreserved[id(zeros.base)] = zeros.nbytes
+        weakref.finalize(zeros.base, _unreserved.pop, id(zeros.base))
+        return zeros
+    with contextlib.suppress(OSError):  # the system has no huge pages
+        space.madvise(mmap.MADV_HUGEPAGE if reserved.is_dense else mmap.MADV_NOHUGEPAGE)
+    return np.frombuffer(space, like.dtype).reshape(-1, *like.shape[1:])
+
+
+def unreserved_bytes() -> int:
+    """Of this process's large columns that must be copied to grow. Any thread may ask."""
+    return sum(_unreserved.copy().values())
 
 
 class Column:

@@ -9,7 +9,6 @@ A kernel cannot make an array longer. So before each change `has_room` makes sur
 pages for any change, and a kernel that finds none returns to Python.
 """
 
-import os
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +21,7 @@ from graphtide.graph.cells import (
     Adjacency,
     start_of,
 )
-from graphtide.graph.columns import Reservation
+from graphtide.graph.columns import MACHINE_BYTES, Reservation
 from graphtide.kernels.compiling import inline, uncompiled
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import compare_and_swap, fetch_add
@@ -75,9 +74,8 @@ def reservation_for(page_bytes: int, allocators: int) -> Reservation:
 
     It has twice the memory, since room is made ahead, and the pages that are spare or only begun.
     """
-    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    unfilled_bytes = allocators * (SPARE_PAGES + CLASSES) * page_bytes
-    return Reservation(2 * (memory_bytes + unfilled_bytes), page_bytes <= MOST_DENSE_PAGE_BYTES)
+    size_bytes = 2 * (MACHINE_BYTES + allocators * (SPARE_PAGES + CLASSES) * page_bytes)
+    return Reservation(size_bytes, size_bytes // 4, page_bytes <= MOST_DENSE_PAGE_BYTES)
 
 
 @inline
