@@ -67,6 +67,15 @@ def test_a_container_has_only_its_own_cgroup_v1_mounted(tmp_path, limit, found):
     assert gauge.read().limit_bytes == found
 
 
+def test_a_limit_on_a_hidden_parent_counts(tmp_path):
+    gauge = machine(tmp_path, "4:memory:/task/c", "/task/c {} ro - cgroup cgroup rw,memory")
+    stat = f"hierarchical_memory_limit {4 * GIB}"
+    files = {"limit_in_bytes": 1 << 62, "usage_in_bytes": 3 * GIB, "stat": stat}
+    write(tmp_path / "cg", {f"memory.{name}": content for name, content in files.items()})
+    found = gauge.read()
+    assert found.limit_bytes - found.resident_bytes == GIB
+
+
 def test_this_machine_has_a_limit_and_the_operator_may_set_another():
     found = MemoryGauge().read()
     assert 0 < found.resident_bytes < found.limit_bytes

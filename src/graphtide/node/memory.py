@@ -53,9 +53,11 @@ def _free_bytes(cgroup: Cgroup, machine_bytes: int) -> int | None:
     paths = [cgroup.folder / name for name in files.limits]
     texts = [path.read_text().strip() for path in paths if path.exists()]
     limit = min((int(text) for text in texts if text != "max"), default=machine_bytes)
+    stat = _numbers(cgroup.folder / "memory.stat")
+    # In version 1, only this shows the limit of a parent that a container cannot see.
+    limit = min(limit, stat.get("hierarchical_memory_limit", limit))
     if limit >= machine_bytes:
         return None
-    stat = _numbers(cgroup.folder / "memory.stat")
     cached = sum(stat.get(name, 0) for name in files.page_cache)
     return max(0, limit - int((cgroup.folder / files.usage).read_text()) + cached)
 
