@@ -137,10 +137,12 @@ def test_every_kind_of_trouble_is_shown(rig: Rig, curl: Curl, page: Page) -> Non
     page.shows("#problems", "1 of 2 workers silent")
     page.shows("#log tr", r"log-2\s+behind")
     page.shows("#lag", "unknown")
-    eventually(lambda: curl.get("/readyz", role=None) == (503, b"down\n"))
-    assert curl.get("/healthz", role=None).status == 200
+    eventually(lambda: curl.get("/readyz", role=None) == (200, b"up\n"))  # it still takes writes
     eventually(lambda: scrape(curl)["log_copies", "order"] == 2)
     assert scrape(curl)["lag_seconds",] == float("inf")
+    rig.kill("log-1")
+    eventually(lambda: curl.get("/readyz", role=None) == (503, b"down\n"))
+    assert curl.get("/healthz", role=None).status == 200
     rig.kill("gateway")
     page.shows("#health", "unreachable")
     local.up(rig.folder)

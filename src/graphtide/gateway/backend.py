@@ -96,7 +96,7 @@ class Backend:
                 return result, min_positions.encode(cluster)
             at_least = int(wanted[is_behind].max())
 
-    async def is_ready(self) -> bool:
+    async def can_read(self) -> bool:
         """Whether a read is answered, even if with stale rows."""
         return await self._readiness.get()
 

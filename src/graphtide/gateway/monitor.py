@@ -51,6 +51,11 @@ class Monitor:
         self._log = log
         self._last: Sample | None = None
         self._shared = Shared(self._take_sample, ANSWER_TIMEOUT_S)
+        self._sequencer = Shared(lambda: if_answered(sequencer_status(log)), ANSWER_TIMEOUT_S)
+
+    async def reaches_log(self) -> bool:
+        """Whether the sequencer has just answered."""
+        return await self._sequencer.get() is not None
 
     async def samples(self) -> tuple[Sample, Sample | None]:
         """A recent sample, and the one before it unless that is old."""

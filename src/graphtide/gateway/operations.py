@@ -37,7 +37,8 @@ class OperationsEndpoints:
         return PlainTextResponse("up\n")
 
     async def readiness(self, _: Request) -> Response:
-        is_ready = await self._backend.is_ready()
+        """All gateways share a fault of the cluster. So either writes or reads are enough."""
+        is_ready = await self._monitor.reaches_log() or await self._backend.can_read()
         return PlainTextResponse("up\n") if is_ready else PlainTextResponse("down\n", 503)
 
     async def status(self, _: Request) -> Response:

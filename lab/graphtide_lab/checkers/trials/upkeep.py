@@ -114,11 +114,11 @@ def bad_records_of_postgres(c: Client) -> None:
 
 
 @trial
-def readyz_needs_a_read(c: Client) -> None:
+def readyz_needs_no_worker(c: Client) -> None:
     assert http("/readyz", role=None)[0] == 200
     with paused([worker["pid"] for worker in workers(status())]):
         time.sleep(3)
-        assert (http("/readyz", role=None)[0], http("/healthz", role=None)[0]) == (503, 200)
+        assert (http("/readyz", role=None)[0], http("/healthz", role=None)[0]) == (200, 200)
     soon(lambda: http("/readyz", role=None)[0] == 200 and not status()["amiss"])
 
 
