@@ -163,10 +163,10 @@ def test_so_is_what_only_an_adj_t_leads_to(is_large):
 
 
 @pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
-def test_a_model_may_compare_an_adj_t_with_its_rows():
+def test_a_model_with_an_adj_t_may_compare_its_rows():
     def forward(m, x, adj_t):
         h = m.conv(x, adj_t)
-        assert not utils.is_sparse(adj_t) or adj_t.shape == (len(h), len(x))
+        assert len(h) == len(x)
         return h + x if h.shape == x.shape else h
 
     model, data = model_with(forward), ToSparseTensor()(graph().coalesce())

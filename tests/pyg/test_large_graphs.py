@@ -11,6 +11,7 @@ from tests.pyg.custom import graph, model_with
 
 pytestmark = pytest.mark.filterwarnings("ignore:Sparse:UserWarning")
 LARGE = 1000
+OF_A_MATRIX = "something else with an adj_t.*give the example an edge_index"
 
 
 def halved_if(condition):
@@ -64,13 +65,13 @@ def test_a_size_is_not_compared_behind_a_test_of_precision(is_narrow):
 def test_nor_behind_one_that_only_a_model_of_16_bits_passes():
     translate(model_with(lambda m, x, e: m.conv(x, e).to(x.dtype)).half(), graph())
     model = halved_if(lambda x, e: x.dtype == torch.float16 and len(x) > LARGE)
-    with pytest.raises(graphtide.InvalidInput, match="compares a size"):
+    with pytest.raises(graphtide.InvalidInput, match=r"something else in torch\.float16"):
         translate(model.half(), graph())
 
 
 def test_nor_behind_one_that_only_an_adj_t_leads_to():
     model = halved_if(lambda x, e: utils.is_sparse(e) and x.itemsize == 4 and len(x) > LARGE)
-    with pytest.raises(graphtide.InvalidInput, match="compares a size"):
+    with pytest.raises(graphtide.InvalidInput, match=OF_A_MATRIX):
         translate(model, with_a_matrix())
 
 
@@ -86,17 +87,28 @@ def by_degree(for_a_matrix, for_an_index):
 
 
 @pytest.mark.parametrize(
-    ("for_a_matrix", "for_an_index", "reason"),
+    ("for_a_matrix", "for_an_index"),
     [
-        (lambda d: d.clamp(max=LARGE), lambda d: d, "clamp .* given an adj_t"),
-        (lambda d: d, lambda d: d.clamp(max=LARGE), "clamp .* given an edge_index"),
-        (lambda d: d.clamp(max=LARGE), lambda d: d.clamp(max=2 * LARGE), "clamp"),
-        (lambda d: d - (d - LARGE).relu(), lambda d: d, "relu"),
+        (lambda d: d.clamp(max=LARGE), lambda d: d),
+        (lambda d: d, lambda d: d.clamp(max=LARGE)),
+        (lambda d: d.clamp(max=LARGE), lambda d: d.clamp(max=2 * LARGE)),
+        (lambda d: d - (d - LARGE).relu(), lambda d: d),
+        (lambda d: (d / LARGE).clamp(min=1), lambda d: (d / LARGE / 2).clamp(min=1)),
+        (lambda d: d + (d == LARGE), lambda d: d),
+        (lambda d: d + (d / LARGE).long(), lambda d: d),
     ],
 )
-def test_code_for_an_adj_t_may_not_bend_alone(for_a_matrix, for_an_index, reason):
-    with pytest.raises(graphtide.InvalidInput, match=f"{reason}.*give the example an edge_index"):
-        translate(by_degree(for_a_matrix, for_an_index), with_a_matrix())
+def test_a_model_may_have_no_code_of_its_own_for_an_adj_t(for_a_matrix, for_an_index):
+    model = by_degree(for_a_matrix, for_an_index)
+    with pytest.raises(graphtide.InvalidInput, match=f"{OF_A_MATRIX}\n.*if utils.is_sparse"):
+        translate(model, with_a_matrix())
+
+
+def test_nor_a_constant_of_its_own():
+    model = model_with(lambda m, x, e: m.conv(x, e).clamp(max=1e6 * (1 + utils.is_sparse(e))))
+    with pytest.raises(graphtide.InvalidInput, match=OF_A_MATRIX):
+        translate(model, with_a_matrix())
+    translate(model, graph())
 
 
 class Fused(nn.MessagePassing):
@@ -115,9 +127,34 @@ class Unfused(nn.MessagePassing):
         return x_j.relu()
 
 
-def test_code_for_an_adj_t_that_bends_alike_or_not_at_all_is_translated():
-    translate(by_degree(lambda d: d.clamp(min=1), lambda d: d.clamp(min=1)), with_a_matrix())
-    for conv in (Fused("mean"), Unfused(), nn.GCNConv(4, 4)):
+class Weighted(Fused):
+    def forward(self, x, adj_t, edge_weight=None):
+        return self.propagate(adj_t, x=x, edge_weight=edge_weight)
+
+    def message(self, x_j, edge_weight):
+        return x_j if edge_weight is None else edge_weight.view(-1, 1) * x_j
+
+
+class CappedSum(Fused):
+    def message_and_aggregate(self, adj_t, x):
+        return utils.spmm(adj_t, x).clamp(max=1e9)
+
+
+class CappedMessage(Fused):
+    def message(self, x_j):
+        return x_j.clamp(max=1e6)
+
+
+@pytest.mark.parametrize("conv", [CappedSum, CappedMessage])
+def test_a_layer_with_a_method_for_each_may_only_multiply_in_them(conv):
+    with pytest.raises(graphtide.InvalidInput, match=OF_A_MATRIX):
+        translate(conv(), with_a_matrix())
+
+
+def test_code_that_passes_an_adj_t_on_is_translated():
+    weighted = graph(edge_weight=torch.rand(graph().num_edges)).coalesce()
+    translate(model_with(lambda m, x, e: m.conv(x, e), conv=Weighted()), ToSparseTensor()(weighted))
+    for conv in (Fused("mean"), Weighted(), Unfused(), nn.GCNConv(4, 4)):
         translate(model_with(lambda m, x, e: m.conv(x, e).relu(), conv=conv), with_a_matrix())
 
 
@@ -134,15 +171,26 @@ def test_long_slices_from_both_ends_are_not_combined(function):
         translate(model_with(lambda m, x, e: function(m, m.conv(x, e))), graph())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/export_misses_what_no_trial_reaches.md")
-def test_a_size_is_not_compared_behind_a_test_of_rounding():
-    model = halved_if(lambda x, e: torch.ones(()) + 1e-10 == 1 and len(x) > LARGE)
-    with pytest.raises(graphtide.InvalidInput):
-        translate(model, graph())
+@pytest.mark.parametrize("example", [graph, with_a_matrix])
+@pytest.mark.parametrize(
+    "is_narrow",
+    [
+        lambda m: torch.ones(()) + 1e-10 == 1,
+        lambda m: (m.head.bias + 1e-12 == m.head.bias).any(),
+        lambda m: m.head.bias.detach().numpy().itemsize == 4,
+    ],
+)
+def test_a_size_is_not_compared_behind_a_test_of_rounding(is_narrow, example):
+    model = model_with(lambda m, x, e: m.conv(x, e) / (2 if is_narrow(m) and len(x) > LARGE else 1))
+    with pytest.raises(graphtide.InvalidInput, match=r"something else in torch\.float32"):
+        translate(model, example())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/export_misses_what_no_trial_reaches.md")
-def test_code_for_an_adj_t_may_not_bend_alike_at_another_scale():
-    model = by_degree(lambda d: (d / LARGE).clamp(min=1), lambda d: (d / LARGE / 2).clamp(min=1))
-    with pytest.raises(graphtide.InvalidInput):
-        translate(model, with_a_matrix())
+def test_nor_is_a_sum_capped_behind_one():
+    def forward(m, x, e):
+        h = m.conv(x, e)
+        return h.clamp(max=1e9) if m.head.bias.detach().numpy().itemsize == 4 else h
+
+    with pytest.raises(graphtide.InvalidInput, match=r"export model\.double"):
+        translate(model_with(forward), graph())
+    translate(model_with(forward).double(), graph())

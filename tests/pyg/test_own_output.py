@@ -139,7 +139,8 @@ def by_dtype(m, x, edge_index):
 
 def by_size_of_numbers(m, x, e):
     """It does not ask torch for its dtype, so only the run of the model itself tells."""
-    return m.conv(x, e) * m.head.bias.detach().numpy().itemsize
+    number = m.head.bias.abs().sum() + 1
+    return m.conv(x, e) * (1 + (number + 1e-10 == number))
 
 
 def by_dtype_then_scores(m, x, edge_index):

@@ -43,13 +43,16 @@ def not_served(name: str) -> str:
     )
 
 
-def for_inference(model: torch.nn.Module, data: object) -> torch.nn.Module:
-    """A float64 copy of a borrowed model. If it refers to the example's `data`, it still does."""
+def for_inference(model: torch.nn.Module, data: object, widens: bool = True) -> torch.nn.Module:
+    """A copy of a borrowed model on the CPU, in float64 if it `widens`.
+
+    If the model refers to the example's `data`, so does the copy.
+    """
     inner = without_compiler(model)
     # Torch refuses to copy what a model has kept of its results in training.
     copies: Any = {id(x): x.detach().clone() for x in tensors_of(inner) if not x.is_leaf}
     copies[id(data)] = data
-    copied = copy.deepcopy(inner, copies).cpu().double().eval()
+    copied = copy.deepcopy(inner, copies).cpu().eval()
     for module in inner.modules():
         if isinstance(module, torch.fx.GraphModule) and id(module) in copies:  # from to_hetero
             _give_hooks(module, copies[id(module)])
@@ -58,8 +61,8 @@ def for_inference(model: torch.nn.Module, data: object) -> torch.nn.Module:
     for module in copied.modules():
         for name, each in vars(module).items():
             if isinstance(each, Tensor) and each.is_floating_point():
-                vars(module)[name] = each.cpu().double()
-    return copied
+                vars(module)[name] = each.cpu().double() if widens else each.cpu()
+    return copied.double() if widens else copied
 
 
 def _give_hooks(owner: torch.nn.Module, copied: torch.nn.Module) -> None:

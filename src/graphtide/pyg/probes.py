@@ -11,8 +11,10 @@ from torch import Tensor
 from graphtide.model.program import Aggregate, Apply, Program
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.pyg import trials
+from graphtide.pyg import calling, trials
 from graphtide.pyg.subject import SIZES, Run, Subject
+from graphtide.pyg.tracing.gate import Line
+from graphtide.pyg.tracing.paths import Path
 from graphtide.pyg.tracing.picks import Pick
 from graphtide.pyg.tracing.symbols import Refused, leaves
 from graphtide.pyg.tracing.tracer import InvalidCall, Setting
@@ -21,6 +23,7 @@ from graphtide.pyg.trials import Trial
 # Of the tolerance, for terms that cancel. A trial's hubs have 2^9 edges, and a sum may have 2^32.
 _MARGIN, _MARGIN_OF_A_SUM = 1e-3, 2.0**-23
 _ROUNDING = 1e-6  # of a constant in float32, after a few operations
+_LAST_PLACES = 16  # by which a number that the model computes from its weights may be rounded
 _BY_ZERO = (
     "it divides by a number that may be 0, such as a sum of weights, and makes something finite of "
     "the infinity. Clamp the number before dividing, or set the infinity to 0, as GCN does"
@@ -32,6 +35,10 @@ _BY_SETTING = (
 )
 _ON_A_GPU = _BY_SETTING.format("device", "on a GPU")
 _IN_ITS_DTYPE = _BY_SETTING.format("dtype", "in its own than in the float64 that is served")
+_BY_PRECISION = (
+    "its own code does something else in {} than in the float64 that is served. Do the same at any "
+    "precision, or export model.double()"
+)
 _BY_LABELS = (
     "its embeddings depend on the example's {}, which it would not be given. To serve it with "
     "that, pass a tuple of its arguments as the example. To serve it without, pass omit={}"
@@ -45,7 +52,8 @@ _CANCELS = (
 
 def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
-    _check_other_settings(subject, program, trial, run)
+    paths = _check_other_settings(subject, program, trial, run)
+    _check_its_precision(subject, trial, run, paths)
     _check_labels(subject, trial, run)
     _check_a_lone_edge(subject, program, trial, run)
     _check_weights_of_zero(subject, program, run, limit)
@@ -53,9 +61,12 @@ def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: flo
     _check_order_of_loops(subject, program)
 
 
-def _check_other_settings(subject: Subject, program: Program, trial: Trial, run: Run) -> None:
+def _check_other_settings(
+    subject: Subject, program: Program, trial: Trial, run: Run
+) -> dict[Setting, Path]:
     """The model is given each other answer to what it asks, and must yield the same program."""
     settings, asked = [Setting()], [run.tracer.asked]
+    paths = {Setting(): run.tracer.path}
     for setting, questions in zip(settings, asked, strict=True):  # which both grow
         answers = (
             {given, given or is_asked} for given, is_asked in zip(setting, questions, strict=True)
@@ -63,8 +74,6 @@ def _check_other_settings(subject: Subject, program: Program, trial: Trial, run:
         for other in sorted({Setting(*each) for each in product(*answers)} - {*settings}):
             try:
                 traced = subject.trace(trial, setting=other)
-                if other.has_own_dtype:
-                    subject.watch_with_16_bits(trial, other)
             except InvalidCall:
                 if other.is_on_a_gpu and not torch.cuda.is_available():
                     continue  # It needs a real one to go on, as for `torch.cuda.FloatTensor`.
@@ -73,6 +82,22 @@ def _check_other_settings(subject: Subject, program: Program, trial: Trial, run:
                 raise run.tracer.refusal(Refused(_ON_A_GPU if other.is_on_a_gpu else _IN_ITS_DTYPE))
             settings.append(other)
             asked.append(traced.tracer.asked)
+            paths[other] = traced.tracer.path
+    return paths
+
+
+def _check_its_precision(
+    subject: Subject, trial: Trial, run: Run, paths: dict[Setting, Path]
+) -> None:
+    """However the model learns its real precision, it must take a path that was translated."""
+    dtype = calling.dtype_of(subject.original, subject.example)
+    rounding = max(_LAST_PLACES * torch.finfo(dtype).eps, _ROUNDING)
+    for is_on_a_gpu in {each.is_on_a_gpu for each in paths}:
+        path = subject.path_in_its_dtype(trial, is_on_a_gpu)
+        partings = [subject.parting(path, x, trial, its, rounding) for its, x in paths.items()]
+        if all(partings) and (move := partings[-1]):
+            line = Line(move.code, move.line)
+            raise run.tracer.refusal(Refused(_BY_PRECISION.format(dtype), line=line))
 
 
 def _are_alike(one: Any, other: Any) -> bool:

@@ -20,11 +20,12 @@ from graphtide.pyg.borrowing import forget_graph, one_at_a_time
 from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
 from graphtide.pyg.layout import Layout, digest_of
 from graphtide.pyg.own_output import Place
-from graphtide.pyg.tracing.bends import unmatched
 from graphtide.pyg.tracing.builder import Arcs, Attributes, Input
 from graphtide.pyg.tracing.counts import Count
+from graphtide.pyg.tracing.gate import Line
 from graphtide.pyg.tracing.graph_functions import OTHER_TYPE
 from graphtide.pyg.tracing.narrowing import narrowed
+from graphtide.pyg.tracing.paths import Move, Path
 from graphtide.pyg.tracing.picks import Pick
 from graphtide.pyg.tracing.results import embeddings
 from graphtide.pyg.tracing.state import State
@@ -36,6 +37,10 @@ SIZES = (101, 59)  # of the random trials, in vertices of each type
 _MOST_ORDERS = 24
 _AS_IT_IS = Setting()
 _MOST_OWN_NUMBERS = 1 << 25  # in the messages of what the model itself is run on
+_BY_A_MATRIX = (
+    "its own code does something else with an adj_t than with an edge_index, and only the latter "
+    "can be translated. Only pass the adj_t on to PyG, or give the example an edge_index"
+)
 
 
 class Run(NamedTuple):
@@ -173,11 +178,14 @@ class Subject:
         rows = _MOST_OWN_NUMBERS // self._widest(run) // 2
         return trials.part_of_the_example(self.layout, rows, self.keeps_counts)
 
-    def _tracer(self, trial: Trial, setting: Setting) -> Tracer:
+    def _tracer(
+        self, trial: Trial, setting: Setting, model: torch.nn.Module | None = None
+    ) -> Tracer:
         counts = {type or "": count for type, count in trial.counts.items()}
         dtype = calling.dtype_of(self.original, self.example)
-        tracer = Tracer(self._model, counts, self._order, dtype, self._state, setting)
-        tracer.notes_bends = bool(self.example.matrices)
+        model = self._model if model is None else model
+        tracer = Tracer(model, counts, self._order, dtype, self._state, setting)
+        tracer.path.may_fuse = bool(self.example.matrices)
         return tracer
 
     def _run(self, tracer: Tracer, call: Callable[[], object], may_draw: bool = False) -> object:
@@ -192,19 +200,31 @@ class Subject:
         return self._run(self._tracer(trial, _AS_IT_IS), call, may_draw)
 
     def _run_beside(self, trial: Trial, traced: Tracer, setting: Setting) -> object:
-        """With an adj_t, and under the rules that the `traced` call with an edge_index has kept."""
+        """With an adj_t, and along the path that the `traced` call with an edge_index has taken."""
         tensors, tracer = trials.as_matrices(self.example, trial), self._tracer(trial, setting)
         tracer.guard(x for (_, name), x in tensors.items() if name in ("x", "edge_index"))
         result = self._run(tracer, self.invocation.of(self._model, tensors, trial.counts))
-        if refused := unmatched(traced.bends, tracer.bends):
-            raise tracer.refusal(refused)
-        traced.asked = Setting(*map(max, traced.asked, tracer.asked))
+        if move := self.parting(tracer.path, traced.path, trial, setting):
+            raise tracer.refusal(Refused(_BY_A_MATRIX, line=Line(move.code, move.line)))
         return result
 
-    def watch_with_16_bits(self, trial: Trial, setting: Setting) -> None:
-        """If it has so few. Its result is rounded and is not served, but it must have one path."""
-        if calling.dtype_of(self.original, self.example).itemsize < 4:
-            self._call(trial, setting._replace(has_16_bits=True))
+    def parting(
+        self, path: Path, traced: Path, trial: Trial, setting: Setting, rounding: float = 0
+    ) -> Move | None:
+        """Where a call has left the path of the one that was traced on this trial."""
+        if not path.parting_from(traced, rounding):
+            return None
+        # Only the first call runs a function that has an `lru_cache`.
+        return path.parting_from(self._call(trial, setting)[0].path, rounding)
+
+    def path_in_its_dtype(self, trial: Trial, is_on_a_gpu: bool) -> Path:
+        """That of a call that rounds as the user's does. Its result is not used."""
+        model = calling.for_inference(self.original, self.example.data, widens=False)
+        tensors = calling.moved(trials.as_matrices(self.example, trial), model, self.example)
+        tracer = self._tracer(trial, Setting(is_on_a_gpu), model)
+        tracer.widens = False
+        self._run(tracer, self.invocation.of(model, tensors, trial.counts, self._offered(tensors)))
+        return tracer.path
 
     def optional_labels(self) -> list[str]:
         return calling.Method(self._model, self.invocation.method).optional_labels(self.example)
@@ -230,7 +250,7 @@ class Subject:
 
     def _call(self, trial: Trial, setting: Setting) -> tuple[Tracer, object]:
         """The tracer that has watched the model, and the result that is to be served."""
-        tracer, offered = self._tracer(trial, setting), {}
+        tracer = self._tracer(trial, setting)
         tensors = {slot: tensor.clone() for slot, tensor in trial.tensors.items()}
         for slot, tensor in tensors.items():
             tracer.mark(tensor, self._symbol(tracer, trial, slot, tensor))
@@ -240,18 +260,24 @@ class Subject:
         for name, table, _ in self._tables:
             if name not in self._plain_tables:
                 tracer.mark(table, Table(name))
-        invocation = self.invocation
-        optional = calling.Method(self._model, invocation.method).optional_names()
-        for name in {*ATTRIBUTES, *optional} - {*invocation.omit}:
-            if invocation.is_invented and Slot(None, name) not in tensors:
-                offered[name] = torch.ones_like(tensors[Slot(None, "edge_index")][0]).double()
-                tracer.mark(offered[name], Refused(calling.not_served(name)))
+        invocation, offered = self.invocation, self._offered(tensors)
+        for name, tensor in offered.items():
+            tracer.mark(tensor, Refused(calling.not_served(name)))
         counts = {
             type: Count(count, tracer.sizes.counts, True, owner=number)
             for number, (type, count) in enumerate(trial.counts.items())
         }
         call = invocation.of(self._model, tensors, counts, offered)
         return tracer, invocation.chosen(self._run(tracer, call))
+
+    def _offered(self, tensors: dict[Slot, Tensor]) -> dict[str, Tensor]:
+        """Weights by each name that the model might take them by, if it came without an example."""
+        if not self.invocation.is_invented:
+            return {}
+        optional = calling.Method(self._model, self.invocation.method).optional_names()
+        names = {*ATTRIBUTES, *optional} - {*self.invocation.omit} - {x.name for x in tensors}
+        x, edge_index = tensors[Slot(None, "x")], tensors[Slot(None, "edge_index")]
+        return {name: x.new_ones(edge_index.shape[1]) for name in names}
 
     def trace(self, trial: Trial, is_random: bool = True, setting: Setting = _AS_IT_IS) -> Run:
         tracer, result = self._call(trial, setting)

@@ -35,8 +35,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch_geometric.data import Data, HeteroData
 
 from graphtide.pyg.tracing.allowed import forbidden, forbidden_call
-from graphtide.pyg.tracing.authors import Author, author_of, is_installed, module_of
+from graphtide.pyg.tracing.authors import Author, author_of, is_generated, is_installed, module_of
 from graphtide.pyg.tracing.bytecode import ATTRIBUTE_LOADS, bytecode_of, is_method_load
+from graphtide.pyg.tracing.paths import Path
 from graphtide.pyg.tracing.state import MISSING, SCALARS, State, attribute, items_of
 
 REMEDY = (
@@ -59,8 +60,6 @@ _OF_COLLECTIONS = ("collections", "collections.abc")
 _OF_PYG = ("torch_geometric.utils", "torch_geometric.data")
 _OF_TORCH = ("torch.overrides", "torch._tensor", "torch.functional")
 _ANSWERING_THEIR_CALLER = ("graphtide.pyg.tracing", *_OF_TORCH, *_OF_PYG)
-
-Site = tuple[tuple[CodeType, int], ...]  # an instruction of the model's, and those that led to it
 
 
 class Line(NamedTuple):
@@ -88,7 +87,7 @@ class Gate:
     """Watches one call of a model, on this thread."""
 
     def __init__(self, model: torch.nn.Module, state: State) -> None:
-        self.state = state
+        self.state, self.path = state, Path()
         self.offence: Offence | None = None  # the first, even if the model has swallowed it
         self.suspicion: str | None = None  # an offence, unless it is lifted within the instruction
         self._holders: list[object] = []  # all objects that the model's code has got hold of
@@ -213,6 +212,8 @@ class Gate:
             if code.co_name == "__exit__":  # which may swallow an error
                 raise self.refuse(_CATCHES)
             self._adopt(namespace)
+            if caller and _is_by_a_library(caller):
+                self.path.enter(frame)
             # Python 3.13 reports instructions only to a frame that has its function already.
             frame.f_trace = watch = _Watch(self, code)
             frame.f_trace_opcodes, frame.f_trace_lines = True, False
@@ -254,7 +255,10 @@ class _Watch:
             # Python 3.11 reports only an instruction's prefix, and later ones report both.
             self._prefixed = None if instruction.offset == frame.f_lasti else instruction
             if instruction is not handled:
+                self._gate.path.execute(frame)
                 self._top = self._step(frame, instruction)
+        elif event == "return":
+            self._gate.path.leave(frame)
         return self
 
     def _step(self, frame: FrameType, instruction: dis.Instruction) -> object:
@@ -370,12 +374,22 @@ def is_computing_for_edges(count: int) -> bool:
     return has_them and code.co_name in ("message", "edge_update")
 
 
-def own_site() -> Site:
-    """Where the model's code has asked torch for the current call. It is empty if PyG has asked."""
-    for frame in takewhile(lambda each: not _is_own(each), _frames_from(sys._getframe(1))):
-        if module_of(frame.f_globals).startswith("torch_geometric"):
-            return ()
-    return tuple((each.f_code, each.f_lasti) for each in _own_frames())
+def called_by_the_model() -> str | None:
+    """The function of PyG's by which its code has made the current call of torch.
+
+    It is empty if there is none between them, and None if the call is not for the model's code.
+    """
+    name = ""
+    for frame in _frames_from(sys._getframe(1)):
+        if _is_own(frame):
+            return name
+        if _is_for_the_side(frame):
+            break
+        if module_of(frame.f_globals).startswith("torch_geometric") or is_generated(
+            module_of(frame.f_globals), frame.f_code.co_filename
+        ):
+            name = frame.f_code.co_name
+    return None
 
 
 def own_line() -> Line | None:

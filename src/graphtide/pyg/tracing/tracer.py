@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
+from numbers import Real
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,7 +27,6 @@ from torch_geometric.utils.num_nodes import maybe_num_nodes
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg.tracing import devices, sizes
-from graphtide.pyg.tracing.bends import STRAIGHT, Bend, bend_of
 from graphtide.pyg.tracing.builder import Builder, Input, Unsupported
 from graphtide.pyg.tracing.counts import READS, Count, Counts, as_int, counts_in, plain
 from graphtide.pyg.tracing.gate import (
@@ -34,10 +34,10 @@ from graphtide.pyg.tracing.gate import (
     REMEDY,
     Gate,
     Offence,
+    called_by_the_model,
     is_asked_by_the_model,
     line_of,
     own_line,
-    own_site,
     stand_ins,
 )
 from graphtide.pyg.tracing.graph_functions import HANDLERS, PASS_REFUSED, PYG_FUNCTIONS, PYG_METHODS
@@ -113,7 +113,6 @@ class Setting(NamedTuple):
 
     is_on_a_gpu: bool = False
     has_own_dtype: bool = False  # that of its weights as they were trained, and not the copy's
-    has_16_bits: bool = False  # if those do. Otherwise it is told of float32, and so does not round
 
 
 class Tracer(TorchFunctionMode):
@@ -136,9 +135,9 @@ class Tracer(TorchFunctionMode):
         self._gate = Gate(model, state)
         self.sizes = Sizes(Counts(counts.values(), self._gate), self._symbol_of, self._type_of)
         self._setting, self.asked = setting, Setting()  # which questions the model has asked
-        self._dtype = dtype if setting.has_16_bits else torch.promote_types(dtype, torch.float32)
-        self.bends: list[Bend] = []
-        self.notes_bends = False  # which only an example with an adj_t needs
+        self._dtype = torch.promote_types(dtype, torch.float32)  # so that a cast to it never rounds
+        self.path = self._gate.path
+        self.widens = True  # every result to float64
         self._integer_widths: dict[int, int] = {}  # of each type's x, if that is not of floats
         self.builder = Builder()
         self.tables: dict[tuple[int, str], Float64s] = {}  # by type and name
@@ -288,12 +287,13 @@ class Tracer(TorchFunctionMode):
             return self._in_float64(function, plain(args), plain(kwargs))
         self._is_inside, self._last_function = True, (name := _name(function))
         try:
+            if (through := called_by_the_model()) is not None:
+                is_own = not (through or _is_harmless(name))
+                self.path.call(through or name, _numbers_in([args, kwargs]) if is_own else ())
             if (answer := self._answer(name, args, kwargs)) is not None:
                 return answer
             if not _is_harmless(name):
                 self._gate.require_uncaught()
-                if self.notes_bends and name not in STRAIGHT and (site := own_site()):
-                    self.bends.append(bend_of(site, name, args, kwargs))
             step = self.sizes.before(name, function, args, kwargs)
             if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
                 self.sizes.counts.forbid(_PRINTS)
@@ -334,7 +334,7 @@ class Tracer(TorchFunctionMode):
         self._has_rounded, name = False, _name(function)
         if name == "cuda":
             return args[0]
-        if name in _PRODUCTS:  # a matrix outside the model is still float32
+        if name in _PRODUCTS and self.widens:  # a matrix outside the model is still float32
             args = mapped(args, _widened)
         if name == "rms_norm":
             args, kwargs = args[:3], kwargs | {"eps": self._epsilon(*args[3:], **kwargs)}
@@ -362,7 +362,7 @@ class Tracer(TorchFunctionMode):
         # Changes through `data` are not counted, and those through `detach` are.
         is_data = name == "data" and not is_lazy(args[0])
         result = args[0].detach() if is_data else function(*args, **kwargs)
-        if not _is_float(result):
+        if not (_is_float(result) and self.widens):
             return result
         is_autocast = torch.is_autocast_enabled("cpu") or torch.is_autocast_enabled("cuda")
         self._has_rounded |= result.element_size() < 4 or (is_autocast and name in _AUTOCAST)
@@ -601,6 +601,11 @@ def _with_numbers_for_bounds(key: Any) -> Any:
         return key
     bounds = key.start, key.stop, key.step
     return slice(*(each.item() if isinstance(each, Tensor) else each for each in bounds))
+
+
+def _numbers_in(arguments: object) -> tuple[float, ...]:
+    parts = [[x.start, x.stop, x.step] if type(x) is slice else x for x in leaves(plain(arguments))]
+    return tuple(float(each) for each in leaves(parts) if isinstance(each, Real))
 
 
 def _name(function: Any) -> str:
