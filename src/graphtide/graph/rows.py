@@ -27,21 +27,14 @@ from graphtide.kernels.lanes import (
     prefetch,
     prefetch_row,
 )
-from graphtide.kernels.threads import (
-    PICKED_AT_ONCE,
-    Pool,
-    Shard,
-    Work,
-    claims,
-    fence,
-    fetch_add,
-    pick,
-)
+from graphtide.kernels.queues import Queues, receive, scatter
+from graphtide.kernels.threads import Pool, Work, claims, fence, fetch_add
 from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
 
 _AHEAD = 24
 SLOTS_AT_ONCE = 64  # that a thread takes, so that threads seldom meet at the counter
 _ROWS_AT_ONCE = 1 << 14
+_WRITES_FOR_THREADS = 1 << 11
 
 
 class Versions(NamedTuple):
@@ -166,9 +159,8 @@ class Rows:
 
     def write(self, vertices: Int64s, rows: Floats) -> None:
         """Set these rows, on all threads. Where a vertex repeats, its last row stays."""
-        self._pool.shard(
-            len(vertices), _ROWS_AT_ONCE // 4, _write_shard, self.versions, vertices, rows
-        )
+        queues = scatter(self._pool, vertices, _WRITES_FOR_THREADS)
+        self._pool.share(queues.owners, 1, _write, self.versions, vertices, rows, queues)
 
     def reset(self, vertices: Int64s, types: Int64s | None = None) -> None:
         """Make blank the rows of numbers that nobody can reach now: as type 0, or as these."""
@@ -211,19 +203,16 @@ class Rows:
 
 
 @kernel
-def _write(versions: Versions, thread: int, vertices: Int64s, rows: Floats, order: Int64s) -> None:
-    for i in range(len(order)):
-        ahead = vertices[order[min(i + _AHEAD, len(order) - 1)]]
-        prefetch_row(versions.rows, ahead)
-        prefetch(versions.slots, ahead)
-        if vertices[order[i]]:
-            write_row(versions, thread, vertices[order[i]], rows, order[i])
-
-
-@kernel
-def _write_shard(shard: Shard, versions: Versions, vertices: Int64s, rows: Floats) -> None:
-    for first in range(0, len(vertices), PICKED_AT_ONCE):
-        _write(versions, shard.thread, vertices, rows, shard.picked[: pick(shard, vertices, first)])
+def _write(work: Work, versions: Versions, vertices: Int64s, rows: Floats, queues: Queues) -> None:
+    for owners in claims(work):
+        run = 0
+        while run < len(queues.starts):
+            own, run = receive(queues, work.thread, owners.start, run)
+            for i in range(len(own)):
+                ahead = vertices[own[min(i + _AHEAD, len(own) - 1)]]
+                prefetch_row(versions.rows, ahead)
+                prefetch(versions.slots, ahead)
+                write_row(versions, work.thread, vertices[own[i]], rows, own[i])
 
 
 @brief_kernel

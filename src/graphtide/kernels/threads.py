@@ -82,6 +82,10 @@ class Pool:
         self._helper = threading.local()  # has a `number` on a thread that is helping
         self._picked = np.empty((cores, PICKED_AT_ONCE + 1), np.int64)
 
+    def grain(self, wanted: int) -> int:
+        """How many items a thread claims at once, if `share` is asked for so many."""
+        return min(wanted, self._largest_grain)
+
     def share(
         self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any, per_thread: int = 0
     ) -> list[T]:
