@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack, ExitStack, contextmanager
 from itertools import takewhile
 from multiprocessing.connection import Connection
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import uvloop
@@ -95,9 +95,13 @@ class Load:
         for pipe in self._pipes:
             pipe.send("start")
 
+    def outcomes(self) -> list[tuple[Any, float, int]]:
+        """Once the last write and read has ended: each process's records, CPU time and memory."""
+        return list(map(receive, self._pipes))
+
     def finish(self) -> Recording:
-        """Wait until the last write and read has ended."""
-        outcomes, cpu_seconds, peak_bytes = zip(*map(receive, self._pipes), strict=True)
+        """The `outcomes`, put together."""
+        outcomes, cpu_seconds, peak_bytes = zip(*self.outcomes(), strict=True)
         writes = [each for outcome in outcomes if isinstance(outcome, list) for each in outcome]
         reads = [outcome for outcome in outcomes if isinstance(outcome, Reads)]
         samples: dict[int, list[Rows]] = {}
@@ -124,7 +128,7 @@ def prepared_load(scenario: Scenario, duty: Duty) -> Iterator[Load]:
         _write: duty.writers[:: duty.writers_per_client * duty.clients_per_process],
         _write_for_giants: range(min(1, duty.giant_writers)),
         _read: duty.readers,
-        _probe: range(1),
+        _probe: range(min(1, len(duty.probed))),
     }
     with ExitStack() as children:
         pipes = [
