@@ -237,11 +237,13 @@ class Partition:
             and self.raw_features.are_intact(numbers, used[is_owned])
         )
 
-    def largest_hubs(self, count: int) -> dict[int, int]:
-        """Their degrees, by id."""
-        hubs, degrees = self.hubs, self.hubs.degrees.array
-        slots = hubs.owned[np.argsort(-degrees[hubs.owned])[:count]]
-        return {int(self.ids[hubs.vertices.array[slot]]): int(degrees[slot]) for slot in slots}
+    def largest_hubs(self, count: int, least_degree: int = 0) -> dict[int, int]:
+        """The degrees of owned hubs, by id, the highest first."""
+        degrees, vertices = self.hubs.degrees.array, self.hubs.vertices.array
+        slots = np.flatnonzero(degrees >= least_degree)
+        slots = slots[(vertices[slots] != 0) & (self.flags[vertices[slots]] & OWNED != 0)]
+        slots = slots[np.argsort(-degrees[slots])[:count]]
+        return dict(zip(self.ids[vertices[slots]].tolist(), degrees[slots].tolist(), strict=True))
 
     def count_edge_ends(self) -> int:
         """The degrees of the owned vertices, added up. It reads no list, so where a short one has

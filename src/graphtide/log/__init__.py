@@ -16,6 +16,7 @@ For any process:
 - `sequencer_client`: asking it
 - `named_writers`: writers' sequences and bookmarks
 - `clock`: the log's time
+- `graph_outline`: what workers tell the sequencers of the graph
 
 For those who watch it:
 

@@ -186,6 +186,8 @@ class Verdict(IntEnum):
     WITHDRAWN = 5  # of a claim: perhaps since its call began, which is then refused too
     NO_ROOM = 6  # for another writer's name, or for the tombstone of one
     TAKEN = 7  # a name is used either with a bookmark or without, and this is the other way
+    PACED = 8  # its record batch has a place in the queue for the workers' time
+    GIANT = 9  # it reaches so many arcs that it must wait for its turn among such batches
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -194,6 +196,7 @@ class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
     verdict: Verdict
     position: int = 0  # of the write or the mark; for an enquiry or a probe, the newest
     bookmark: bytes = b""  # after a request to move it
+    pause_ms: int = 0  # after which a claim that waits for its turn is to be made again
 
 
 class Usage(msgspec.Struct, frozen=True):
@@ -223,6 +226,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     is_full: bool = False  # the log has no room, even for record batches that are never committed
     relapsing: tuple[str, ...] = ()  # nodes whose workers keep dying, though they catch up
     sources: tuple[str, ...] = ()  # for `AddSources`
+    share_bytes: int = ANY_ROOM  # how much a client may have stored and not yet committed
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):

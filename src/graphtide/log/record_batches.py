@@ -33,7 +33,7 @@ from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput, Overloaded
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import count_additions, decode
+from graphtide.protocol.updates import decode
 
 MAX_WAIT_S = 5.0  # of one write, in the queue and held back, together
 FULL_RECORD_BATCH_BYTES = 256 << 10  # beyond this, sharing saves next to nothing
@@ -125,7 +125,7 @@ class Uploader:
         self._shunned_until = [0.0] * len(SHARDS)
 
     async def store(
-        self, batch: bytes, hold_s: float = 0.0, wait: Wait | None = None
+        self, batch: bytes, hold_s: float = 0.0, wait: Wait | None = None, is_alone: bool = False
     ) -> tuple[Location, int] | None:
         """Try until some shard confirms an encoded batch, and return its record batch and slot.
 
@@ -139,7 +139,9 @@ class Uploader:
             async with asyncio.timeout(wait.left_s) as timeout:
                 queued = _Queued(batch, wait, timeout)
                 try:
-                    location, slot = await self._record_batch_for(batch, hold_s).join(queued)
+                    location, slot = await self._record_batch_for(batch, hold_s, is_alone).join(
+                        queued
+                    )
                 finally:
                     queued.pause()
                     queued.timeout = None
@@ -147,9 +149,10 @@ class Uploader:
         wait.left_s = 0.0
         return None
 
-    def _record_batch_for(self, batch: bytes, hold_s: float) -> _RecordBatch:
+    def _record_batch_for(self, batch: bytes, hold_s: float, is_alone: bool) -> _RecordBatch:
         record_batch = self._record_batch
         full_bytes = min(max(_LEAST_FULL_BYTES, self._window.limit_bytes), FULL_RECORD_BATCH_BYTES)
+        full_bytes = 0 if is_alone else full_bytes
         if record_batch and self._record_batch_bytes + len(batch) > 2 * full_bytes:
             record_batch.close()
         if record_batch is None or not record_batch.is_open:
@@ -256,11 +259,6 @@ def watching_stored(log: Log, on_stored: Callable[[Location, bytes], None]) -> I
             on_announcement = functools.partial(note, index)
             stack.enter_context(log.subscription(shard.announcements, on_announcement))
         yield
-
-
-def additions_in(record: bytes) -> list[int]:
-    """For each slot of a record batch, how many of its updates may grow the graph."""
-    return [count_additions(batch) for batch in unpack(record)]
 
 
 def unpack(record: bytes) -> list[bytes]:

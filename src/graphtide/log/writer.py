@@ -4,12 +4,16 @@ Writes that overlap share a record batch and a commit, but each has its own iden
 retries. Every step may be repeated, since the sequencer applies an identity at most once.
 `Overloaded` is raised only if nothing was sent under a new identity, or once the sequencer has
 recorded that no call begun so far, in any process, may apply it.
+
+The sequencer may tell a stored batch to wait for its turn, and to ask again. That is no refusal:
+see `graphtide.log.sequencer.pacing` and `graphtide.log.sequencer.giants`.
 """
 
 import asyncio
 import contextlib
 import functools
 import logging
+import math
 import operator
 import secrets
 from collections.abc import Callable
@@ -36,10 +40,13 @@ from graphtide.log.messages import (
 )
 from graphtide.log.nats.streams import PATIENCE_S
 from graphtide.log.open_writes import OpenWrites, Turns
-from graphtide.log.record_batches import Uploader, Wait
+from graphtide.log.record_batches import MAX_WAIT_S, Uploader, Wait
+from graphtide.log.sequencer.admission import BEHIND
+from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.state import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.sequencer_client import ask
 from graphtide.log.shared_requests import RequestGroup
+from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
 from graphtide.protocol.events import happens_within
 from graphtide.protocol.updates import count_additions
@@ -53,6 +60,10 @@ TOO_MANY_NAMES = (
 )
 
 _ALREADY_REFUSED = "another attempt of this write was refused; none was applied: try later"
+_GIANTS_AHEAD = (
+    f"batches that reach over {GIANT_ARCS:,} arcs are accepted one at a time, as the workers "
+    "finish them, and this one's turn did not come within its timeout"
+)
 _ENQUIRY_INTERVAL_S = 0.05
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
@@ -68,6 +79,7 @@ class _Gate:
     def __init__(self, log: Log, window: CongestionWindow) -> None:
         self.clock = LogClock()
         self.hold_s = 0.0
+        self._share = ByteBudget(ANY_ROOM)  # of the batches that are stored, or on their way
         self._window = window
         self._room = ANY_ROOM
         self._reason = self._reason_to_wait = ""
@@ -108,6 +120,8 @@ class _Gate:
         self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s)
         self._window.note_sequencer(loop.time() - asked_s, answer.writers)
         self.clock.note(answer.clock_ms, asked_s, loop.time())
+        if answer.share_bytes != self._share.limit_bytes:
+            self._share.resize(answer.share_bytes)
         self._room, self._reason = answer.room, answer.reason or self._reason
         if any(outcome.verdict is Verdict.WAIT for outcome in answer.outcomes):
             self._told_to_wait, self._reason_to_wait = True, self._reason
@@ -125,14 +139,46 @@ class _Gate:
                 Commit, location, seen_ms=self.clock.heard_ms, is_streamed=is_streamed
             )
             group = self._commits[location] = RequestGroup(
-                lambda own: self.ask(commit(own.close())), 0
+                lambda own: self._ask_and_pause(commit(own.close())), 0
             )
             asyncio.get_running_loop().call_soon(self._commits.pop, location, None)
         answer, place = await group.join(claim)
         return answer.outcomes[place] if answer else None
 
-    async def opens(self, write: "_Write", wait: Wait) -> bool:
-        """Wait until writes are accepted. False if `write` has been held back for too long."""
+    async def _ask_and_pause(self, commit: Commit) -> Answer | None:
+        """Paced claims wait together, since their record batch can be committed only once."""
+        answer = await self.ask(commit)
+        for outcome in answer.outcomes if answer else ():
+            if outcome.verdict is Verdict.PACED:
+                return await asyncio.sleep(outcome.pause_ms / 1000, answer)
+        return answer
+
+    async def lets_through(self, write: "_Write", wait: Wait) -> bool:
+        """Wait until it may be stored and committed. False if it was held back too long."""
+        if write.has_place:
+            return wait.left_s > 0 and asyncio.get_running_loop().time() < write.last_call_s
+        self.give_back_share(write)
+        return await self._opens(write, wait) and await self._gets_share(write, wait)
+
+    def give_back_share(self, write: "_Write") -> None:
+        if write.has_share:
+            write.has_share = False
+            self._share.release(len(write.record))
+
+    async def _gets_share(self, write: "_Write", wait: Wait) -> bool:
+        """While writes are paced, those that the workers will not soon take wait here, unstored."""
+        write.has_share = self._share.try_acquire(len(write.record))
+        if not write.has_share:
+            now = asyncio.get_running_loop().time
+            write.hold_back(since_s := now(), BEHIND)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(min(write.refuse_at_s, since_s + wait.left_s)):
+                    await self._share.acquire(len(write.record))
+                    write.has_share = True
+            wait.left_s -= now() - since_s
+        return write.has_share
+
+    async def _opens(self, write: "_Write", wait: Wait) -> bool:
         loop = asyncio.get_running_loop()
         if not self.knows_the_time:
             self._open.clear()
@@ -146,8 +192,7 @@ class _Gate:
                 await happens_within(self._open, 2 * _ENQUIRY_INTERVAL_S)
             if self.holds_back(write):
                 wait.left_s -= loop.time() - since_s
-                write.reason = self._why_held(write)
-                write.refuse_at_s = min(write.refuse_at_s, loop.time() + MAX_HELD_S)
+                write.hold_back(loop.time(), self._why_held(write))
                 if loop.time() >= write.refuse_at_s or wait.left_s <= 0:
                     return False
         return True
@@ -225,9 +270,13 @@ class _Write:
     is_streamed: bool
     is_automatic: bool
     identity: Identity | None  # an automatic one is chosen just before the first commit
-    refuse_at_s: float  # if it is still being held back
+    last_call_s: float  # later, there may be no time to withdraw it
     began_s: float
     began_ms: int  # the log's clock was at least this then
+    refuse_at_s: float = math.inf  # if it is still being held back
+    has_share: bool = False  # of what its client may store
+    has_place: bool = False  # in one of the sequencer's queues
+    is_giant: bool = False  # so it is stored by itself, and others do not wait with it
     may_be_applied: bool = False  # by this call
     has_met_a_refusal: bool = False  # of another call, which may have ended before this one began
     reason: str = "the cluster is behind"  # if it is refused
@@ -235,6 +284,10 @@ class _Write:
     @functools.cached_property
     def additions(self) -> int:
         return count_additions(self.record)
+
+    def hold_back(self, now_s: float, reason: str) -> None:
+        self.reason = reason
+        self.refuse_at_s = min(self.refuse_at_s, self.last_call_s, now_s + MAX_HELD_S)
 
 
 class LogWriter:
@@ -279,7 +332,7 @@ class LogWriter:
             is_streamed=self._cadence.begin(now(), self._gate.hold_s > 0),
             is_automatic=named is None,
             identity=named,
-            refuse_at_s=deadline_s - _WITHDRAWAL_S,
+            last_call_s=deadline_s - _WITHDRAWAL_S,
             began_s=began_s,
             began_ms=self._gate.clock.earliest_ms(began_s),
         )
@@ -292,6 +345,7 @@ class LogWriter:
         finally:
             if write.is_automatic and write.identity:
                 self._session.settle(write.identity)
+            self._gate.give_back_share(write)
             self._pending_bytes -= len(record)
             self._cadence.end(now())
 
@@ -317,10 +371,12 @@ class LogWriter:
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
         wait = Wait(is_held=lambda: self._gate.holds_back(write))
-        while await self._gate.opens(write, wait):
+        while await self._gate.lets_through(write, wait):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
             try:
-                stored = stored or await self._uploader.store(write.record, hold_s, wait)
+                stored = stored or await self._uploader.store(
+                    write.record, hold_s, wait, write.is_giant
+                )
             except Overloaded as refusal:
                 write.reason = str(refusal)
                 break
@@ -331,8 +387,13 @@ class LogWriter:
             location, slot = stored
             claim = self._claim(write, slot)
             outcome = await self._gate.commit(location, claim, write.is_streamed)
+            write.has_place = outcome is not None and outcome.pause_ms > 0
             if outcome is None:
                 write.may_be_applied = True
+            elif outcome.verdict is Verdict.PACED:
+                write.reason, wait.left_s = BEHIND, wait.left_s - outcome.pause_ms / 1000
+            elif outcome.verdict is Verdict.GIANT:
+                await self._pause_as_giant(write, wait, outcome.pause_ms / 1000)
             elif outcome.verdict is Verdict.MISSING:
                 stored = None
             elif outcome.verdict is Verdict.DONE:
@@ -354,6 +415,13 @@ class LogWriter:
                 write.has_met_a_refusal = True  # this answer's clock dates the next claim better
         return await self._refuse(write)
 
+    async def _pause_as_giant(self, write: _Write, wait: Wait, pause_s: float) -> None:
+        """Only its caller's timeout limits how long it waits for its turn."""
+        self._gate.give_back_share(write)
+        write.is_giant, write.reason = True, _GIANTS_AHEAD
+        write.refuse_at_s, wait.left_s = math.inf, MAX_WAIT_S
+        await asyncio.sleep(min(pause_s, write.last_call_s - asyncio.get_running_loop().time()))
+
     def _claim(self, write: _Write, slot: int) -> Claim:
         write.began_ms = max(write.began_ms, self._gate.clock.earliest_ms(write.began_s))
         write.identity = write.identity or self._new_identity()
@@ -362,6 +430,7 @@ class LogWriter:
 
     async def _refuse(self, write: _Write, reason: str | None = None) -> int:
         """Refuse the write, unless it turns out to have been applied."""
+        self._gate.give_back_share(write)
         if write.identity:
             outcome = await self._insist(Withdraw(write.identity))
             if outcome.verdict is Verdict.DONE:

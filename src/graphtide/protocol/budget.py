@@ -11,14 +11,29 @@ class ByteBudget:
         self.limit_bytes = limit_bytes
         self._queue = asyncio.Lock()
         self._released = asyncio.Event()
+        self._waiting = 0
+
+    def try_acquire(self, size_bytes: int) -> bool:
+        """Take room, if that needs no wait."""
+        if self._waiting or not self._fits(size_bytes):
+            return False
+        self.used_bytes += size_bytes
+        return True
 
     async def acquire(self, size_bytes: int) -> None:
         """Wait for room, and take it."""
-        async with self._queue:
-            while self.used_bytes and self.used_bytes + size_bytes > self.limit_bytes:
-                self._released.clear()
-                await self._released.wait()
-            self.used_bytes += size_bytes
+        self._waiting += 1
+        try:
+            async with self._queue:
+                while not self._fits(size_bytes):
+                    self._released.clear()
+                    await self._released.wait()
+                self.used_bytes += size_bytes
+        finally:
+            self._waiting -= 1
+
+    def _fits(self, size_bytes: int) -> bool:
+        return not self.used_bytes or self.used_bytes + size_bytes <= self.limit_bytes
 
     def resize(self, limit_bytes: int) -> None:
         """Change the limit, also for whoever is waiting."""

@@ -8,7 +8,7 @@ from __future__ import annotations  # keeps the signatures in `help` short
 
 import functools
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, NamedTuple
@@ -64,7 +64,8 @@ class Op(IntEnum):
 
 
 # As plain integers, which NumPy compares an array with several times faster.
-_, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX = map(int, Op)
+_ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX = map(int, Op)
+_IS_OF_A_VERTEX = bytes(op >= _SET_FEATURES for op in range(256))
 
 
 @dataclass(frozen=True)
@@ -225,6 +226,29 @@ def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool 
     return Batch(*batch[:4], features, _sound_attributes(batch.attributes, batch, schema))
 
 
+def join_records(
+    records: Sequence[bytes], schema: Schema, has_size_limits: bool
+) -> tuple[memoryview, list[tuple[int, int, int]]]:
+    """One record with the updates of all, and how many updates, features and attributes each has.
+
+    Only their lengths are checked. Raises `InvalidInput`.
+    """
+    sizes, columns = [], list[memoryview]()
+    for record in [memoryview(each) for each in records]:
+        count, features, _ = size = _read_header(record, schema)
+        if has_size_limits:
+            _require_few_bytes(count, len(record))
+        dst, rows = _HEADER.size + 8 * count, _HEADER.size + 16 * count
+        attributes, op, kind = rows + 4 * features, len(record) - 2 * count, len(record) - count
+        sizes.append(size)
+        columns += record[_HEADER.size : dst], record[dst:rows], record[rows:attributes]
+        columns += record[attributes:op], record[op:kind], record[kind:]
+    parts = [memoryview(_HEADER.pack(_FLAT, *map(sum, zip(*sizes, strict=True))))]
+    for column in range(len(Batch._fields)):
+        parts += columns[column :: len(Batch._fields)]
+    return memoryview(bytearray().join(parts)), sizes
+
+
 def slices_of(batch: Batch, schema: Schema, size: int) -> Iterator[Batch]:
     """Views of its updates, so many at a time."""
     features, attributes = batch.features, batch.attributes
@@ -262,11 +286,24 @@ def count_additions(record: bytes) -> int:
 
     It checks nothing. What is not a batch changes nothing, so any count will do for that.
     """
-    if len(record) < _HEADER.size:
-        return 0
-    count = min(_HEADER.unpack_from(record)[1], len(record) // _UPDATE_BYTES)
-    ops = record[len(record) - 2 * count : len(record) - count]
-    return ops.count(Op.ADD_EDGE) + ops.count(Op.SET_FEATURES)
+    ops = _ops_in(record)
+    return ops.count(_ADD_EDGE) + ops.count(_SET_FEATURES)
+
+
+def vertices_set_or_removed(record: bytes) -> list[int]:
+    """The ids that an encoded batch gives new features, or removes. It checks nothing either."""
+    if not (ops := _ops_in(record)):
+        return []
+    src = np.frombuffer(record, np.int64, len(ops), _HEADER.size)
+    ids: list[int] = src[np.frombuffer(ops.translate(_IS_OF_A_VERTEX), np.bool_)].tolist()
+    return ids
+
+
+def _ops_in(record: bytes) -> bytes:
+    if (size_bytes := len(record)) < _HEADER.size:
+        return b""
+    count = min(_HEADER.unpack_from(record)[1], (size_bytes - _HEADER.size) // _UPDATE_BYTES)
+    return record[size_bytes - 2 * count : size_bytes - count]
 
 
 def most_additions(size_bytes: int) -> int:
@@ -288,8 +325,8 @@ def _require_few_bytes(updates: int, size_bytes: int) -> None:
         )
 
 
-def _unpack(record: bytes | memoryview, schema: Schema) -> Batch:
-    """With flat features, and nothing checked but the lengths."""
+def _read_header(record: bytes | memoryview, schema: Schema) -> tuple[int, int, int]:
+    """How many updates it has, and how many numbers of features and of attributes."""
     if len(record) < _HEADER.size:
         raise InvalidInput("the record is shorter than a batch's header")
     found_format, count, features, attributes = _HEADER.unpack_from(record)
@@ -299,6 +336,12 @@ def _unpack(record: bytes | memoryview, schema: Schema) -> Batch:
         raise InvalidInput(f"the record is not a batch of width {schema.width}")
     if len(record) != encoded_size(count, features + attributes):
         raise InvalidInput("the record's length does not match its header")
+    return count, features, attributes
+
+
+def _unpack(record: bytes | memoryview, schema: Schema) -> Batch:
+    """With flat features, and nothing checked but the lengths."""
+    count, features, attributes = _read_header(record, schema)
     ids = np.frombuffer(record, np.int64, 2 * count, _HEADER.size)
     numbers = np.frombuffer(record, np.float32, features + attributes, _HEADER.size + ids.nbytes)
     ends = np.frombuffer(record, np.uint8, offset=len(record) - 2 * count)

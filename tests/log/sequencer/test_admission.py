@@ -1,5 +1,9 @@
 """Admission against a model of workers that apply the log in windows."""
 
+import numpy as np
+import pytest
+
+from graphtide.log.graph_outline import GraphOutline, PartitionOutline
 from graphtide.log.messages import Progress
 from graphtide.log.sequencer.admission import BURST_BYTES, Admission
 from graphtide.metadata.membership import Member
@@ -8,8 +12,11 @@ TICK_S = 0.02
 CAPACITY = 75e6  # bytes a second
 
 
-def simulate(offered, window_s, seconds=60, reporting=(0, 1)):
-    """Returns the share of time that writes were accepted, and the worst backlog in bytes."""
+def simulate(offered, window_s, seconds=60, reporting=(0, 1), accepted_s=None):
+    """Returns the share of time that writes were accepted, and the worst backlog in bytes.
+
+    `accepted_s` gets the time of each write.
+    """
     admission = Admission(1 << 60)
     admission.workers = {0: 2, 1: 2}
     written = published = in_window = open_ticks = worst = 0
@@ -22,7 +29,11 @@ def simulate(offered, window_s, seconds=60, reporting=(0, 1)):
         for partition in reporting:
             admission.note_progress(Progress(0, partition, published), now_s)
             admission.note_progress(Progress(1, partition, 0), now_s)  # a replica that is stuck
-        if admission.is_open(written, now_s) and admission.room(now_s):
+        is_open = admission.is_open(written, now_s) and admission.room(now_s)
+        if is_open and not admission.pacer.queue_s:
+            admission.pacer.draw_ticket(int(offered * TICK_S))
+            if accepted_s is not None:
+                accepted_s.append(now_s)
             open_ticks += 1
             written += int(offered * TICK_S)  # one position for each byte
             admission.note_cut(written, int(offered * TICK_S), now_s)
@@ -38,6 +49,33 @@ def test_twice_the_capacity_leaves_a_few_seconds_of_work_and_keeps_the_workers_b
     accepted, backlog = simulate(2 * CAPACITY, lambda size: size / CAPACITY)
     assert accepted > 0.45
     assert backlog / CAPACITY < 6
+
+
+@pytest.mark.parametrize("overload", [1.3, 2, 5])
+@pytest.mark.parametrize("fixed_s", [0, 0.3])
+def test_an_overload_is_accepted_evenly_at_the_workers_rate(overload, fixed_s):
+    accepted_s, rate = [], CAPACITY / 4
+    simulate(overload * rate, lambda size: fixed_s + size / rate, accepted_s=accepted_s)
+    by_second = np.bincount(np.array(accepted_s, int), minlength=60)[30:] * TICK_S * overload
+    assert 0.65 < by_second.min() <= by_second.max() < 1.15
+    assert by_second.mean() > 0.97 - fixed_s
+
+
+def test_windows_that_are_long_whatever_they_hold_are_not_starved():
+    accepted_s = []
+    simulate(CAPACITY / 4, lambda _: 1.6, accepted_s=accepted_s)
+    assert sum(each >= 30 for each in accepted_s) * TICK_S / 30 > 0.5
+
+
+def test_a_large_graph_may_come_back_to_a_backlog_in_proportion():
+    outline = GraphOutline()
+    outline.note(PartitionOutline.of(0, 1, 12_000_000_000, {}))
+    admission = Admission(None, outline=outline)
+    admission.workers, admission.trimmed_bytes = {0: 1}, 0
+    admission.note_cut(1, 24_000_000_000, now_s=0)
+    assert admission.is_open(24_000_000_000, now_s=0) and admission.room(now_s=0)
+    admission.note_cut(2, 1, now_s=0)
+    assert not admission.room(now_s=0)
 
 
 def test_a_flood_on_slow_workers_is_stopped_by_its_size():

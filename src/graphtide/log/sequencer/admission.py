@@ -1,8 +1,9 @@
 """Whether the log should take more writes. No I/O, and time is an argument.
 
-While some replica is whole and reporting, writes stop when even the best one lags too far, so
-that the backlog stays at a few seconds of its work. While none is, writes go on, so that a fault
-costs writers nothing, until the backlog is as large as the workers can replay in reasonable time.
+While some replica is whole and reporting, writes stop when even the best one lags too far. From
+then on they are paced at its rate, so that the backlog stays at a few seconds of its work. While
+none is whole, writes go on, so that a fault costs writers nothing, until the backlog is as large as
+the workers can replay in reasonable time. That grows with the graph, as the time to restart does.
 
 Additions, the updates that may grow the graph, also need room. Each worker reports how many it can
 take after some position, and all that were admitted since then count against that. While no replica
@@ -14,17 +15,23 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple, Protocol
 
+from graphtide.log.graph_outline import GraphOutline
 from graphtide.log.health import LogHealth
 from graphtide.log.messages import ANY_ROOM, Progress, least_room
+from graphtide.log.sequencer.pacing import Pacer
 from graphtide.protocol.updates import most_additions
 
 MAX_LAG_S = 2.5  # healthy lag reaches two windows, of up to 0.9 s each
+MAX_PACED_LAG_S = 4.0  # instead, while writes are paced
+MAX_LAG_AFTER_A_GIANT_S = 6.0  # instead, until the workers have caught up after a giant batch
 REPORT_LIFE_S = 1.0
 BURST_BYTES = 160 << 20  # of backlog, that is allowed before the workers have shown their speed
 OUTAGE_BYTES_PER_CORE = 128 << 20  # of backlog, while no replica is whole
+OUTAGE_BYTES_PER_ARC = 2  # instead, if that is more: an update for every seven edges
 REMOVAL_BYTES_PER_CORE = 32 << 20  # beyond that, for writes that only remove
 CRASH_LOOP_RESTARTS = 3  # of one worker, without its replica catching up in between
 RELAPSES, RELAPSE_SPAN_S = 5, 600.0  # deaths of one worker, each after it had caught up
+BEHIND = "the workers are behind"
 
 _PACE_SPAN_S = 3.0
 _HISTORY_CUTS = 20_000
@@ -53,12 +60,19 @@ class _Step(NamedTuple):
 class Admission:
     """Judges by what one sequencer has seen since it took over, and by the backlog it inherited."""
 
-    def __init__(self, max_log_bytes: int, health: LogHealth | None = None) -> None:
+    def __init__(
+        self,
+        max_log_bytes: int | None,
+        health: LogHealth | None = None,
+        outline: GraphOutline | None = None,
+    ) -> None:
+        self.pacer = Pacer()
         self.workers: dict[int, int] = {}  # in each serving replica, once that is known
         self.trimmed_bytes: int | None = None  # of those ever stored, once that is known
         self.reason = ""  # why `is_open` last said no, or else what limited `room`
         self._max_log_bytes = max_log_bytes
         self._health = health or LogHealth()
+        self._outline = outline or GraphOutline()
         self._cuts: list[_Step] = []
         self._size_bytes = 0
         self._additions = 0
@@ -133,12 +147,12 @@ class Admission:
     def why_full(self, stored_bytes: int) -> str | None:
         """Why nothing more may be stored, if so. `stored_bytes` counts all that ever were."""
         trimmed = stored_bytes if self.trimmed_bytes is None else self.trimmed_bytes
-        if stored_bytes - trimmed > self._max_log_bytes:
+        if self._max_log_bytes is not None and stored_bytes - trimmed > self._max_log_bytes:
             return "the log is full of batches that no snapshot covers"
         return self._health.refusal
 
-    def is_open(self, stored_bytes: int, now_s: float) -> bool:
-        """Whether to accept writes now."""
+    def is_open(self, stored_bytes: int, now_s: float, has_giant: bool = False) -> bool:
+        """Whether to accept writes now, each when the `pacer` gives it its turn."""
         position = self._best_position(now_s)
         waiting = None if position is None else self._first_after(position)
         if waiting is not None:
@@ -150,13 +164,26 @@ class Admission:
             return False
         if waiting is None:
             self.reason = _OUTAGE
-            return not self._backlog_exceeds(OUTAGE_BYTES_PER_CORE + REMOVAL_BYTES_PER_CORE)
-        self.reason = "the workers are behind"
-        if waiting == len(self._cuts):
-            return True
+            self.pacer.end()
+            return not self._backlog_exceeds(REMOVAL_BYTES_PER_CORE)
+        self.reason = BEHIND
+        self.pacer.note_workers(self._applied_bytes, self.backlog_bytes, now_s)
+        is_stopped = waiting < len(self._cuts) and self._is_too_far(waiting, has_giant, now_s)
+        self.pacer.flow(is_stopped, now_s)
+        return not is_stopped
+
+    def _is_too_far(self, waiting: int, has_giant: bool, now_s: float) -> bool:
         oldest = self._cuts[waiting]
         allowed_bytes = BURST_BYTES + 2 * self._recently_applied(oldest.size_bytes, now_s)
-        return now_s - oldest.at_s <= MAX_LAG_S and self.backlog_bytes <= allowed_bytes
+        allowed_s = MAX_PACED_LAG_S if self.pacer.bytes_per_s else MAX_LAG_S
+        allowed_s = MAX_LAG_AFTER_A_GIANT_S if has_giant else allowed_s
+        return now_s - oldest.at_s > allowed_s or self.backlog_bytes > allowed_bytes
+
+    def applied_position(self, now_s: float) -> int | None:
+        """That all whole replicas which keep up have reached, or else the best, if any."""
+        reached = self._positions(now_s)
+        prompt = (each for each in reached if not self._lags(each, now_s))
+        return min(prompt, default=max(reached, default=None))
 
     def room(self, now_s: float) -> int:
         """How many additions to accept now. Call it after `is_open`, if that said yes."""
@@ -164,7 +191,7 @@ class Admission:
         if not has_reported and (looping := self.crash_looping):
             self.reason = f"{looping[0]} is in a crash loop"
             return 0
-        if self._backlog_exceeds(OUTAGE_BYTES_PER_CORE) and self._best_position(now_s) is None:
+        if self._backlog_exceeds() and self._best_position(now_s) is None:
             self.reason = _OUTAGE
             return 0
         self.reason = self._limit
@@ -226,17 +253,21 @@ class Admission:
         for assignment in assignments:
             del self._restarts[assignment]
 
-    def _backlog_exceeds(self, bytes_per_core: int) -> bool:
-        workers = max(self.workers.values(), default=None)
-        return workers is not None and self.backlog_bytes > bytes_per_core * workers * self._cores
+    def _backlog_exceeds(self, by_bytes_per_core: int = 0) -> bool:
+        """What is allowed in an outage."""
+        cores = max(self.workers.values(), default=0) * self._cores
+        most_bytes = max(OUTAGE_BYTES_PER_CORE * cores, OUTAGE_BYTES_PER_ARC * self._outline.arcs)
+        return cores > 0 and self.backlog_bytes > most_bytes + by_bytes_per_core * cores
 
     def _first_after(self, position: int) -> int:
         return bisect.bisect_right(self._cuts, position, key=lambda cut: cut.position)
 
     def _best_position(self, now_s: float) -> int | None:
         """The position of the furthest replica whose workers all report."""
-        reached = (min(each.position for each in live) for _, live in self._whole(now_s))
-        return max(reached, default=None)
+        return max(self._positions(now_s), default=None)
+
+    def _positions(self, now_s: float) -> list[int]:
+        return [min(each.position for each in live) for _, live in self._whole(now_s)]
 
     def _whole(self, now_s: float) -> Iterator[tuple[int, list[Progress]]]:
         """The serving replicas whose workers all report, with their reports."""

@@ -14,13 +14,14 @@ import functools
 import math
 import secrets
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES
 from graphtide.log.flow_control import FEW_WRITERS, Census, Crowd
 from graphtide.log.messages import (
+    ANY_ROOM,
     HEARTBEAT_S,
     MAX_BATCHES_PER_RECORD,
     MAX_SOURCES,
@@ -47,7 +48,9 @@ from graphtide.log.messages import (
     Verdict,
     Withdraw,
 )
-from graphtide.log.sequencer.admission import Admission
+from graphtide.log.sequencer.admission import BEHIND, Admission
+from graphtide.log.sequencer.giants import GiantTurns
+from graphtide.log.sequencer.pacing import QUEUE_S
 from graphtide.log.sequencer.recent import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
@@ -57,6 +60,7 @@ STORED_LIFE_S = 15.0  # after which an uncommitted record batch may be trimmed
 ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large record batch
 CROWDED_WAIT_S = 2.0  # instead, among many writers, while it may be queued behind others
 SILENCE_S = 0.5  # a shard that has announced nothing for so long has no such queue
+MAX_PACED_S = 2.0  # a record batch that would wait longer for its turn gets no ticket
 MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
@@ -66,6 +70,7 @@ _LEAST_PAUSE_S = 0.001  # each cut adds a millisecond to the log's clock, which 
 _PAUSE_PER_WRITE_S = 0.005
 _LONGEST_PAUSE_S = 0.02
 _STREAM_PAUSE_S = 0.04
+_LONGEST_PACED_PAUSE_S = 0.5  # a writer then asks again, since the rate may have risen
 _NO_ADDITIONS = (0,) * MAX_BATCHES_PER_RECORD
 
 
@@ -76,10 +81,13 @@ class Proposal(NamedTuple):
     answers: list[tuple[ReplyTo, Answer]]
 
 
-class _Stored(NamedTuple):
+@dataclass(slots=True)
+class _Stored:
     location: Location
     stored_s: float
     additions: Sequence[int]  # by slot
+    giants: Collection[int]  # slots
+    ticket: int | None = None  # the pacer's
 
 
 class _Uncommitted:
@@ -90,27 +98,23 @@ class _Uncommitted:
         self._next_offset = trim_offset
         self._record_batches: dict[int, _Stored] = {}  # by offset, in rising order
 
-    def add(self, location: Location, now_s: float, additions: Sequence[int]) -> None:
-        if location.offset >= self._next_offset:
-            self._record_batches[location.offset] = _Stored(location, now_s, additions)
-            self._next_offset, self.announced_s = location.offset + 1, now_s
+    def add(self, stored: _Stored) -> None:
+        if (offset := stored.location.offset) >= self._next_offset:
+            self._record_batches[offset] = stored
+            self._next_offset, self.announced_s = offset + 1, stored.stored_s
 
     def may_yet_come(self, location: Location) -> bool:
         return location.offset >= self._next_offset
 
-    def additions(self, location: Location) -> Sequence[int]:
+    def find(self, location: Location) -> _Stored | None:
         known = self._record_batches.get(location.offset)
-        return known.additions if known else ()
+        return known if known and known.location == location else None
 
-    def take(self, location: Location) -> bool:
-        known = self._record_batches.get(location.offset)
-        if known is None or known.location != location:
-            return False
+    def take(self, location: Location) -> None:
         del self._record_batches[location.offset]
-        return True
 
     def trim_offset(self, now_s: float) -> int:
-        """Give up on old record batches, and return the lowest offset that `take` may accept."""
+        """Give up on old record batches, and return the lowest offset that `find` may know."""
         while self._record_batches:
             offset, oldest = next(iter(self._record_batches.items()))
             if now_s - oldest.stored_s < STORED_LIFE_S:
@@ -201,6 +205,8 @@ class Leader:
         self._has_commits = False
         self._crowd = Crowd()
         self._census = Census()
+        self._paced = Census()  # the writers that have had to wait for the pacer
+        self._giants = GiantTurns(state.position)
         self._audited_s = now_s
         self._proposed_s = now_s - HEARTBEAT_S
         self._pause_s = 0.0
@@ -208,10 +214,17 @@ class Leader:
         admission.inherit(state.position, state.backlog_bytes, state.room, now_s)
 
     def note_stored(
-        self, location: Location, now_s: float, additions: Sequence[int] = _NO_ADDITIONS
+        self,
+        location: Location,
+        now_s: float,
+        additions: Sequence[int] = _NO_ADDITIONS,
+        giants: Collection[int] = (),
     ) -> None:
-        """A shard's leader has announced a record, whose batches have so many additions."""
-        self._shards[location.shard].add(location, now_s, additions)
+        """A shard's leader has announced a record, whose batches have so many additions.
+
+        `giants` are the slots of its giant batches.
+        """
+        self._shards[location.shard].add(_Stored(location, now_s, additions, giants))
         self._stored_bytes += location.size_bytes
 
     def receive(self, reply: ReplyTo, request: Request, now_s: float) -> None:
@@ -254,7 +267,8 @@ class Leader:
         state, usage = self._state, self._usage()
         trim_offsets = [shard.trim_offset(now_s) for shard in self._shards]
         mark_reply, mark = self._next_mark(now_s)
-        is_open = self._admission.is_open(self._stored_bytes, now_s)
+        self._giants.note_workers(self._admission.applied_position(now_s), state.position)
+        is_open = self._admission.is_open(self._stored_bytes, now_s, self._giants.is_at_work)
         room = self._admission.room(now_s) if is_open else 0
         draft = _Draft(is_open, state.position + (mark is not None), room)
         decided = self._decide_queued(draft, now_s)
@@ -293,11 +307,12 @@ class Leader:
             sequencer=self._name,
             hold_s=hold_s,
             room=room - draft.additions,
-            reason=self._admission.reason,
+            reason=BEHIND if is_open and self._is_queue_full() else self._admission.reason,
             crash_looping=self._admission.crash_looping,
             writers=self._census.count(now_s),
             is_full=self._admission.why_full(self._stored_bytes) is not None,
             relapsing=self._admission.relapsing(now_s),
+            share_bytes=self._share_bytes(now_s),
         )
         answers = [
             (reply, answer(outcomes, usage=usage if enquires else None, sources=sources))
@@ -313,6 +328,14 @@ class Leader:
         if cut.placements:
             size_bytes = sum(each.location.size_bytes for each in cut.placements)
             self._admission.note_cut(cut.end, size_bytes, now_s, self._proposed_additions)
+
+    def _share_bytes(self, now_s: float) -> int:
+        if rate := self._admission.pacer.bytes_per_s:
+            return int(rate * QUEUE_S / max(1, self._paced.count(now_s)))
+        return ANY_ROOM
+
+    def _is_queue_full(self) -> bool:
+        return self._admission.pacer.queue_s > MAX_PACED_S
 
     def _usage(self) -> Usage:
         return Usage(
@@ -375,7 +398,7 @@ class Leader:
         if isinstance(request, Recap):
             return [Outcome(Verdict.DONE, each) for each in self._recent.positions(now_s)]
         if isinstance(request, Commit):
-            return self._commit(request, draft)
+            return self._commit(request, draft, now_s)
         if isinstance(request, MoveBookmark):
             return [self._move_bookmark(request, draft)]
         if isinstance(request, Forget):
@@ -383,8 +406,9 @@ class Leader:
         if isinstance(request, Withdraw):
             if not (outcome := self._recall(request.identity, draft)):
                 draft.withdrawn[request.identity] = None
+                self._giants.leave(request.identity)
             return [outcome or Outcome(Verdict.WITHDRAWN)]
-        must_wait = isinstance(request, Enquiry) and not draft.is_open
+        must_wait = isinstance(request, Enquiry) and (not draft.is_open or self._is_queue_full())
         # What this cut adds has not been acknowledged yet, so a read index need not wait for it.
         return [Outcome(Verdict.WAIT if must_wait else Verdict.DONE, self._state.position)]
 
@@ -397,33 +421,58 @@ class Leader:
         is_too_old = is_abandoned or self._state.has_forgotten(identity)
         return Outcome(Verdict.FORGOTTEN) if is_too_old else None
 
-    def _commit(self, commit: Commit, draft: _Draft) -> list[Outcome]:
-        outcomes, slots = [], list[int]()
-        unclaimed = dict(enumerate(self._additions_in(commit.location)))  # additions, by slot
+    def _commit(self, commit: Commit, draft: _Draft, now_s: float) -> list[Outcome]:
+        outcomes, slots, stored = [], list[int](), self._find(commit.location)
+        unclaimed = dict(enumerate(stored.additions)) if stored else {}  # additions, by slot
         for claim in commit.claims:
             identity, additions = claim.identity, unclaimed.get(claim.slot, 0)
-            if self._bookmark_of(identity.writer, draft) and not claim.is_bookmarked:
-                outcomes.append(Outcome(Verdict.TAKEN))
-            elif outcome := self._recall(identity, draft):
+            if outcome := self._judge_identity(claim, commit.seen_ms, draft):
                 outcomes.append(outcome)
-            elif self._may_predate_a_refusal(claim):
-                outcomes.append(Outcome(Verdict.WITHDRAWN))
-            elif identity in draft.withdrawn or self._state.is_outdated(identity, commit.seen_ms):
-                outcomes.append(Outcome(Verdict.AGAIN))
-            elif not self._has_room_for(identity.writer, draft):
-                outcomes.append(Outcome(Verdict.NO_ROOM))
             elif not draft.is_open or draft.additions + additions > draft.room:
                 outcomes.append(Outcome(Verdict.WAIT))
-            elif claim.slot in unclaimed and (slots or self._take(commit.location)):
+            elif stored is None or claim.slot not in unclaimed:
+                outcomes.append(Outcome(Verdict.MISSING))
+            elif outcome := self._delay(claim, stored, now_s):
+                outcomes.append(outcome)
+            else:
                 slots.append(claim.slot)
                 draft.additions += unclaimed.pop(claim.slot)
                 self._note_name(identity.writer, draft)
                 outcomes.append(Outcome(Verdict.DONE, draft.place(identity)))
-            else:
-                outcomes.append(Outcome(Verdict.MISSING))
+                if claim.slot in stored.giants:
+                    self._giants.note_accepted(identity, draft.end)
         if slots:
+            self._shards[commit.location.shard].take(commit.location)
             draft.placements.append(Placement(commit.location, slots))
         return outcomes
+
+    def _judge_identity(self, claim: Claim, seen_ms: int, draft: _Draft) -> Outcome | None:
+        """None if a new batch may be applied under it."""
+        identity = claim.identity
+        if self._bookmark_of(identity.writer, draft) and not claim.is_bookmarked:
+            return Outcome(Verdict.TAKEN)
+        if outcome := self._recall(identity, draft):
+            return outcome
+        if self._may_predate_a_refusal(claim):
+            return Outcome(Verdict.WITHDRAWN)
+        if identity in draft.withdrawn or self._state.is_outdated(identity, seen_ms):
+            return Outcome(Verdict.AGAIN)
+        return None if self._has_room_for(identity.writer, draft) else Outcome(Verdict.NO_ROOM)
+
+    def _delay(self, claim: Claim, stored: _Stored, now_s: float) -> Outcome | None:
+        """None if the batch has its turn."""
+        if claim.slot in stored.giants:
+            verdict, pause_s = Verdict.GIANT, self._giants.pause_s(claim.identity, now_s)
+        else:
+            pacer = self._admission.pacer
+            if stored.ticket is None:
+                if self._is_queue_full():
+                    return Outcome(Verdict.WAIT)
+                stored.ticket = pacer.draw_ticket(stored.location.size_bytes)
+            verdict = Verdict.PACED
+            if pause_s := min(pacer.pause_s(stored.ticket), _LONGEST_PACED_PAUSE_S):
+                self._paced.note(claim.identity.writer, now_s)
+        return Outcome(verdict, pause_ms=math.ceil(1000 * pause_s)) if pause_s else None
 
     def _may_predate_a_refusal(self, claim: Claim) -> bool:
         """Then some caller may have been told that no attempt of this write will be applied."""
@@ -496,12 +545,9 @@ class Leader:
         draft.forgotten.append(request)
         return Outcome(Verdict.DONE)
 
-    def _additions_in(self, location: Location) -> Sequence[int]:
+    def _find(self, location: Location) -> _Stored | None:
         is_known = location.shard < len(self._shards)
-        return self._shards[location.shard].additions(location) if is_known else ()
-
-    def _take(self, location: Location) -> bool:
-        return location.shard < len(self._shards) and self._shards[location.shard].take(location)
+        return self._shards[location.shard].find(location) if is_known else None
 
 
 def _claims_of(request: Request) -> int:

@@ -18,4 +18,5 @@ class SequencerConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     trim_interval_s: float = 5.0
     audit_interval_s: float = AUDIT_INTERVAL_S
     audit_stripes: int = ROUTINE_STRIPES
-    max_log_bytes: int = 16 << 30  # of batches that no snapshot covers; then writes are refused
+    # Of batches that no snapshot covers. Without this, only the log nodes' disks limit them.
+    max_log_bytes: int | None = None

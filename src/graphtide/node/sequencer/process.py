@@ -27,6 +27,7 @@ from graphtide.log.cuts import (
     read_cuts,
     read_log_start,
 )
+from graphtide.log.graph_outline import GraphOutline, watching_outline
 from graphtide.log.health import Growth, HealthReport, LogHealth, watching_growth, watching_reports
 from graphtide.log.messages import (
     NODES_SUBJECT,
@@ -41,12 +42,13 @@ from graphtide.log.messages import (
     nonce_of,
 )
 from graphtide.log.named_writers import import_bookmarks
-from graphtide.log.record_batches import additions_in, watching_stored
+from graphtide.log.record_batches import unpack, watching_stored
 from graphtide.log.registry import Registry
 from graphtide.log.rollback import ALARM_LIFE_S, RolledBack, hearing_alarms, raise_alarm
 from graphtide.log.rpc import is_inbox
 from graphtide.log.sequencer.admission import Admission
 from graphtide.log.sequencer.checkpoints import load_state
+from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
 from graphtide.log.sequencer.trimming import trim
@@ -59,6 +61,7 @@ from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.events import happens_within
+from graphtide.protocol.updates import count_additions
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
 
@@ -82,6 +85,7 @@ class Sequencer:
         self._now = asyncio.get_running_loop().time
         self._request_arrived = asyncio.Event()
         self._health = LogHealth()
+        self._outline = GraphOutline()
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
         self._cut_s = self._alarm_s = -math.inf  # when it last learned of one
@@ -98,6 +102,7 @@ class Sequencer:
             watching_reports(self._log, self._on_report),
             hearing_alarms(self._log, self._on_alarm),
             watching_growth(self._log, self._on_growth),
+            watching_outline(self._log, self._outline.note),
         ):
             await self._knows_disks.wait()  # or it might admit writes that are not safe
             while True:
@@ -131,7 +136,7 @@ class Sequencer:
         """Claim the next cut, and if that succeeds, serve until another sequencer does the same."""
         config = self._config
         self._is_last_resort = self._log.is_unfit(config.node)
-        admission = Admission(config.max_log_bytes, self._health)
+        admission = Admission(config.max_log_bytes, self._health, self._outline)
         leader = Leader(
             config.node,
             self._state,
@@ -191,7 +196,9 @@ class Sequencer:
         self._alarm_s = self._now()
 
     def _on_stored(self, leader: Leader, location: Location, record: bytes) -> None:
-        leader.note_stored(location, self._now(), additions_in(record))
+        batches, reach = unpack(record), self._outline.reach
+        giants = [slot for slot, batch in enumerate(batches) if reach(batch) > GIANT_ARCS]
+        leader.note_stored(location, self._now(), list(map(count_additions, batches)), giants)
 
     def _on_request(self, leader: Leader, message: Message) -> None:
         request = decode_request(message.subject, message.body)

@@ -24,6 +24,7 @@ from graphtide.dataflow.worker import Worker
 from graphtide.graph.image import Image
 from graphtide.graph.snapshots import ImageCopy
 from graphtide.log.feed import LogFeed
+from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.worker import pacing
@@ -61,10 +62,12 @@ class Driver:
         self.timer = PhaseTimer(thread.native_ids, self.traffic, worker.counters)
         worker.on_phase = self.timer.begin
         self.largest_hubs: dict[int, int] = {}
+        self.outline: PartitionOutline | None = None
         self.edge_ends = 0
         self.has_mesh = False
         self.fullness: dict[str, float] = {}
         self._hubs_due_s = self._edges_due_s = 0.0
+        self._least_listed = 0  # degree
         self._thread = thread
         self._has_memory = False
         self._on_published = on_published
@@ -184,13 +187,23 @@ class Driver:
         graph = self.worker.graph
         if time.monotonic() >= self._hubs_due_s:
             self.timer.begin("statistics")
-            self.largest_hubs, self.fullness = graph.largest_hubs(HUBS_LISTED), graph.fullness()
+            self._list_hubs()
+            self.fullness = graph.fullness()
             self._hubs_due_s = time.monotonic() + HUBS_INTERVAL_S
         if (began_s := time.monotonic()) >= self._edges_due_s:
             self.timer.begin("statistics")
             self.edge_ends = graph.count_edge_ends()
             rest_s = (time.monotonic() - began_s) / COUNTING_SHARE
             self._edges_due_s = began_s + min(max(HUBS_INTERVAL_S, rest_s), LONGEST_UNCOUNTED_S)
+
+    def _list_hubs(self) -> None:
+        """Those far smaller than the last list's smallest are not looked at."""
+        graph = self.worker.graph
+        count = max(MOST_LISTED // graph.workers, HUBS_LISTED)
+        hubs = graph.largest_hubs(count, self._least_listed)
+        self._least_listed = min(hubs.values()) // 2 if len(hubs) == count else 0
+        self.largest_hubs = dict(islice(hubs.items(), HUBS_LISTED))
+        self.outline = PartitionOutline.of(graph.worker, graph.workers, self.edge_ends, hubs)
 
     def _dump_if_agreed(self) -> None:
         worker = self.worker

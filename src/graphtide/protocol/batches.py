@@ -1,0 +1,102 @@
+"""Many batches as one run of updates, so that what is done to them costs nothing for each batch."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+
+import numpy as np
+
+from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import (
+    Batch,
+    attribute_widths,
+    decode,
+    feature_widths,
+    join_records,
+    require_little_padding,
+)
+
+_UPDATES, _FEATURES, _ATTRIBUTES = range(3)
+
+
+@dataclass(frozen=True)
+class Batches:
+    """One or more batches of the log, in order. Iterating gives each with its position."""
+
+    positions: Int64s  # which rise
+    bounds: Int64s  # [batches + 1, 3]: where each one's updates, features and attributes begin
+    updates: Batch  # of them all
+
+    @classmethod
+    def of(cls, batches: Sequence[tuple[int, Batch]]) -> "Batches":
+        """Takes them with their positions."""
+
+        def alone(position: int, batch: Batch) -> "Batches":
+            ends = len(batch.op), len(batch.features), len(batch.attributes)
+            return cls(np.array([position]), np.array([(0, 0, 0), ends]), batch)
+
+        return cls.join([alone(*each) for each in batches])
+
+    @classmethod
+    def join(cls, runs: Sequence["Batches"]) -> "Batches":
+        """One after the other."""
+        if len(runs) == 1:
+            return runs[0]
+        sizes = np.concatenate([np.diff(each.bounds, axis=0) for each in runs])
+        columns = zip(*(each.updates for each in runs), strict=True)
+        positions = np.concatenate([each.positions for each in runs])
+        return cls(positions, _bounds_of(sizes), Batch._make(map(np.concatenate, columns)))
+
+    @classmethod
+    def decode(
+        cls, positions: Sequence[int], records: Sequence[bytes], schema: Schema, has_limits: bool
+    ) -> "Batches":
+        """Copies of the records. Raises `InvalidInput` if `updates.decode` would for any."""
+        joined, sizes = join_records(records, schema, has_limits)
+        updates, bounds = decode(joined, schema, has_size_limits=False), _bounds_of(np.array(sizes))
+        for part, widths in (_FEATURES, feature_widths), (_ATTRIBUTES, attribute_widths):
+            if len(records) > 1 and bounds[-1, part]:
+                due = _bounds_of(widths(updates, schema))[bounds[:, _UPDATES]]
+                if (due != bounds[:, part]).any():
+                    raise InvalidInput("a record's features or attributes do not match its ops")
+        bounds[:, _FEATURES] //= 1 if schema.is_typed else max(1, schema.width)
+        batches = cls(np.array(positions), bounds, updates)
+        if has_limits and schema.attribute_width:
+            for _, batch in batches:
+                require_little_padding(batch, schema)
+        return batches
+
+    @property
+    def ends(self) -> Int64s:
+        """How many updates there are up to the end of each batch."""
+        return self.bounds[1:, _UPDATES].copy()
+
+    def __len__(self) -> int:
+        return len(self.positions)
+
+    def __iter__(self) -> Iterator[tuple[int, Batch]]:
+        views = (self._view(*each) for each in pairwise(self.bounds.tolist()))
+        return zip(self.positions.tolist(), views, strict=True)
+
+    def between(self, after: int, end: int) -> "Batches":
+        """Views of those beyond one position and up to another. There may be none."""
+        if len(self) and after < self.positions[0] and self.positions[-1] <= end:
+            return self
+        first, last = self.positions.searchsorted([after, max(after, end)], side="right")
+        bounds = self.bounds[first : last + 1]
+        updates = self._view(bounds[0].tolist(), bounds[-1].tolist())
+        return Batches(self.positions[first:last], bounds - bounds[0], updates)
+
+    def _view(self, starts: Sequence[int], ends: Sequence[int]) -> Batch:
+        rows, of_features, of_attributes = map(slice, starts, ends)
+        op, src, dst, kind, features, attributes = self.updates
+        columns = op[rows], src[rows], dst[rows], kind[rows]
+        return Batch(*columns, features[of_features], attributes[of_attributes])
+
+
+def _bounds_of(sizes: Int64s) -> Int64s:
+    bounds = np.zeros((len(sizes) + 1, *sizes.shape[1:]), np.int64)
+    sizes.cumsum(axis=0, out=bounds[1:])
+    return bounds
