@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 import pytest
 
@@ -17,7 +18,7 @@ from graphtide.snapshots.saving import Snapshots, open_storage
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster
-from tests.snapshots.stores.servers import StoreCluster, random_image, same
+from tests.snapshots.stores.servers import StoreCluster, fetched, random_source, same
 
 STORES = range(6)
 LAYOUT = Layout(0, workers=17)  # so many that workers' stores are used
@@ -53,14 +54,14 @@ def test_a_snapshot_outlives_the_withdrawn_nodes_that_had_all_its_copies(tmp_pat
 
     async def begin_to_replace(registry, snapshots):
         for partition in range(LAYOUT.workers):
-            await snapshots.save_first(partition, random_image(partition, 9))
+            await snapshots.save_first(partition, partial(random_source, partition, 9))
         await found_cluster(registry.log, Schema(3), LAYOUT.workers)
         await change_topology(registry, lambda old: old.with_successors(TWO_REPLICAS))
         return (await Catalogue(registry, LAYOUT).snapshots())[0].stores
 
     async def check(registry, snapshots):
         assert not (await current_topology(registry)).in_state("joining")
-        assert same(await snapshots.fetch(0), random_image(0, 9))
+        assert same(await fetched(snapshots, 0), random_source(0, 9))
 
     with LogCluster(tmp_path, sequencers=False) as log, StoreCluster(tmp_path, log, 6) as stores:
         stores.start(*STORES)

@@ -4,7 +4,20 @@ import pytest
 from graphtide.graph.image import Image
 from graphtide.protocol.formats import UnknownFormat
 from graphtide.snapshots.codec import SNAPSHOT_FORMAT, decode, encode
-from tests.snapshots.stores.servers import random_image, same
+
+
+def random_image(position: int, entries: int = 700_000) -> Image:
+    """Not a valid graph, but the same for the same position."""
+    random = np.random.default_rng(position)
+    ids, lengths, neighbours, packed = (random.integers(2**63, size=n) for n in (7, 7, 11, entries))
+    return Image(
+        position, ids, random.random((7, 3), np.float32), lengths, neighbours, packed, ids[:3]
+    )
+
+
+def same(one: Image, other: Image) -> bool:
+    return all(np.array_equal(*fields) for fields in zip(one, other, strict=True))
+
 
 NONE = np.zeros(0, np.int64)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -18,7 +19,13 @@ from graphtide.snapshots.stores.client import StoreClient
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster
-from tests.snapshots.stores.servers import StoreCluster, eventually, random_image, same
+from tests.snapshots.stores.servers import (
+    StoreCluster,
+    eventually,
+    loaded_from,
+    random_source,
+    same,
+)
 
 STORES = range(6)
 LAYOUT = Layout(0, workers=18)
@@ -52,7 +59,7 @@ def test_a_large_graph_on_few_workers_is_not_left_to_the_three_stores_beside_the
             directory = StoreDirectory(Registry(connection))
             for place in STORES:
                 await directory.register(Store(str(place), (f"127.0.0.{place + 1}", 0), place < 3))
-            client, request = StoreClient(directory, TOKEN), Delivery(1e9, "5", workers=16)
+            client, request = StoreClient(directory, TOKEN), Delivery(False, "5", workers=16)
             blobs = [Blob(0, 0, 0, size_bytes, 0) for size_bytes in (200 << 20, 1200 << 20)]
             return [[each.name for each in await client._choose(blob, request)] for blob in blobs]
 
@@ -82,7 +89,7 @@ def test_snapshots_are_spread_evenly_and_outlive_the_stores_that_they_began_on(c
 
     async def load(snapshots, connection):
         for partition in range(LAYOUT.workers):
-            await snapshots.save_first(partition, random_image(partition, 9))
+            await snapshots.save_first(partition, partial(random_source, partition, 9))
         saved = await Catalogue(Registry(connection), LAYOUT).snapshots()
         await found_cluster(connection, Schema(3), LAYOUT.workers)
         return Counter(store for snapshot in saved for store in snapshot.stores)
@@ -94,7 +101,7 @@ def test_snapshots_are_spread_evenly_and_outlive_the_stores_that_they_began_on(c
 
     async def retire_under_a_save(snapshots, connection):
         catalogue = Catalogue(Registry(connection), LAYOUT)
-        late = await snapshots.upload(3, await catalogue.begin(3, 99), random_image(99), 1e9)
+        late = await snapshots.upload(3, await catalogue.begin(3, 99), random_source(99))
         await empty_stores(connection, {"store-1", "store-2"}, LAYOUT, lambda _: None)
         assert (await catalogue.commit(late)).saved.position == 3
 
@@ -104,7 +111,7 @@ def test_snapshots_are_spread_evenly_and_outlive_the_stores_that_they_began_on(c
         ]
 
     async def load_all(snapshots, _):
-        return [await snapshots.load(partition) for partition in range(LAYOUT.workers)]
+        return [await loaded_from(snapshots, partition) for partition in range(LAYOUT.workers)]
 
     shares = run(load)
     assert len(shares) == len(STORES) and max(shares.values()) < LAYOUT.workers
@@ -117,5 +124,5 @@ def test_snapshots_are_spread_evenly_and_outlive_the_stores_that_they_began_on(c
     stores.kill(0)
     run(retire_under_a_save)
     stores.kill(1, 2)
-    assert all(same(image, random_image(at, 9)) for at, image in enumerate(run(load_all)))
+    assert all(same(image, random_source(at, 9)) for at, image in enumerate(run(load_all)))
     eventually(lambda: is_whole_without(0, 1, 2))

@@ -1,6 +1,7 @@
 """Copies count only on stores that are staying, apart, and right for their snapshot."""
 
 import asyncio
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -25,7 +26,13 @@ from graphtide.snapshots.stores.blobs import StorageError
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster, free_ports
-from tests.snapshots.stores.servers import StoreCluster, eventually, random_image, same
+from tests.snapshots.stores.servers import (
+    StoreCluster,
+    eventually,
+    fetched,
+    random_source,
+    same,
+)
 
 FIRST, OTHERS = (0, 1, 2), (3, 4, 5)
 MANY = 17  # workers, so that their stores are used
@@ -51,7 +58,9 @@ class Rig:
 
         async def load(registry):
             for partition in range(workers):
-                await self._snapshots(registry).save_first(partition, random_image(partition, 9))
+                await self._snapshots(registry).save_first(
+                    partition, partial(random_source, partition, 9)
+                )
             await found_cluster(registry.log, Schema(3), workers)
 
         self.layout = Layout(0, workers)
@@ -69,9 +78,11 @@ class Rig:
     def can_load_all(self) -> bool:
         async def fetch_all(registry):
             snapshots = self._snapshots(registry)
-            return [await snapshots.fetch(each) for each in range(self.layout.workers)]
+            return [await fetched(snapshots, each) for each in range(self.layout.workers)]
 
-        return all(same(image, random_image(at, 9)) for at, image in enumerate(self.run(fetch_all)))
+        return all(
+            same(image, random_source(at, 9)) for at, image in enumerate(self.run(fetch_all))
+        )
 
     def _snapshots(self, registry) -> Snapshots:
         storage = open_storage(registry, self.stores.storage, TOKEN)
@@ -107,7 +118,7 @@ def test_of_two_machines_each_has_a_copy():
 
 def test_of_two_machines_each_must_have_taken_a_snapshot_before_it_counts(rig):
     def save(registry):
-        return rig._snapshots(registry).save(0, random_image(1, 9))
+        return rig._snapshots(registry).save(0, random_source(1, 9))
 
     rig.stores.start(0, 1, machine="one")
     rig.stores.start(2, machine="other")
@@ -168,7 +179,7 @@ def test_a_log_node_that_is_not_back_after_a_boot_is_not_taken_for_a_second_mach
     rig.run(register)
     rig.stores.start(0, 1)
     eventually(have_registered)
-    assert rig.run(lambda registry: rig._snapshots(registry).save(0, random_image(1, 9)))
+    assert rig.run(lambda registry: rig._snapshots(registry).save(0, random_source(1, 9)))
 
 
 def test_a_store_that_has_moved_between_machines_speaks_for_no_other(rig):

@@ -1,6 +1,7 @@
 """Clusters that have a bucket or a store in common delete only their own snapshots."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
@@ -15,7 +16,12 @@ from graphtide.snapshots.stores.bucket import BucketClient
 from tests.keys import PARTITIONER
 from tests.log.helpers import all_copies_current
 from tests.log.rig import TOKEN, LogCluster
-from tests.snapshots.stores.servers import StoreCluster, eventually, random_image, s3_server
+from tests.snapshots.stores.servers import (
+    StoreCluster,
+    eventually,
+    random_source,
+    s3_server,
+)
 
 CONTENT = [memoryview(b"a graph!")]
 OURS, THEIRS = new_identity(), new_identity()
@@ -40,8 +46,8 @@ def test_a_sweep_of_a_bucket_spares_another_cluster(bucket, ours, theirs, within
     async def scenario():
         own = BucketClient(bucket, ours)
         other = BucketClient(Bucket(bucket.url + within, bucket.options), theirs)
-        await own.put(blob_of(ours), CONTENT, Delivery(1e9, "", 1))
-        await other.put(blob_of(theirs), CONTENT, Delivery(1e9, "", 1))
+        await own.put(blob_of(ours), CONTENT, Delivery(False, "", 1))
+        await other.put(blob_of(theirs), CONTENT, Delivery(False, "", 1))
         swept = []
         await own.sweep(lambda blob: not swept.append(blob))
         assert swept == [blob_of(ours)]
@@ -59,8 +65,8 @@ def test_a_store_keeps_the_snapshots_of_the_cluster_that_it_was_in_before(tmp_pa
             storage = open_storage(registry, stores.storage, TOKEN)
             for position in (0, 1):
                 snapshots = Snapshots(registry, Layout(0, 1), storage, PARTITIONER)
-                await snapshots.save_first(0, random_image(position, 9))
-                await snapshots.save(0, random_image(position, 9))
+                await snapshots.save_first(0, partial(random_source, position, 9))
+                await snapshots.save(0, random_source(position, 9))
 
     with LogCluster(tmp_path, sequencers=False) as log, StoreCluster(tmp_path, log) as stores:
         earlier = [stores.folders[0] / blob_of(each).name for each in ("", THEIRS)]
@@ -84,7 +90,7 @@ def test_no_snapshot_is_saved_into_a_log_that_has_been_emptied(tmp_path, bucket)
             storage = open_storage(registry, bucket, TOKEN)
             with pytest.raises(StorageError, match="this cluster's description"):
                 await Snapshots(registry, Layout(1, 1), storage, PARTITIONER).save(
-                    0, random_image(7, 9)
+                    0, random_source(7, 9)
                 )
 
     with LogCluster(tmp_path, sequencers=False) as log:

@@ -4,6 +4,8 @@ import asyncio
 import itertools
 import shutil
 import socket
+import threading
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
@@ -21,14 +23,15 @@ from graphtide.protocol.formats import PEER_FORMAT, UnknownFormat
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.polling import readable
 from graphtide.protocol.schema import Schema
-from graphtide.snapshots import codec, saving
+from graphtide.snapshots import saving
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.copies import HOLDINGS_SUBJECT, survey_snapshots
 from graphtide.snapshots.manifest import MAX_OPEN_UPLOADS
 from graphtide.snapshots.saving import Snapshots, open_storage
-from graphtide.snapshots.stores import client, wire
+from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.folder import Folder
+from graphtide.snapshots.stores.parts import as_parts, count_parts
 from tests.cluster.waiting import eventually as eventually_found
 from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
@@ -37,13 +40,16 @@ from tests.snapshots.stores.servers import (
     STORES,
     StoreCluster,
     eventually,
+    fetched,
+    loaded_from,
     objects_of,
-    random_image,
+    random_source,
     s3_server,
     same,
 )
 
 PARTITIONS = 32
+TWO_PARTS = 1_500_000  # entries
 LAYOUT = Layout(0, PARTITIONS)
 NO_LOG = ("nats://127.0.0.1:1",)  # a store that never sees the catalogue repairs nothing
 _partitions = itertools.count()
@@ -72,12 +78,14 @@ class Rig:
 
         return self.connected(begin)
 
-    def save(self, partition: int, position: int) -> bool:
-        return self.run(lambda snapshots, _: snapshots.save(partition, random_image(position)))
+    def save(self, partition: int, position: int, *entries: int) -> bool:
+        source = random_source(position, *entries)
+        return self.run(lambda snapshots, _: snapshots.save(partition, source))
 
     def loads(self, partition: int, position: int) -> bool:
         return same(
-            self.run(lambda snapshots, _: snapshots.load(partition)), random_image(position)
+            self.run(lambda snapshots, _: loaded_from(snapshots, partition)),
+            random_source(position),
         )
 
     def upload(self, partition: int, position: int):
@@ -85,31 +93,39 @@ class Rig:
 
         async def scenario(snapshots, catalogue):
             manifest = await catalogue.begin(partition, position)
-            return await snapshots.upload(partition, manifest, random_image(position), 50e6)
+            return await snapshots.upload(partition, manifest, random_source(position))
 
         return self.run(scenario)
 
     def get(self, blob: Blob):
-        names = [f"store-{store}" for store in STORES]
-        return self.connected(lambda keys: open_storage(keys, self.storage, TOKEN).get(blob, names))
+        async def read_all(registry):
+            names = [f"store-{store}" for store in STORES]
+            reader = await open_storage(registry, self.storage, TOKEN).reader(blob, names)
+            return [reader.read(index) for index in range(count_parts(blob))]
 
-    def holds_only(self, store: int, partition: int, position: int) -> bool:
-        content = b"".join(codec.encode(random_image(position)))
+        return self.connected(read_all)
+
+    def holds_only(self, store: int, partition: int, position: int, *entries: int) -> bool:
+        content = random_source(position, *entries).content
         try:
             files = self.stores.files(store, partition)
-            return [(path.suffix, path.read_bytes()) for path in files] == [("", content)]
+            found = [(Blob.parse(path.name), path.read_bytes()) for path in files]
         except FileNotFoundError:
             return False
+        pieces = [memoryview(content)]
+        return [blob and b"".join(as_parts(blob, pieces)) == held for blob, held in found] == [True]
 
-    def settles_on(self, partition: int, position: int) -> None:
-        eventually(lambda: all(self.holds_only(store, partition, position) for store in STORES))
+    def settles_on(self, partition: int, position: int, *entries: int) -> None:
+        eventually(
+            lambda: all(self.holds_only(store, partition, position, *entries) for store in STORES)
+        )
 
 
 @pytest.fixture(scope="module")
 def loaded(tmp_path_factory):
     async def load(snapshots, _):
         for partition in range(PARTITIONS):
-            await snapshots.save_first(partition, random_image(0, 9))
+            await snapshots.save_first(partition, partial(random_source, 0, 9))
 
     folder = tmp_path_factory.mktemp("snapshots")
     with LogCluster(folder, sequencers=False) as log, StoreCluster(folder, log) as client:
@@ -161,25 +177,24 @@ def test_the_catalogue_only_moves_forward_and_history_takes_no_disk(rig, partiti
 def test_a_snapshot_is_never_loaded_under_another_partitioning_key(rig, partition, other):
     assert rig.save(partition, 1)
     with pytest.raises(UnknownFormat, match="another partitioning key"):
-        rig.run(lambda snapshots, _: snapshots.load(partition), other)
-    assert rig.run(lambda snapshots, _: snapshots.save(partition, random_image(2)), other)
+        rig.run(lambda snapshots, _: loaded_from(snapshots, partition), other)
+    assert rig.run(lambda snapshots, _: snapshots.save(partition, random_source(2)), other)
     with pytest.raises(UnknownFormat, match="another partitioning key"):
         rig.loads(partition, 2)
 
 
-def test_a_large_snapshot_comes_in_ranges(rig, partition, monkeypatch):
-    assert rig.save(partition, 1)
-    monkeypatch.setattr(client, "_RANGE_BYTES", 1_000_001)
-    monkeypatch.setattr(client.os, "sched_getaffinity", lambda _: {0, 1, 2})
+def test_a_large_snapshot_comes_in_parts(rig, partition):
+    big = random_source(1, entries=3_000_000)
+    assert rig.run(lambda snapshots, _: snapshots.save(partition, big))
     with patch.object(wire, "ask", wraps=wire.ask) as ask:
-        assert rig.loads(partition, 1)
+        assert same(rig.run(lambda snapshots, _: fetched(snapshots, partition)), big)
     assert [call.args[1].verb for call in ask.call_args_list].count("get") == 3
 
 
 def test_a_download_that_breaks_off_goes_on_though_a_later_snapshot_was_saved(
     rig, partition, monkeypatch
 ):
-    big, ask, has_broken = random_image(1, entries=3_000_000), wire.ask, []
+    big, ask, has_broken = random_source(1, entries=3_000_000), wire.ask, []
 
     def holders_of(blob):
         return sum((folder / blob.name).exists() for folder in rig.stores.folders)
@@ -200,21 +215,21 @@ def test_a_download_that_breaks_off_goes_on_though_a_later_snapshot_was_saved(
 
     assert rig.run(lambda snapshots, _: snapshots.save(partition, big))
     monkeypatch.setattr(wire, "ask", ask_over_a_link_that_breaks_once)
-    assert same(rig.run(lambda snapshots, _: snapshots.fetch(partition)), big)
+    assert same(rig.run(lambda snapshots, _: fetched(snapshots, partition)), big)
 
 
 def test_replicas_save_one_partition_while_others_load_it(rig, partition):
     async def scenario(snapshots, _):
         async def replica(positions):
             for position in positions:
-                await snapshots.save(partition, random_image(position))
+                await snapshots.save(partition, random_source(position))
 
         async def reader():
             position = 1
             while position < 20:
-                image = await snapshots.load(partition)
+                image = await loaded_from(snapshots, partition)
                 position = image.position
-                assert same(image, random_image(position))
+                assert same(image, random_source(position))
 
         await replica([1])
         await asyncio.gather(replica(range(2, 21, 2)), replica(range(2, 21, 3)), reader(), reader())
@@ -370,16 +385,16 @@ def test_a_copy_that_is_deleted_or_changed_behind_its_stores_back_stops_counting
 
 
 def test_garbage_is_swept_during_a_long_repair_which_is_then_given_up(rig, tmp_path, monkeypatch):
-    """The store under test has two snapshots, and a peer that takes the first chunk of one."""
+    """The store under test has two snapshots, and a peer that takes the first part of one."""
     pair, folder = [next(_partitions), next(_partitions)], Folder(tmp_path, 0)
     for partition in pair:
-        assert rig.save(partition, 1)
-        rig.settles_on(partition, 1)
+        assert rig.save(partition, 1, TWO_PARTS)
+        rig.settles_on(partition, 1, TWO_PARTS)
         shutil.copy(rig.stores.files(0, partition)[0], tmp_path)
     sent, rounds = [], asyncio.Queue()
 
-    def outlast_both(_store, request, chunks, _pause):
-        for _ in chunks:
+    def outlast_both(_store, request, parts_from):
+        for _ in parts_from(0):
             sent.append(request.blob)
             if len(sent) == 1:
                 assert all(rig.save(partition, 2) for partition in pair)
@@ -402,9 +417,7 @@ def test_garbage_is_swept_during_a_long_repair_which_is_then_given_up(rig, tmp_p
             running.cancel()
 
     chores = None
-    monkeypatch.setattr(
-        upkeep, "client", SimpleNamespace(has=lambda *_: False, upload=outlast_both)
-    )
+    monkeypatch.setattr(upkeep, "calls", SimpleNamespace(has=lambda *_: False, upload=outlast_both))
     rig.connected(until_a_round_has_sent)
     assert len(sent) == 1
     assert not folder.blobs()
@@ -412,7 +425,7 @@ def test_garbage_is_swept_during_a_long_repair_which_is_then_given_up(rig, tmp_p
 
 def test_a_snapshot_without_copies_is_replaced_at_the_same_position(rig, partition):
     def replace(snapshots, _):
-        return snapshots.save(partition, random_image(1), endangered=lost.blob)
+        return snapshots.save(partition, random_source(1), endangered=lost.blob)
 
     def endangered():
         async def look(snapshots, _):
@@ -440,10 +453,12 @@ def test_an_upload_that_is_cut_short_or_wrong_leaves_nothing(rig, partition):
     before = rig.stores.files(0, partition)
     request = wire.Request(TOKEN, "put", Blob(0, partition, 99, 1000, checksum=1))
     with wire.ask(rig.stores.addresses[0], request, 10) as connection:
+        wire.send(connection, wire.PartHeader(1000))
         connection.sendall(bytes(500))
         assert rig.stores.files(0, partition) != before
     eventually(lambda: rig.stores.files(0, partition) == before)
     with wire.ask(rig.stores.addresses[0], request, 10) as connection:
+        wire.send(connection, wire.PartHeader(1000))
         connection.sendall(bytes(1000))
         with pytest.raises(StorageError, match="not those of"):
             wire.expect_consent(connection)
@@ -485,11 +500,11 @@ def paths(bucket: Bucket, partition: int) -> list[str]:
 
 
 def test_s3_keeps_only_the_newest_snapshot(s3_rig, bucket, partition):
-    big = random_image(7, entries=3_000_000)
+    big = random_source(7, entries=3_000_000)
     assert s3_rig.save(partition, 1)
     s3_rig.upload(partition, 2)
     assert s3_rig.run(lambda snapshots, _: snapshots.save(partition, big))
-    assert same(s3_rig.run(lambda snapshots, _: snapshots.load(partition)), big)
+    assert same(s3_rig.run(lambda snapshots, _: loaded_from(snapshots, partition)), big)
     assert len({path.split("/")[2] for path in paths(bucket, partition)}) == 1
 
 
@@ -517,14 +532,14 @@ def test_s3_that_refuses_or_is_away_is_a_storage_error(s3_rig, bucket, partition
 def test_patience_with_a_first_snapshot_begins_when_an_upload_fails(monkeypatch):
     durations_s, ended_s = iter([500, 50, 50]), [0]
 
-    async def fail(*_):
+    async def fail(*_, **__):
         ended_s.append(ended_s[-1] + next(durations_s))
         raise StorageError("a disk stalled")
 
     monkeypatch.setattr(saving, "time", SimpleNamespace(monotonic=lambda: ended_s[-1]))
     snapshots = SimpleNamespace(newest_position=AsyncMock(return_value=None), save=fail)
     with pytest.raises(StorageError, match="stalled"):
-        asyncio.run(Snapshots.save_first(snapshots, 0, None))
+        asyncio.run(Snapshots.save_first(snapshots, 0, lambda: None))
     assert ended_s == [0, 500, 550, 600]
 
 
@@ -554,22 +569,22 @@ def test_a_snapshot_in_s3_is_kept_until_its_reader_has_it(s3_rig, bucket, partit
     async def scenario(snapshots, _):
         get_part, has_begun, may_go_on = (
             snapshots._storage._bucket._get_part,
-            asyncio.Event(),
-            asyncio.Event(),
+            threading.Event(),
+            threading.Event(),
         )
 
-        async def get_part_late(*arguments):
+        def get_part_late(*arguments):
             has_begun.set()
-            await may_go_on.wait()
-            await get_part(*arguments)
+            may_go_on.wait()
+            return get_part(*arguments)
 
         snapshots._storage._bucket._get_part = get_part_late
-        fetching = asyncio.create_task(snapshots.load(partition))
-        await has_begun.wait()
+        fetching = asyncio.create_task(loaded_from(snapshots, partition))
+        await asyncio.to_thread(has_begun.wait)
         for position in (2, 3):
-            assert await snapshots.save(partition, random_image(position))
+            assert await snapshots.save(partition, random_source(position))
         may_go_on.set()
-        assert same(await fetching, random_image(1))
+        assert same(await fetching, random_source(1))
 
     assert s3_rig.save(partition, 1)
     s3_rig.run(scenario)

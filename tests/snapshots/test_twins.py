@@ -14,12 +14,16 @@ from graphtide.metadata.topology import Layout
 from graphtide.node import linux
 from graphtide.node.linux import place_of
 from graphtide.protocol.schema import Schema
-from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.saving import Snapshots, open_storage
 from tests.keys import PARTITIONER
 from tests.log.rig import NODES, TOKEN, LogCluster
-from tests.snapshots.stores.servers import objects_of, random_image, s3_server
+from tests.snapshots.stores.servers import (
+    fetched,
+    objects_of,
+    random_source,
+    s3_server,
+)
 
 LAYOUT = Layout(0, 1)
 
@@ -45,12 +49,12 @@ class Cluster:
     def save(self, *positions: int) -> None:
         async def step(snapshots, *_):
             for position in positions:
-                assert await snapshots.save(0, random_image(position, 9))
+                assert await snapshots.save(0, random_source(position, 9))
 
         self.run(step)
 
     def loaded_position(self) -> int:
-        return self.run(lambda snapshots, *_: snapshots.fetch(0)).position
+        return self.run(lambda snapshots, *_: fetched(snapshots, 0)).position
 
     def wants_another(self) -> bool:
         async def step(snapshots, *_):
@@ -143,10 +147,10 @@ def test_nothing_that_a_rebooted_cluster_keeps_can_read_the_snapshot_that_it_lea
         (cluster := Cluster(log, bucket)).save(1)
         assert left.key.encode() not in cluster.run(stored_values)
     objects = objects_of(bucket)
-    paths = [each["path"] for each in objects.list(f"0/0/{left.name}").collect()]
+    paths = [each["path"] for each in objects.list(f"0/0/{left.begun.name}").collect()]
     stored = b"".join(objects.get(path).bytes() for path in paths)
-    plain = b"".join(codec.encode(random_image(0, 9)))
-    assert len(stored) == len(plain)
+    plain = random_source(0, 9).content
+    assert len(stored) == left.size_bytes
     assert not any(plain[start : start + 8] in stored for start in range(len(plain) - 8))
 
 
@@ -196,13 +200,13 @@ def test_a_worker_that_outlives_the_log_spares_its_snapshot_from_an_image(tmp_pa
         log.start(*NODES)
 
     async def step(snapshots, *_):
-        assert await snapshots.save(0, random_image(0, 9))
+        assert await snapshots.save(0, random_source(0, 9))
         log.kill(*NODES)
         for node in NODES:
             shutil.copytree(tmp_path / node, tmp_path / f"image-{node}")
         restart_on_other_disks("original", "image")
         for position in 1, 2:
-            assert await snapshots.save(0, random_image(position, 9))
+            assert await snapshots.save(0, random_source(position, 9))
 
     with LogCluster(tmp_path, sequencers=False) as log:
         (cluster := Cluster(log, bucket)).run(step)
@@ -235,11 +239,11 @@ def test_an_upload_that_ends_long_after_it_was_overtaken_is_still_swept(tmp_path
             return await put(*arguments)
 
         storage._bucket.put = put_late
-        late = asyncio.create_task(snapshots.save(0, random_image(0, 9)))
+        late = asyncio.create_task(snapshots.save(0, random_source(0, 9)))
         await has_begun.wait()
         for position in range(1, 7):
             begun = await Catalogue(registry, LAYOUT).begin(0, position)
-            snapshot = await snapshots.upload(0, begun, random_image(position, 9), 1e9)
+            snapshot = await snapshots.upload(0, begun, random_source(position, 9))
             await storage.sweep(
                 (await Catalogue(registry, LAYOUT).commit(snapshot)).is_garbage, 0, 0
             )

@@ -4,7 +4,7 @@ With S3, its log names the original's objects, which the original will delete. T
 """
 
 import asyncio
-import math
+from collections.abc import Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.manifest import Manifest, Snapshot
 from graphtide.snapshots.saving import open_storage
 from graphtide.snapshots.stores.blobs import Delivery, Storage, StorageError
+from graphtide.snapshots.stores.parts import count_parts
 
 
 async def separate_from_original(access: Access) -> None:
@@ -54,8 +55,12 @@ async def _await_identity(node: Access, identity: str) -> None:
 async def _copy(storage: Storage, snapshot: Snapshot, identity: str) -> Snapshot:
     blob = storage.marked(replace(snapshot.blob, cluster=identity))
     try:
-        content = await storage.get(snapshot.blob, snapshot.stores)
-        await storage.put(blob, [content], Delivery(math.inf, near="", workers=1))
+        if blob.seed:
+            reader = await storage.reader(snapshot.blob, snapshot.stores)
+            parts: Iterable[memoryview] = map(reader.read, range(count_parts(blob)))
+        else:
+            parts = [await storage.get(snapshot.blob, snapshot.stores)]
+        await storage.put(blob, parts, Delivery(is_urgent=True, near="", workers=1))
     except StorageError as error:
         raise ClusterError(
             "this folder is a copy, and needs the snapshots that the original had in S3 then. "

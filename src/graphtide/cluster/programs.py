@@ -34,6 +34,7 @@ from graphtide.protocol.files import write_private
 LONGEST_TRIM_INTERVAL_S = 5.0
 
 _SNAPSHOTS = "snapshots"
+_SNAPSHOT_CACHE = "snapshot-cache"
 _COMPACTED = ("logserver", "sequencer", "store")  # in the order that `node.compact` takes them
 _MODULES = {"gateway": "graphtide.gateway.server"}  # of the programs that are not in `node`
 
@@ -80,7 +81,7 @@ def _programs(node: NodeSettings, data: Path) -> dict[str, msgspec.Struct]:
         return {"store": _store(node, data)}
     programs: dict[str, msgspec.Struct] = {}
     if node.role is NodeRole.WORKER:
-        programs["worker"] = _worker(node)
+        programs["worker"] = _worker(node, data)
     else:
         programs["sequencer"] = _sequencer(node)
         programs["proxy"] = _proxy(node)
@@ -164,7 +165,7 @@ def _relay(node: NodeSettings, number: int) -> RelayConfig:
     )
 
 
-def _worker(node: NodeSettings) -> WorkerConfig:
+def _worker(node: NodeSettings, data: Path) -> WorkerConfig:
     return WorkerConfig(
         node=node.name,
         log_urls=node.access.urls,
@@ -179,5 +180,7 @@ def _worker(node: NodeSettings) -> WorkerConfig:
         read_port=node.port,
         exchange_port=node.port_at(EXCHANGE_OFFSET),
         snapshot_interval_s=node.snapshot_interval_s,
+        store_folder=str(data / _SNAPSHOTS) if node.has_store else None,
+        cache_folder=str(data / _SNAPSHOT_CACHE),
         memory_limit_bytes=node.memory_limit_bytes,
     )

@@ -123,7 +123,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     amiss = next(iter(answers.health.problems().values()), None) or _amiss(answers, roster)
     return ClusterStatus(
         position=max(positions),
-        amiss=answers.alarm or amiss or _amiss_in_graph(answers),
+        amiss=answers.alarm or amiss or _amiss_in_saving(answers) or _amiss_in_graph(answers),
         skipped=answers.skipped,
         warnings=skipped_warnings(answers.skipped)
         + warnings_of(answers.sequencer, answers.workers)
@@ -231,6 +231,12 @@ def _amiss_in_bucket(answers: Answers, roster: Roster) -> str | None:
         if snapshot and not (snapshot.stores or snapshot.is_whole() or partition in excused):
             return f"the snapshot of partition {partition} to be seen in the bucket"
     return None
+
+
+def _amiss_in_saving(answers: Answers) -> str | None:
+    """No command waits for this: the cluster serves and survives faults until the log is full."""
+    failed = (each for each in answers.workers if each.save_failure)
+    return next((f"{each.node} to save a snapshot" for each in failed), None)
 
 
 def _amiss_in_graph(answers: Answers) -> str | None:

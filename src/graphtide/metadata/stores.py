@@ -6,7 +6,8 @@ catalogue names the stores that were chosen, so nothing has to move when the rin
 store is never chosen, and its snapshots are copied to others. Small graphs on few workers use only
 the stores beside the log, so that any number of their workers' machines may be lost. A copy counts
 only on a store of its snapshot's ring, and only once for each machine. Where there are just two
-machines, one has two copies, which both count only if the other has the third.
+machines, one has two copies, which both count only if the other has the third. Where there is
+just one, a large snapshot has only two copies, since a third would only fill the same disk.
 """
 
 import math
@@ -20,6 +21,7 @@ from graphtide.log.registry import Entry, Registry, change_record
 from graphtide.protocol.access import Address
 
 COPIES = 3
+SAFE_COPIES = 2
 FEW_WORKERS = 16  # whose snapshots three stores can take
 SMALL_GRAPH_BYTES = 4 << 30  # of all partitions' snapshots, which each of those three then holds
 RETIRED_KEY = "retired-stores"
@@ -131,8 +133,19 @@ def ring_among(
     """Those that may keep a snapshot of this size, in a layout of so many workers."""
     in_use = [store for store in stores if not (store.is_lost or store.name in retired)]
     beside_log = [store for store in in_use if store.is_beside_log]
-    is_small = workers <= FEW_WORKERS and workers * size_bytes <= SMALL_GRAPH_BYTES
+    is_small = workers <= FEW_WORKERS and not is_large(workers, size_bytes)
     return beside_log if is_small and len(beside_log) >= COPIES else in_use
+
+
+def is_large(workers: int, size_bytes: int) -> bool:
+    """Whether the graph is, if each of so many workers has a snapshot of this size."""
+    return workers * size_bytes > SMALL_GRAPH_BYTES
+
+
+def copies_wanted(stores: Sequence[Store], workers: int, size_bytes: int) -> int:
+    """How many of these stores should have such a snapshot."""
+    is_one_computer = len({store.machine or store.address[0] for store in stores}) == 1
+    return SAFE_COPIES if is_one_computer and is_large(workers, size_bytes) else COPIES
 
 
 def machines_of(ring: Sequence[Store]) -> dict[str, str]:
@@ -158,12 +171,22 @@ def well_placed(ring: Sequence[Store], names: Iterable[str]) -> list[str]:
 
 
 def choose(
-    ring: list[Store], first: int, chosen: list[Store], is_willing: Callable[[Store], bool]
+    ring: list[Store],
+    first: int,
+    chosen: list[Store],
+    is_willing: Callable[[Store], bool],
+    copies: int = COPIES,
+    *,
+    log_last: bool = False,
 ) -> list[Store]:
-    """`chosen`, and as many more as it lacks and can be found, from the ring's `first` store on."""
+    """`chosen`, and as many more as it lacks and can be found, from the ring's `first` store on.
+
+    `log_last` is for whole copies, each of which wants the snapshot on its own disk in any case.
+    """
     machines, chosen, asked = machines_of([*chosen, *ring]), list(chosen), 0
-    for store in _by_strides(ring[first:] + ring[:first]):
-        if len(chosen) >= COPIES or asked == _MOST_ASKED:
+    in_turn = _by_strides(ring[first:] + ring[:first])
+    for store in sorted(in_turn, key=lambda store: log_last and store.is_beside_log):
+        if len(chosen) >= copies or asked == _MOST_ASKED:
             break
         names = [each.name for each in [*chosen, store]]
         is_apart = all(machines[store.name] != machines[each.name] for each in chosen)

@@ -26,28 +26,43 @@ class Catalogue:
 
     async def newest(self, partition: int) -> Snapshot | None:
         """The partition's snapshot, or None if it is not known to have one yet."""
-        return as_manifest(
-            await self._registry.peek(manifest_key(self.layout.number, partition))
-        ).saved
+        return (await self.recent_manifest(partition)).saved
+
+    async def recent_manifest(self, partition: int) -> Manifest:
+        return as_manifest(await self._registry.peek(manifest_key(self.layout.number, partition)))
+
+    async def manifest(self, partition: int) -> Manifest:
+        """This read is never stale."""
+        return as_manifest(await self._registry.get(manifest_key(self.layout.number, partition)))
 
     async def is_current(self, snapshot: Snapshot) -> bool:
         """Whether it is still its partition's snapshot. This read is never stale."""
-        key = manifest_key(self.layout.number, snapshot.blob.partition)
-        return as_manifest(await self._registry.get(key)).saved == snapshot
+        return (await self.manifest(snapshot.blob.partition)).saved == snapshot
 
     async def snapshots(self) -> list[Snapshot | None]:
         """Each partition's snapshot now."""
         return _saved(await self._registry.entries(f"{_PREFIX}{self.layout.number}."), self.layout)
 
     async def begin(
-        self, partition: int, position: int, endangered: Blob | None = None
+        self,
+        partition: int,
+        position: int,
+        endangered: Blob | None = None,
+        upload_id: int | None = None,
     ) -> Manifest | None:
-        """The manifest with a new last upload id, or None if it does not want such a snapshot."""
-        manifest = await self.change(
-            partition,
-            lambda old: old.with_upload(position) if old.wants(position, endangered) else old,
-        )
-        return manifest if manifest.wants(position, endangered) else None
+        """The manifest with a new last upload id, or None if it does not want such a snapshot.
+
+        None too if the caller will take only a certain `upload_id`, and another has got that.
+        """
+        is_begun = False
+
+        def with_upload(old: Manifest) -> Manifest:
+            nonlocal is_begun
+            is_begun = old.wants(position, endangered) and upload_id in (None, old.next_upload_id)
+            return old.with_upload(position) if is_begun else old
+
+        manifest = await self.change(partition, with_upload)
+        return manifest if is_begun else None
 
     async def commit(self, snapshot: Snapshot) -> Manifest:
         """The manifest afterwards. It has saved the snapshot, unless its upload id was closed."""

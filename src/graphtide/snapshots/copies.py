@@ -2,27 +2,35 @@
 
 A copy counts if its store has verified it, is staying, is one that the snapshot belongs on, and
 shares its machine with no other that counts. A snapshot in a bucket counts while a worker sees it
-there: whoever asks may have no keys. Whatever says healthy, ready or done, or lets a store go, asks
-here.
+there: whoever asks may have no keys. What a worker has cached never counts. Whatever says healthy,
+ready or done, or lets a store go, asks here.
 """
 
 import asyncio
 import logging
+import time
 from collections import defaultdict
 from collections.abc import Callable, Set
 from contextlib import AbstractContextManager
+from functools import partial
 
 import msgspec
 
 from graphtide.log.connection import Log
 from graphtide.log.registry import Registry
 from graphtide.log.rpc import answering, canvass
-from graphtide.metadata.stores import COPIES, StoreDirectory, ring_among, well_placed
+from graphtide.metadata.stores import (
+    COPIES,
+    SAFE_COPIES,
+    StoreDirectory,
+    copies_wanted,
+    ring_among,
+    well_placed,
+)
 from graphtide.metadata.topology import Layout
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.manifest import Snapshot
 from graphtide.snapshots.stores.blobs import Blob
-from graphtide.snapshots.stores.client import SAFE_COPIES
 
 HOLDINGS_SUBJECT = "stores.holdings"
 BUCKET = ""  # in place of a store's name
@@ -44,6 +52,9 @@ class SnapshotStatus(msgspec.Struct, frozen=True):
     copies: int | None  # that count; None if it is in a bucket, and 0 if it was not seen there
     stores: tuple[str, ...]  # that should have one
     lacking: tuple[str, ...] = ()  # those of them that have none that counts
+    wanted: int = COPIES
+    size_bytes: int = 0
+    age_s: float | None = None  # since it was saved, if that is known
 
     @property
     def is_safe(self) -> bool:
@@ -52,7 +63,7 @@ class SnapshotStatus(msgspec.Struct, frozen=True):
 
     def is_whole(self, excused: Set[str] = frozenset()) -> bool:
         """Whether it has all its copies, but for those on these stores."""
-        return self.copies is None or self.copies + len(excused & set(self.lacking)) >= COPIES
+        return self.copies is None or self.copies + len(excused & set(self.lacking)) >= self.wanted
 
 
 def reporting_holdings(
@@ -76,12 +87,15 @@ async def survey_snapshots(
 
     def status(snapshot: Snapshot) -> SnapshotStatus:
         blob, named = snapshot.blob, snapshot.stores
+        age_s = snapshot.saved_at_s and max(0.0, round(time.time() - snapshot.saved_at_s, 1))
+        found = partial(SnapshotStatus, snapshot.position, size_bytes=blob.size_bytes, age_s=age_s)
         if not named:
-            return SnapshotStatus(snapshot.position, None if blob in verified[BUCKET] else 0, ())
+            return found(None if blob in verified[BUCKET] else 0, ())
         ring = ring_among(stores, retired, layout.workers, blob.size_bytes)
         counted = well_placed(ring, [name for name in named if blob in verified[name]])
         lacking = tuple(name for name in named if name not in counted)
-        return SnapshotStatus(snapshot.position, len(counted), named, lacking)
+        wanted = copies_wanted(ring, layout.workers, blob.size_bytes)
+        return found(len(counted), named, lacking, wanted)
 
     return [status(snapshot) if snapshot else None for snapshot in snapshots]
 

@@ -2,6 +2,7 @@
 
 A hold is only an answer to a question, over the log's connection. So it ends with its process, and
 nothing has to be cleaned up. An answer that is lost can make a reader begin again, and no more.
+A saver holds its partition's turn in the same way. There, a lost answer means two saves at once.
 """
 
 from collections import defaultdict
@@ -74,13 +75,29 @@ async def gather_holds(log: Log, timeout_s: float) -> list[Hold]:
 
 
 def holding_blob(log: Log, blob: Blob) -> AbstractContextManager[None]:
-    """Keep a blob in its bucket, for as long as the block runs."""
-    return answering(log, _blob_subject(blob.layout, blob.partition), blob.name.encode)
+    """Keep a blob from being swept, for as long as the block runs."""
+    return answering(log, _blob_subject(blob.layout, blob.partition), blob.begun.name.encode)
 
 
 async def held_blob_names(log: Log, layout: int, partition: int) -> set[str]:
+    """The names that the blobs were begun with."""
     answers = await _ask_all(log, _blob_subject(layout, partition), _ASKING_S)
     return {answer.decode() for answer in answers}
+
+
+def holding_turn(
+    log: Log, layout: int, partition: int, is_getting_on: Callable[[], bool]
+) -> AbstractContextManager[None]:
+    """Tell other replicas that they need not save the partition, for as long as the block runs."""
+    return answering(log, _turn_subject(layout, partition), lambda: b"saving" * is_getting_on())
+
+
+async def is_turn_held(log: Log, layout: int, partition: int) -> bool:
+    return bool(await _ask_all(log, _turn_subject(layout, partition), _ASKING_S))
+
+
+def _turn_subject(layout: int, partition: int) -> str:
+    return f"holds.turns.{layout}.{partition}"
 
 
 def _blob_subject(layout: int, partition: int) -> str:

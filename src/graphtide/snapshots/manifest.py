@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from typing import Self
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from graphtide.snapshots.stores.blobs import Blob
 
@@ -25,10 +25,20 @@ class Snapshot(msgspec.Struct, frozen=True):
     blob: Blob
     stores: tuple[str, ...] = ()  # that have a copy or are to get one; none in a bucket
     partitioner: str = ""  # the fingerprint of the one that chose its vertices
+    began: int = -1  # the position at which its saving began. It may hold what was removed since
+    saved_at_s: float | None = None  # Unix time, by its saver's clock; None up to release 0.2.0
+
+    def __post_init__(self) -> None:
+        if self.began < 0:
+            force_setattr(self, "began", self.position)
+
+    def is_before(self, began: int) -> bool:
+        """Whether any snapshot that begins at this position is a better one."""
+        return (self.position, self.began) < (began, began)
 
 
 class Upload(msgspec.Struct, frozen=True):
-    """Permission to upload a snapshot at `position`."""
+    """Permission to upload a snapshot that begins at `position`."""
 
     number: int
     position: int
@@ -43,7 +53,7 @@ class Manifest(msgspec.Struct, frozen=True):
 
     def wants(self, position: int, endangered: Blob | None = None) -> bool:
         """A snapshot is replaced by a later one or, if it lacks copies, by one that is as late."""
-        if self.saved is None or position > self.saved.position:
+        if self.saved is None or self.saved.is_before(position):
             return True
         return (position, endangered) == (self.saved.position, self.saved.blob)
 
@@ -59,11 +69,9 @@ class Manifest(msgspec.Struct, frozen=True):
 
     def with_snapshot(self, snapshot: Snapshot) -> Self:
         """Save the snapshot if its upload is open, and close the uploads that it overtakes."""
-        if Upload(snapshot.blob.upload_id, snapshot.position) not in self.open_uploads:
+        if Upload(snapshot.blob.upload_id, snapshot.began) not in self.open_uploads:
             return self
-        ahead = tuple(
-            upload_id for upload_id in self.open_uploads if upload_id.position > snapshot.position
-        )
+        ahead = tuple(each for each in self.open_uploads if snapshot.is_before(each.position))
         return replace(self, saved=snapshot, open_uploads=ahead)
 
     def with_stores(self, snapshot: Snapshot, stores: Sequence[str]) -> Self:
@@ -71,6 +79,11 @@ class Manifest(msgspec.Struct, frozen=True):
         if self.saved != snapshot:
             return self
         return replace(self, saved=replace(snapshot, stores=tuple(stores)))
+
+    def without_upload(self, number: int) -> Self:
+        """Close an upload that has been given up, so that what it has sent is garbage."""
+        uploads = tuple(each for each in self.open_uploads if each.number != number)
+        return replace(self, open_uploads=uploads)
 
     def without_uploads(self) -> Self:
         """Make every upload in progress count for nothing."""
@@ -81,5 +94,5 @@ class Manifest(msgspec.Struct, frozen=True):
         return (
             blob.upload_id < self.next_upload_id
             and all(upload_id.number != blob.upload_id for upload_id in self.open_uploads)
-            and (self.saved is None or self.saved.blob != blob)
+            and (self.saved is None or blob not in (self.saved.blob, self.saved.blob.begun))
         )

@@ -12,17 +12,18 @@ drops their keys from this cluster's log, so only an original can read them.
 
 import math
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from graphtide.log.places import ask_places
 from graphtide.log.registry import Entry, Registry, change_record
-from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError
+from graphtide.snapshots.stores.blobs import Blob, Delivery, PartReader, Storage, StorageError
 
 _PREFIX = "uploads."
 _LATEST_KEPT = 4  # even once deleted: a worker that was overtaken may still be sending parts
+_MOST_RECORDED = 1000  # or a bucket that refuses deletes would make the record too large to store
 _ASKING_S, _ASKING_AGAIN_S = 1.0, 5.0
 _PLACES_LIFE_S = 30.0
 _NO_PLACE = "no node says where the log runs, and so whose the blobs are"
@@ -50,19 +51,23 @@ class OwnBlobs:
         return self._bucket.marked(blob)
 
     async def put(
-        self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery
+        self, blob: Blob, parts: Iterable[memoryview], delivery: Delivery
     ) -> tuple[str, ...]:
-        await self._record(blob)
-        stores = await self._bucket.put(blob, pieces, delivery)
-        await self._record(blob)  # after a long pause, it has been swept and forgotten
+        await self._record(blob.begun)
+        stores = await self._bucket.put(blob, parts, delivery)
+        await self._record(blob.begun)  # after a long pause, it has been swept and forgotten
         return stores
+
+    async def reader(self, blob: Blob, stores: Sequence[str]) -> PartReader:
+        return await self._bucket.reader(blob, stores)
 
     async def get(self, blob: Blob, stores: Sequence[str]) -> memoryview:
         return await self._bucket.get(blob, stores)
 
     async def is_safe(self, blob: Blob, stores: Sequence[str]) -> bool:
         if blob != self._last_own:
-            if blob not in await self._own_blobs(await self._read(blob.layout, blob.partition)):
+            own = await self._own_blobs(await self._read(blob.layout, blob.partition))
+            if blob.begun not in own:
                 return False
             self._last_own = blob
         return await self._bucket.is_safe(blob, stores)
@@ -101,7 +106,7 @@ class OwnBlobs:
     async def _record(self, blob: Blob) -> None:
         def with_blob(old: Uploads) -> Uploads:
             own = old.blobs if self._was_made_here(old) else ()
-            return Uploads(self._places, (*_without(own, [blob]), blob))
+            return Uploads(self._places, (*_without(own, [blob]), blob)[-_MOST_RECORDED:])
 
         await self._find_places(await self._read(blob.layout, blob.partition))
         await self._change(with_blob, blob.layout, blob.partition)

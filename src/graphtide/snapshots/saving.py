@@ -1,15 +1,22 @@
 """Saving and loading partitions: the catalogue, the format and the storage put together.
 
 A snapshot enters the catalogue only after storage has made it safe from the loss of a machine, and
-the one before it becomes garbage only then. The event loop only ever waits: threads do the work,
-straight from and into the image's own memory.
+the one before it becomes garbage only then. The event loop only ever waits: threads do the work, a
+few parts at a time.
 """
 
 import asyncio
 import logging
 import math
+import secrets
 import time
 from collections import deque
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import ExitStack, suppress
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from graphtide.graph.image import Image
 from graphtide.log.registry import Registry
@@ -21,23 +28,74 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import Partitioner
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.holds import held_blob_names, holding_blob
+from graphtide.snapshots.content import Content, InMemory, InParts, Source
+from graphtide.snapshots.holds import held_blob_names, holding_blob, holding_turn, is_turn_held
 from graphtide.snapshots.manifest import Manifest, Snapshot
+from graphtide.snapshots.own_disk import NO_DISK, LocalCopy, OwnDisk
 from graphtide.snapshots.ownership import OwnBlobs
-from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError, checksum
+from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError, slices
 from graphtide.snapshots.stores.client import StoreClient
+from graphtide.snapshots.stores.parts import CONTENT_BYTES, as_parts, new_buffer, stored_bytes
+from graphtide.snapshots.stores.patience import run_in_thread
 
 _RETRY_PAUSE_S = 0.2
 _FIRST_SAVE_PATIENCE_S = 60.0
 _SIGHTINGS_KEPT = 8
+_STALLED_AFTER_S = 30.0  # in which an upload has taken no piece
+_LONGEST_TURN_S = 900.0  # after which other replicas no longer leave the saving to a slow one
+_CACHED_WITHIN_S = 60.0
+_LEAST_CACHING_BYTES_PER_S, _MOST_CACHING_BYTES_PER_S = 50e6, 400e6
 
 logger = logging.getLogger(__name__)
+
+
+class WholeImage:
+    """An image as a `Source`, at a given rate."""
+
+    def __init__(self, image: Image, bytes_per_s: float = math.inf) -> None:
+        self._pieces, self._bytes_per_s = codec.encode(image), bytes_per_s
+        self.began = self.position = image.position
+        self.expected_bytes = sum(map(len, self._pieces))
+
+    def __iter__(self) -> Iterator[memoryview]:
+        for piece in slices(self._pieces, 1 << 20):
+            time.sleep(len(piece) / self._bytes_per_s)
+            yield piece
+
+
+class _Outcome(NamedTuple):
+    failure: str | None = None
+    saved: Snapshot | None = None  # that counted at the time
+
+    def failure_as_of(self, newest: Snapshot | None) -> str | None:
+        """`newest` may be stale, and so older than `saved`."""
+        now, then = (each.blob.upload_id if each else -1 for each in (newest, self.saved))
+        return self.failure if now <= then else None
+
+
+class _Progress:
+    """How an upload is getting on."""
+
+    def __init__(self) -> None:
+        self.size_bytes = 0
+        self._began_s = self._moved_s = time.monotonic()
+
+    def counting(self, source: Source) -> Iterator[memoryview]:
+        for piece in source:
+            self.size_bytes, self._moved_s = self.size_bytes + len(piece), time.monotonic()
+            yield piece
+
+    def is_stalled(self) -> bool:
+        return time.monotonic() - self._moved_s > _STALLED_AFTER_S
+
+    def is_promising(self) -> bool:
+        return not self.is_stalled() and time.monotonic() - self._began_s < _LONGEST_TURN_S
 
 
 class Snapshots:
     """The way to one layout's snapshots. Any number of workers may save one partition at once.
 
-    `node` is where this process runs. If there is a store there, it gets one of the copies.
+    `own` is where this process runs. If there is a store there, it gets one of the copies.
     """
 
     def __init__(
@@ -46,13 +104,17 @@ class Snapshots:
         layout: Layout,
         storage: Storage,
         partitioner: Partitioner,
-        node: str = "",
+        own: OwnDisk = NO_DISK,
     ) -> None:
         self.layout = layout
         self.partitioner = partitioner
         self._catalogue = Catalogue(registry, layout)
         self._storage = storage
-        self._node = node
+        self._own = own
+        self._is_worth_caching = False  # whether the last snapshot that it looked for was
+        self._cached: Blob | None = None  # the last that it has no need to cache any more of
+        self._progress: _Progress | None = None
+        self._last_save = self._last_sweep = _Outcome()
         self._log = registry.log
         self._sightings: deque[tuple[Blob, float]] = deque(maxlen=_SIGHTINGS_KEPT)
 
@@ -75,16 +137,25 @@ class Snapshots:
 
         Raises `StorageError` if the bucket cannot be asked.
         """
-        asked_s = time.monotonic()
         if await self._storage.is_safe(snapshot.blob, snapshot.stores):
-            self._sightings.append((snapshot.blob, asked_s))
+            self._sightings.append((snapshot.blob, time.monotonic()))
             return False
         if not await self._catalogue.is_current(snapshot):
             return False
         self._sightings.clear()
         return True
 
-    async def fetch(self, partition: int) -> Image:
+    def save_failure(self, newest: Snapshot | None) -> str | None:
+        """Why this process's last save failed, unless another has succeeded since."""
+        if self._progress and self._progress.is_stalled():
+            return f"its upload has stood still for over {_STALLED_AFTER_S:g} s"
+        return self._last_save.failure_as_of(newest)
+
+    def delete_failure(self, newest: Snapshot | None) -> str | None:
+        """Likewise for its last sweep. Whoever has saved since has swept too."""
+        return self._last_sweep.failure_as_of(newest)
+
+    async def open(self, partition: int) -> tuple[Snapshot, Content]:
         """The newest snapshot. Raises `StorageError`, perhaps only because it was just replaced.
 
         Raises `UnknownFormat` if it was made with another partitioning key.
@@ -96,8 +167,35 @@ class Snapshots:
             raise UnknownFormat(
                 f"the snapshot of partition {partition} has another partitioning key"
             )
-        with holding_blob(self._log, snapshot.blob):
-            return codec.decode(await self._storage.get(snapshot.blob, snapshot.stores))
+        await self._sweep_cache(partition)
+        with ExitStack() as hold:
+            hold.enter_context(holding_blob(self._log, snapshot.blob))
+            if not snapshot.blob.seed:
+                return snapshot, InMemory(await self._storage.get(snapshot.blob, snapshot.stores))
+            content, _ = await self._in_parts(snapshot, hold)
+        await run_in_thread(content.await_first_parts)
+        self._cached = snapshot.blob  # by the time that its reader has been through it
+        return snapshot, content
+
+    async def keep_on_own_disk(self, partition: int) -> None:
+        """Bring the cache up to date, if this worker keeps one. Raises `StorageError`."""
+        snapshot = (await self._sweep_cache(partition)).saved
+        if snapshot is None or snapshot.blob == self._cached:
+            return
+        if snapshot.blob.seed and self.layout.workers == 1:
+            content, local = await self._in_parts(snapshot, ExitStack())
+            rate = max(_LEAST_CACHING_BYTES_PER_S, content.size_bytes / _CACHED_WITHIN_S)
+            for offset in range(0, content.size_bytes, CONTENT_BYTES):
+                if not local.is_cache:
+                    break
+                await run_in_thread(partial(content.read, offset, 1))
+                await asyncio.sleep(CONTENT_BYTES / min(rate, _MOST_CACHING_BYTES_PER_S))
+        self._cached = snapshot.blob
+
+    async def fetch(self, partition: int) -> Image:
+        """The newest snapshot, decoded. Raises what `open` does."""
+        _, content = await self.open(partition)
+        return codec.decode(await run_in_thread(partial(_joined, content)))
 
     async def load(self, partition: int) -> Image:
         """Like `fetch`, but waits, for ever if need be, for a sound copy."""
@@ -108,38 +206,63 @@ class Snapshots:
                 logger.warning("cannot load partition %d yet: %s", partition, error)
             await asyncio.sleep(_RETRY_PAUSE_S)
 
+    async def is_being_saved(self, partition: int) -> bool:
+        """Whether another worker has begun a snapshot of the partition, and is getting on."""
+        return await self._has_saver(partition, await self._catalogue.manifest(partition))
+
     async def save(
         self,
         partition: int,
-        image: Image,
-        bytes_per_s: float = math.inf,
+        source: Source,
+        *,
+        is_urgent: bool = False,
         endangered: Blob | None = None,
+        may_commit: Callable[[], Awaitable[bool]] | None = None,
+        gives_way: bool = False,
     ) -> bool:
-        """Whether the image became the partition's snapshot. If not, another worker's did.
+        """Whether the source became the partition's snapshot.
 
+        It does not if another worker's did, if `may_commit` says no once it is uploaded, or if it
+        `gives_way` to a worker that is saving already, so that stores need room for one upload.
         It replaces an `endangered` snapshot even if it is no later.
         Raises `StorageError` if storage is out of reach or full, which loses nothing.
         """
-        manifest = await self._catalogue.begin(partition, image.position, endangered)
+        next_id = None
+        if gives_way:
+            seen = await self._catalogue.manifest(partition)
+            if await self._has_saver(partition, seen):
+                return False
+            next_id = seen.next_upload_id
+        manifest = await self._catalogue.begin(partition, source.began, endangered, next_id)
         if manifest is None:
             return False
-        if not await is_own_log(Registry(self._log)):  # only there can this upload be committed
-            raise StorageError("the log does not have this cluster's description")
-        await self._sweep(partition, manifest)  # in case no save ever succeeds
-        snapshot = await self.upload(partition, manifest, image, bytes_per_s)
-        manifest = await self._catalogue.commit(snapshot)
+        withdrawal = partial(Manifest.without_upload, number=manifest.open_uploads[-1].number)
+        try:
+            snapshot = await self.upload(partition, manifest, source, is_urgent)
+        except Exception as error:
+            if isinstance(error, StorageError):
+                self._last_save = _Outcome(str(error), manifest.saved)
+            await self._catalogue.change(partition, withdrawal)
+            raise
+        self._last_save = _Outcome()
+        if may_commit is None or await may_commit():
+            manifest = await self._catalogue.commit(snapshot)
+        else:
+            manifest = await self._catalogue.change(partition, withdrawal)
         await self._sweep(partition, manifest)
         return manifest.saved is not None and manifest.saved.blob == snapshot.blob
 
-    async def save_first(self, partition: int, image: Image) -> None:
+    async def save_first(self, partition: int, make_source: Callable[[], Source] | Image) -> None:
         """Save a new layout's partition, at full speed, and bear with storage for a while.
 
         That counts from the first failure, since one large upload may take longer than all of it.
         """
+        if isinstance(make_source, Image):
+            make_source = partial(WholeImage, make_source)
         deadline_s = math.inf
         while await self.newest_position(partition) is None:
             try:
-                if await self.save(partition, image):
+                if await self.save(partition, await asyncio.to_thread(make_source), is_urgent=True):
                     return
             except StorageError as error:
                 if time.monotonic() > deadline_s:
@@ -149,29 +272,88 @@ class Snapshots:
             await asyncio.sleep(_RETRY_PAUSE_S)
 
     async def upload(
-        self, partition: int, begun: Manifest, image: Image, bytes_per_s: float
+        self, partition: int, begun: Manifest, source: Source, is_urgent: bool = False
     ) -> Snapshot:
-        """Store the image under the last upload id of `begun`. It counts once it is committed."""
-        layout, pieces = self.layout, codec.encode(image)
-        digest = await asyncio.to_thread(checksum, pieces)
-        upload_id = begun.open_uploads[-1].number
-        size_bytes = sum(map(len, pieces))
-        blob = Blob(layout.number, partition, upload_id, size_bytes, digest, self._log.identity)
-        blob = self._storage.marked(blob)
-        delivery = Delivery(bytes_per_s, self._node, layout.workers)
-        stores = await self._storage.put(blob, pieces, delivery)
+        """Store the source under the last upload id of `begun`. It counts once it is committed."""
+        if not await is_own_log(Registry(self._log)):  # only there can this upload be committed
+            raise StorageError("the log does not have this cluster's description")
+        layout, upload_id, seed = self.layout, begun.open_uploads[-1].number, secrets.token_hex(8)
+        blob = Blob(layout.number, partition, upload_id, 0, 0, self._log.identity, seed=seed)
+        blob, expected_bytes = self._storage.marked(blob), stored_bytes(source.expected_bytes)
+        delivery = Delivery(is_urgent, self._own.node, layout.workers, expected_bytes)
+        progress = self._progress = _Progress()
+        try:
+            with holding_turn(self._log, layout.number, partition, progress.is_promising):
+                await self._sweep(partition, begun)  # in case no save ever succeeds
+                parts = as_parts(blob, progress.counting(source))
+                if self._is_worth_caching:
+                    local = await asyncio.to_thread(self._own.open_cache, blob, expected_bytes)
+                    parts = local.keeping(parts)
+                stores = await self._storage.put(blob, parts, delivery)
+        finally:
+            self._progress = None
+        blob = replace(blob, size_bytes=stored_bytes(progress.size_bytes))
         self._sightings.append((blob, time.monotonic()))
-        return Snapshot(image.position, blob, stores, self.partitioner.fingerprint)
+        fingerprint = self.partitioner.fingerprint
+        return Snapshot(source.position, blob, stores, fingerprint, source.began, time.time())
+
+    async def _has_saver(self, partition: int, manifest: Manifest) -> bool:
+        under = self.layout.number, partition
+        return bool(manifest.open_uploads) and await is_turn_held(self._log, *under)
+
+    async def _in_parts(self, snapshot: Snapshot, hold: ExitStack) -> tuple[InParts, LocalCopy]:
+        """The content takes over what `hold` holds, and lets go of that when it is dropped."""
+        reader = await self._storage.reader(snapshot.blob, snapshot.stores)
+        self._is_worth_caching = self.layout.workers == 1 and self._own.host not in reader.hosts
+        local = await asyncio.to_thread(self._own.find, snapshot.blob, self._is_worth_caching)
+        loop, held = asyncio.get_running_loop(), hold.pop_all()
+
+        def on_drop() -> None:
+            reader.close()
+            with suppress(RuntimeError):  # the loop has ended, and the hold with its connection
+                loop.call_soon_threadsafe(held.close)
+
+        return InParts(snapshot.blob, partial(local.read, reader.read), on_drop), local
+
+    async def _sweep_cache(self, partition: int) -> Manifest:
+        """Returns the manifest that it went by."""
+        manifest = await self._catalogue.recent_manifest(partition)
+        own = self._log.identity, self.layout.number, partition
+
+        def is_wanted(blob: Blob) -> bool:
+            is_own = (blob.cluster, blob.layout, blob.partition) == own
+            # A file's name does not have the blob's key.
+            key = manifest.saved.blob.key if manifest.saved else ""
+            return is_own and not manifest.is_garbage(replace(blob, key=key))
+
+        await asyncio.to_thread(self._own.keep_only, is_wanted)
+        return manifest
 
     async def _sweep(self, partition: int, manifest: Manifest) -> None:
-        """A store knows who is reading from it, but a bucket has to be told what to spare."""
+        """A store asks who is reading from it, but a bucket has to be told what to spare.
+
+        A bucket that refuses to delete must not stop the snapshots, or the log would fill.
+        """
         under, held = (self.layout.number, partition), set[str]()
         has_had_others = manifest.next_upload_id > 1
         if has_had_others and manifest.saved and not manifest.saved.stores:
             held = await held_blob_names(self._log, *under)
-        await self._storage.sweep(
-            lambda blob: manifest.is_garbage(blob) and blob.name not in held, *under
-        )
+        try:
+            await self._storage.sweep(
+                lambda blob: manifest.is_garbage(blob) and blob.name not in held, *under
+            )
+        except StorageError as error:
+            logger.warning("cannot delete old snapshots: %s", error)
+            self._last_sweep = _Outcome(str(error), manifest.saved)
+        else:
+            self._last_sweep = _Outcome()
+
+
+def _joined(content: Content) -> memoryview:
+    whole = new_buffer(content.size_bytes)
+    for offset in range(0, len(whole), CONTENT_BYTES):
+        whole[offset : offset + CONTENT_BYTES] = content.read(offset, CONTENT_BYTES)
+    return whole
 
 
 def open_storage(registry: Registry, config: StorageConfig, token: str) -> Storage:

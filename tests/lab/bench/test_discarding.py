@@ -1,14 +1,14 @@
 """The store that checks and discards, through the product's own client of buckets."""
 
 import asyncio
-import math
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError, checksum
+from graphtide.snapshots.stores.blobs import Blob, Delivery, StorageError
 from graphtide.snapshots.stores.bucket import BucketClient
+from graphtide.snapshots.stores.parts import CHECK_BYTES, as_parts, stored_bytes
 from graphtide_lab.runners.bench.discarding import Discarded, discarding_store
 
 with_key = partial(replace, key="ab" * 16)
@@ -16,17 +16,18 @@ with_key = partial(replace, key="ab" * 16)
 
 def test_it_gives_back_only_the_first_blob_and_counts_a_corrupt_one(tmp_path):
     pieces = [memoryview(bytes([n]) * (n << 20)) for n in (9, 1, 2)]
-    size, digest = sum(map(len, pieces)), checksum(pieces)
-    first, second, corrupt = (with_key(Blob(0, 0, n, size, digest + (n == 2))) for n in range(3))
+    size = stored_bytes(sum(map(len, pieces)))
+    first, second, corrupt = (with_key(Blob(0, 0, n, size, 0, seed=f"{n:016}")) for n in range(3))
 
     async def use(store):
         client = BucketClient(store.bucket, "")
-        for blob in first, second, corrupt:
-            await client.put(blob, pieces, Delivery(math.inf, "", 1))
-        assert await client.get(first, ()) == b"".join(pieces)
+        for blob, checked_as in (first, first), (second, second), (corrupt, first):
+            await client.put(blob.begun, as_parts(checked_as, pieces), Delivery(True, "", 1))
+        reader = await client.reader(first, ())
+        assert b"".join(reader.read(index)[:-CHECK_BYTES] for index in (0, 1)) == b"".join(pieces)
         with pytest.raises(StorageError):
-            await client.get(second, ())
-        await client.sweep(lambda blob: blob.name == corrupt.name)
+            (await client.reader(second, ())).read(0)
+        await client.sweep(lambda blob: blob.name == corrupt.begun.name)
         assert [await client.is_safe(blob, ()) for blob in (second, corrupt)] == [True, False]
 
     with discarding_store(tmp_path, with_key) as store:

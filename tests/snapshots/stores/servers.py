@@ -10,6 +10,7 @@ import sys
 import sysconfig
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -18,11 +19,12 @@ import pytest
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from graphtide.graph.image import Image
 from graphtide.log.registry import Registry
 from graphtide.metadata.storage import Bucket, Stores
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.node.store.config import StoreConfig
+from graphtide.snapshots.saving import Snapshots
+from graphtide.snapshots.stores.blobs import StorageError, slices
 from tests.log.rig import LogCluster, free_ports
 
 STORES = (0, 1, 2)
@@ -35,17 +37,47 @@ def eventually(condition: Callable[[], object], timeout_s: float = 60) -> None:
         time.sleep(0.05)
 
 
-def random_image(position: int, entries: int = 700_000) -> Image:
-    """Not a valid graph, but the same for the same position, and several chunks long."""
-    random = np.random.default_rng(position)
-    ids, lengths, neighbours, packed = (random.integers(2**63, size=n) for n in (7, 7, 11, entries))
-    return Image(
-        position, ids, random.random((7, 3), np.float32), lengths, neighbours, packed, ids[:3]
-    )
+@dataclass(frozen=True)
+class Bytes:
+    """A `Source` that is no graph, which storage cannot tell."""
+
+    position: int
+    content: bytes = field(repr=False)
+
+    @property
+    def began(self) -> int:
+        return self.position
+
+    @property
+    def expected_bytes(self) -> int:
+        return len(self.content)
+
+    def __iter__(self) -> Iterator[memoryview]:
+        return slices([memoryview(self.content)], 1_000_003)
 
 
-def same(one: Image, other: Image) -> bool:
-    return all(np.array_equal(*fields) for fields in zip(one, other, strict=True))
+def random_source(position: int, entries: int = 700_000) -> Bytes:
+    """The same for the same position. An entry is 8 bytes, so by default it has several chunks."""
+    return Bytes(position, np.random.default_rng(position).bytes(8 * entries))
+
+
+async def fetched(snapshots: Snapshots, partition: int) -> Bytes:
+    snapshot, content = await snapshots.open(partition)
+    whole = await asyncio.to_thread(content.read, 0, content.size_bytes)
+    return Bytes(snapshot.position, bytes(whole))
+
+
+async def loaded_from(snapshots: Snapshots, partition: int) -> Bytes:
+    """Waits for a sound copy, as a worker does."""
+    while True:
+        with contextlib.suppress(StorageError):
+            return await fetched(snapshots, partition)
+        await asyncio.sleep(0.2)
+
+
+def same(one: Bytes, other: Bytes) -> bool:
+    """Keeps pytest from comparing megabytes line by line."""
+    return one == other
 
 
 class StoreCluster:

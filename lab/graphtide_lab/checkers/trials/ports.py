@@ -70,7 +70,11 @@ def say(address: Address, words: bytes, patience: float = 0.3) -> bytes:
 
 
 def to_store(token: str, verb: str, blob: Blob) -> bytes:
-    body = msgspec.msgpack.encode({"token": token, "verb": verb, "blob": blob})
+    return framed({"token": token, "verb": verb, "blob": blob})
+
+
+def framed(message: object) -> bytes:
+    body = msgspec.msgpack.encode(message)
     return struct.pack("<HH", len(body), PEER_FORMAT) + body
 
 
@@ -201,7 +205,8 @@ def broken_uploads_go(c: Client) -> None:
 
     blob = msgspec.structs.replace(newest_snapshot(), upload_id=10**6, size_bytes=1 << 20)
     with socket.create_connection(min(ports("node.store"))) as store:
-        store.sendall(to_store(secret("admin"), "put", blob) + bytes(1000))
+        part = framed({"size_bytes": blob.size_bytes}) + bytes(1000)
+        store.sendall(to_store(secret("admin"), "put", blob) + part)
         soon(uploads, 5)
         soon(lambda: not uploads(), 13)
 

@@ -1,13 +1,13 @@
 """A store for snapshots that checks and discards them, for a disk that could not hold them.
 
-It is as much of an S3 bucket as a cluster uses, on loopback. A blob's name has its size and
-checksum, and its parts are named by their offsets, so they are hashed in order as they come.
-They are encrypted, and the key is taken from the cluster's log.
-Only the first blob is kept, and only until the worker has started from it.
-So a worker that restarts cannot recover.
+It is as much of an S3 bucket as a cluster uses, on loopback. Each part of a blob is decrypted, with
+the key from the cluster's log, and checked as it comes. Only the first blob is kept, and only until
+the worker has started from it. So a worker that restarts can recover only from its own cache.
 """
 
 import asyncio
+import os
+import re
 import socket
 import tempfile
 import threading
@@ -20,10 +20,10 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import parse_qs, unquote, urlsplit
+from xml.etree.ElementTree import fromstring
 from xml.sax.saxutils import escape
 
 import msgspec
-import xxhash
 
 from graphtide.cluster.config import load_config
 from graphtide.cluster.layout import ClusterFolder
@@ -33,6 +33,8 @@ from graphtide.metadata.storage import Bucket
 from graphtide.snapshots.ownership import Uploads, uploads_key
 from graphtide.snapshots.stores.blobs import Blob
 from graphtide.snapshots.stores.bucket import cipher
+from graphtide.snapshots.stores.intake import drop_from_cache, write_at
+from graphtide.snapshots.stores.parts import PART_BYTES, is_last, is_sound, new_buffer
 from graphtide_lab.runners.bench.children import child, receive
 
 _NAME = "discarded"
@@ -54,12 +56,15 @@ class Discarded(msgspec.Struct):
 
 @dataclass
 class _Arrival:
-    """A blob that is coming in. Parts wait until those before them have been hashed."""
+    """A blob that is coming in."""
 
     keyed: Blob
-    digest: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
-    hashed_bytes: int = 0
-    waiting: dict[int, bytes] = field(default_factory=dict)
+    is_sound: dict[int, bool] = field(default_factory=dict)  # by part
+    size_bytes: int = 0  # once its last part has come
+
+    @property
+    def is_whole(self) -> bool:
+        return self.size_bytes > 0 and len(self.is_sound) > self.size_bytes // PART_BYTES
 
 
 class _Objects:
@@ -72,35 +77,45 @@ class _Objects:
         self._kept: dict[str, Path] = {}
         self._arrivals: dict[Blob, _Arrival] = {}
 
-    def put(self, key: str, content: bytes) -> None:
+    def put(self, key: str, content: memoryview, scratch: memoryview) -> None:
         *_, name, offset = "", *key.split("/")
+        blob = Blob.parse(name)
+        with self._lock:
+            if blob and blob not in self._arrivals:
+                self._arrivals[blob] = _Arrival(self._with_key(blob))
+            is_kept = blob is None or self.found.sound == 0
+        path = self._folder / key.replace("/", "-")
+        if is_kept:
+            with path.open("wb", buffering=0) as file:
+                write_at(file, 0, content)
+                os.fdatasync(file.fileno())  # so that it can leave the page cache
+                drop_from_cache(file, range(len(content)))
+        if blob:
+            self._check(self._arrivals[blob], int(offset), content, scratch)
         with self._lock:
             self._sizes[key] = len(content)
-            if blob := Blob.parse(name):
-                self._check(blob, int(offset), content)
-            if blob is None or blob == next(iter(self._arrivals)):
-                self._kept[key] = self._folder / key.replace("/", "-")
-                self._kept[key].write_bytes(content)
+            if is_kept:
+                self._kept[key] = path
 
-    def _check(self, blob: Blob, offset: int, content: bytes) -> None:
-        if blob not in self._arrivals:
-            self._arrivals[blob] = _Arrival(self._with_key(blob))
-        arrival = self._arrivals[blob]
-        if offset < arrival.hashed_bytes:  # a repeat
-            return
-        arrival.waiting[offset] = content
-        while part := arrival.waiting.pop(arrival.hashed_bytes, b""):
-            arrival.digest.update(cipher(arrival.keyed, arrival.hashed_bytes, memoryview(part)))
-            arrival.hashed_bytes += len(part)
-        if arrival.hashed_bytes >= blob.size_bytes:
-            found = arrival.hashed_bytes, arrival.digest.intdigest()
-            self.found.sound += found == (blob.size_bytes, blob.checksum)
-            self.found.corrupt += found != (blob.size_bytes, blob.checksum)
-            self.found.largest_bytes = max(self.found.largest_bytes, blob.size_bytes)
-
-    def get(self, key: str) -> bytes | None:
+    def _check(
+        self, arrival: _Arrival, offset: int, content: memoryview, scratch: memoryview
+    ) -> None:
+        index = offset // PART_BYTES
+        verdict = is_sound(arrival.keyed, index, cipher(arrival.keyed, offset, content, scratch))
         with self._lock:
-            return self._kept[key].read_bytes() if key in self._kept else None
+            was_whole, arrival.is_sound[index] = arrival.is_whole, verdict
+            if is_last(content):
+                arrival.size_bytes = offset + len(content)
+            if arrival.is_whole and not was_whole:
+                self.found.sound += all(arrival.is_sound.values())
+                self.found.corrupt += not all(arrival.is_sound.values())
+                self.found.largest_bytes = max(self.found.largest_bytes, arrival.size_bytes)
+
+    def size_of(self, key: str) -> int | None:
+        return self._sizes.get(key)
+
+    def path_of(self, key: str) -> Path | None:
+        return self._kept.get(key)
 
     def delete(self, key: str) -> None:
         with self._lock:
@@ -129,32 +144,57 @@ class _Handler(BaseHTTPRequestHandler):
     def _key(self) -> str:
         return unquote(urlsplit(self.path).path).removeprefix(f"/{_NAME}").lstrip("/")
 
+    def setup(self) -> None:
+        super().setup()
+        # New memory for each part would cost more than filling it.
+        self._buffer, self._scratch = new_buffer(PART_BYTES), new_buffer(PART_BYTES)
+
     def do_PUT(self) -> None:
-        content = self.rfile.read(size := int(self.headers["Content-Length"]))
-        if len(content) == size:  # or the sender has gone
-            self.objects.put(self._key, content)
+        size_bytes = int(self.headers["Content-Length"])
+        content = self._buffer[:size_bytes]
+        if self.rfile.readinto(content) == size_bytes:  # or the sender has gone
+            self.objects.put(self._key, content, self._scratch[:size_bytes])
             self._answer(HTTPStatus.OK)
 
     def do_GET(self) -> None:
+        size_bytes, path = self.objects.size_of(self._key), self.objects.path_of(self._key)
         if not self._key:
             prefix = parse_qs(urlsplit(self.path).query).get("prefix", [""])[0]
-            self._answer(HTTPStatus.OK, self.objects.listing(prefix))
-        elif (content := self.objects.get(self._key)) is None:
-            self._answer(HTTPStatus.NOT_FOUND)
+            listing = self.objects.listing(prefix)
+            self._answer(HTTPStatus.OK, len(listing))
+            self.wfile.write(listing)
+        elif size_bytes and (sample := re.fullmatch(r"bytes=0-(\d+)", self.headers["Range"] or "")):
+            # A worker reads an object's beginning only to see that it is there.
+            count = min(int(sample[1]) + 1, size_bytes)
+            self._answer(HTTPStatus.PARTIAL_CONTENT, count, f"bytes 0-{count - 1}/{size_bytes}")
+            self.wfile.write(bytes(count))
+        elif size_bytes and path:
+            with path.open("rb", buffering=0) as file:
+                self._answer(HTTPStatus.OK, size_bytes)
+                self.connection.sendfile(file)
+                drop_from_cache(file, range(size_bytes))
         else:
-            self._answer(HTTPStatus.OK, content)
+            self._answer(HTTPStatus.NOT_FOUND)
 
-    def do_DELETE(self) -> None:
-        self.objects.delete(self._key)
-        self._answer(HTTPStatus.NO_CONTENT)
+    def do_POST(self) -> None:
+        """Delete a batch of objects."""
+        request = self.rfile.read(int(self.headers["Content-Length"]))
+        keys = [each.text or "" for each in fromstring(request).iterfind(".//{*}Key")]
+        for key in keys:
+            self.objects.delete(key)
+        deleted = "".join(f"<Deleted><Key>{escape(key)}</Key></Deleted>" for key in keys)
+        result = f"<DeleteResult>{deleted}</DeleteResult>".encode()
+        self._answer(HTTPStatus.OK, len(result))
+        self.wfile.write(result)
 
-    def _answer(self, status: HTTPStatus, body: bytes = b"") -> None:
+    def _answer(self, status: HTTPStatus, body_bytes: int = 0, content_range: str = "") -> None:
         self.send_response(status)
-        self.send_header("Content-Length", str(len(body)))
+        self.send_header("Content-Length", str(body_bytes))
+        if content_range:
+            self.send_header("Content-Range", content_range)
         self.send_header("ETag", '"0"')
         self.send_header("Last-Modified", self.date_time_string())
         self.end_headers()
-        self.wfile.write(body)
 
     def log_message(self, format: str, *args: Any) -> None:
         """Requests are not worth a line each."""
@@ -193,7 +233,6 @@ def discarding_store(scratch: Path, with_key: WithKey) -> Iterator[DiscardingSto
         options = {
             "endpoint": f"http://127.0.0.1:{receive(pipe)}",
             "skip_signature": "true",  # so that no credentials are looked for
-            "disable_bulk_delete": "true",
         }
         yield DiscardingStore(Bucket(f"s3://{_NAME}", options), pipe)
 

@@ -242,7 +242,7 @@ def store_port() -> Target:
         assert "/" not in request.blob.name and Blob.parse(request.blob.name) == request.blob
         return True
 
-    names = dict.fromkeys(("cluster", "mark"), "7" * 16) | {"key": ""}
+    names = dict.fromkeys(("cluster", "mark", "seed"), "7" * 16) | {"key": ""}
     blob = msgspec.convert(dict.fromkeys(Blob.__struct_encode_fields__, 7) | names, Blob)
     wire.send(cast(socket.socket, sent := _Socket()), wire.Request(TOKEN, "put", blob))
     return Target([sent.getvalue()], attempt)

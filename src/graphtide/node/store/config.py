@@ -19,4 +19,4 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     server_url: str | None = None  # of its own node's log server, if that runs one
     lost_after_s: float = 30.0  # of failing to keep a copy, before another store takes its place
     reserve_bytes: int = LEFT_FOR_LOG_BYTES  # of the disk, that snapshots leave free
-    scrub_bytes_per_s: int = 4 << 20
+    scrub_bytes_per_s: int = 4 << 20  # and in proportion faster for a copy of over 8 GiB

@@ -1,8 +1,8 @@
 """The store process: `python -m graphtide.node.store CONFIG.json`.
 
 It keeps copies of some partitions' snapshots in a folder. It serves from the moment it starts,
-even with an old or empty disk and no log, because blobs are asked for by checksum: it can lack
-one, but cannot pass off a wrong one. It has nothing to flush, so any signal may simply end it.
+even with an old or empty disk and no log, because readers check what they get: it can lack a
+blob, but cannot pass off a wrong one. It has nothing to flush, so any signal may simply end it.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """A store's listening socket: serves `graphtide.snapshots.stores.wire` from a folder.
 
-Each connection has a thread, and one chunk of memory while it is being answered. Only so many are
+Each connection has a thread, and one part of memory while it is being answered. Only so many are
 answered at once, and they are dropped when they stall, so a paused client holds nothing long.
 """
 
@@ -9,14 +9,15 @@ import logging
 import socket
 import ssl
 import threading
-from functools import partial
 from typing import BinaryIO
 
 from graphtide.node.listener import Caller, Listener
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import StorageError
 from graphtide.snapshots.stores.folder import Folder
-from graphtide.snapshots.stores.wire import Reply, Request
+from graphtide.snapshots.stores.intake import drop_from_cache
+from graphtide.snapshots.stores.parts import PART_BYTES, count_parts, new_buffer
+from graphtide.snapshots.stores.wire import Busy, PartHeader, Reply, Request
 
 _ANSWERS_AT_ONCE = 128
 _TRANSFER_PATIENCE_S = 10.0
@@ -45,23 +46,32 @@ class StoreServer:
                 self._answer(connection, request)
         except (OSError, StorageError) as error:
             logger.log(caller.log_level, "refused a request: %s", error)
-            wire.send(connection, Reply(str(error)))
+            wire.send(connection, Reply(str(error), is_busy=isinstance(error, Busy)))
 
     def _answer(self, connection: socket.socket, request: Request) -> None:
         if request.verb == "put":
             self._put(connection, request)
         elif request.verb == "room":
-            self._folder.check_room(request.blob.size_bytes)
+            self._folder.make_room(request.room_bytes)
             wire.send(connection, Reply())
         else:
             self._get(connection, request)
 
     def _put(self, connection: socket.socket, request: Request) -> None:
-        fill = partial(wire.receive_into, connection)
-        with self._folder.room_for(request.blob) as file:
-            wire.send(connection, Reply())
-            self._folder.write(request.blob, file, fill, urgent=request.urgent)
-        wire.send(connection, Reply())
+        folder, blob, buffer = self._folder, request.blob, new_buffer(PART_BYTES)
+        whole = next((each for each in folder.blobs() if each.begun == blob != each), None)
+        if whole:  # the reply to its last part was lost
+            wire.send(connection, Reply(parts=count_parts(whole)))
+            return
+        with folder.receiving(blob, request.room_bytes, urgent=request.urgent) as intake:
+            while not intake.whole:
+                wire.send(connection, Reply(parts=intake.parts))
+                while (size_bytes := wire.receive(connection, PartHeader).size_bytes) is None:
+                    pass
+                wire.receive_into(connection, buffer[:size_bytes])
+                folder.extend(intake, intake.parts * PART_BYTES + size_bytes)
+                intake.add(buffer[:size_bytes])
+        wire.send(connection, Reply(parts=intake.parts))
 
     def _get(self, connection: socket.socket, request: Request) -> None:
         with self._folder.open(request.blob) as file:
@@ -82,3 +92,4 @@ def _send_range(connection: socket.socket, file: BinaryIO, start: int, end: int)
             connection.sendall(chunk)
     else:
         connection.sendfile(file, start, end - start)
+    drop_from_cache(file, range(start, end))

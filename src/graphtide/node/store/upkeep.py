@@ -20,10 +20,12 @@ from graphtide.metadata.description import DESCRIPTION_KEY, Identities, identiti
 from graphtide.metadata.stores import (
     COPIES,
     RETIRED_KEY,
+    SAFE_COPIES,
     Store,
     StoreDirectory,
     as_retired,
     choose,
+    copies_wanted,
     ring_among,
     well_placed,
 )
@@ -31,19 +33,24 @@ from graphtide.metadata.topology import TOPOLOGY_KEY, Layout, as_topology
 from graphtide.node.store.config import StoreConfig
 from graphtide.protocol.access import is_loopback
 from graphtide.snapshots.catalogue import Catalogue, as_manifest, manifest_key
+from graphtide.snapshots.content import FETCHED_AT_ONCE_BYTES
+from graphtide.snapshots.holds import held_blob_names
 from graphtide.snapshots.manifest import Snapshot
-from graphtide.snapshots.stores import client
+from graphtide.snapshots.stores import calls
 from graphtide.snapshots.stores.blobs import Blob, StorageError
-from graphtide.snapshots.stores.client import SAFE_COPIES
-from graphtide.snapshots.stores.folder import Folder, read_while_kept
-from graphtide.snapshots.stores.wire import Request, Verb
+from graphtide.snapshots.stores.folder import Folder, read_parts
+from graphtide.snapshots.stores.wire import Busy, Request, Verb
 
 _LEAST_ROUND_S = 1.0
 _ROUNDS_PER_S = 50  # of all the stores of a large cluster together
 _LOCAL_REPAIR_BYTES_PER_S = 400e6
 _REPAIR_BYTES_PER_S = 16e6  # between machines, where it may take a worker's core
+_LONGEST_REPAIR_S = 120.0  # a larger copy goes faster, as far as the disks and the link allow
+_SCRUBBED_AT_BASE_RATE_BYTES = (
+    8 << 30
+)  # a larger copy takes no longer to scrub than one of this size
 _SCRUB_PAUSE_S = 0.5
-_FIRST_SCRUB_SPEEDUP = 32  # a disk is most in doubt when its node has just come back
+_FIRST_SCRUB_SPEEDUP = 32  # while a copy does not count yet, as when its node has just come back
 
 logger = logging.getLogger(__name__)
 
@@ -119,7 +126,10 @@ class Upkeep:
 
     async def _sweep(self) -> None:
         """Delete garbage, and note the snapshots that count."""
-        keys = {blob: manifest_key(blob.layout, blob.partition) for blob in self._folder.blobs()}
+        await asyncio.to_thread(self._folder.delete_idle_uploads)
+        whole = self._folder.blobs()
+        blobs = whole | self._folder.unfinished()
+        keys = {blob: manifest_key(blob.layout, blob.partition) for blob in blobs}
         wanted = [DESCRIPTION_KEY, TOPOLOGY_KEY, RETIRED_KEY, *set(keys.values())]
         found = await self._registry.peek_all(wanted)
         described = found.get(DESCRIPTION_KEY)
@@ -132,11 +142,20 @@ class Upkeep:
                 continue  # it may be all that is left of a cluster that was here
             manifest = as_manifest(found.get(key))
             if topology.has_dropped(blob.layout) or manifest.is_garbage(blob):
-                if blob not in lent:
+                if blob not in lent and not await self._is_held(blob):
                     await asyncio.to_thread(self._folder.delete, blob)
-            elif manifest.saved and manifest.saved.blob == blob and blob.layout in layouts:
-                held.append(manifest.saved)
+            elif (
+                (saved := manifest.saved) and saved.blob == blob in whole and blob.layout in layouts
+            ):
+                held.append(saved)
         self._held, self._layouts, self._retired = held, layouts, as_retired(found.get(RETIRED_KEY))
+
+    async def _is_held(self, blob: Blob) -> bool:
+        """A large blob's reader goes through it more than once, with pauses, and on any store."""
+        if blob.size_bytes <= FETCHED_AT_ONCE_BYTES:
+            return False
+        held = await held_blob_names(self._registry.log, blob.layout, blob.partition)
+        return blob.begun.name in held
 
     async def _repair(self, snapshot: Snapshot, layout: Layout, holders: list[Store]) -> None:
         """Give each holder its copy, and find others in place of those that do not count."""
@@ -150,17 +169,21 @@ class Upkeep:
         if len(kept) >= COPIES:
             return
         ring = await self._directory.ring(layout.workers, snapshot.blob.size_bytes)
+        if len(kept) >= (copies := copies_wanted(ring, layout.workers, snapshot.blob.size_bytes)):
+            return
         first = sum(store <= min(kept, default=store) for store in ring)
-        chosen = await asyncio.to_thread(choose, ring, first, kept, supply)
+        chosen = await asyncio.to_thread(
+            choose, ring, first, kept, supply, copies, log_last=layout.workers == 1
+        )
         if len(chosen) > len(kept):
             named = dict.fromkeys([*(store.name for store in chosen), *snapshot.stores])
-            names = list(named)[:COPIES]
+            names = list(named)[:copies]
             await Catalogue(self._registry, layout).change(
                 snapshot.blob.partition, lambda manifest: manifest.with_stores(snapshot, names)
             )
             logger.info("%s is now kept by %s", snapshot.blob.name, ", ".join(names))
         if len(chosen) >= SAFE_COPIES:  # or else it may be this store that is cut off
-            for store in lost if len(chosen) >= COPIES else self._departed(ring):
+            for store in lost if len(chosen) >= copies else self._departed(ring):
                 await self._directory.report_lost(store)
 
     def _departed(self, ring: list[Store]) -> list[Store]:
@@ -189,12 +212,14 @@ class Upkeep:
         return now_s - self._failing_since_s.get(store.name, now_s) > self._config.lost_after_s
 
     def _supply(self, blob: Blob, store: Store) -> bool:
-        """Whether the store has the blob, after sending it if need be."""
+        """Whether the store has the blob, after sending it if need be, or is getting it."""
         if store.name in self._failed:
             return False
         try:
-            if store.name != self._store.name and not client.has(store, self._ask("has", blob)):
+            if store.name != self._store.name and not calls.has(store, self._ask("has", blob)):
                 self._send(blob, store)
+        except Busy:
+            logger.debug("another is sending %s to %s", blob.name, store.name)
         except (OSError, StorageError) as error:
             if store.name not in self._failing_since_s:
                 logger.warning("cannot copy %s: %s", blob.name, error)
@@ -203,11 +228,10 @@ class Upkeep:
 
     def _send(self, blob: Blob, store: Store) -> None:
         rate = _LOCAL_REPAIR_BYTES_PER_S if is_loopback(store.address[0]) else _REPAIR_BYTES_PER_S
+        rate = max(rate, blob.size_bytes / _LONGEST_REPAIR_S)
         with self._folder.open(blob) as file:
-            chunks = read_while_kept(file)
-            client.upload(
-                store, self._ask("put", blob), chunks, lambda size: time.sleep(size / rate)
-            )
+            parts_from = partial(read_parts, blob, file, lambda: rate)
+            calls.upload(store, self._ask("put", blob), parts_from)
         logger.info("copied %s to %s", blob.name, store.name)
 
     def _ask(self, verb: Verb, blob: Blob) -> Request:
@@ -223,11 +247,14 @@ async def _is_running(server_url: str, token: str) -> bool:
 
 def scrub(folder: Folder, bytes_per_s: int) -> NoReturn:
     """Read every copy, over and over, and delete those that are damaged. It needs no log."""
-    speedup = _FIRST_SCRUB_SPEEDUP
+
+    def pace(blob: Blob) -> float:
+        speedup = _FIRST_SCRUB_SPEEDUP if folder.blobs() - folder.verified() else 1
+        return speedup * bytes_per_s * max(1, blob.size_bytes / _SCRUBBED_AT_BASE_RATE_BYTES)
+
     while True:
         for blob in folder.blobs():
-            if damage := folder.find_damage(blob, bytes_per_s * speedup):
+            if damage := folder.find_damage(blob, partial(pace, blob)):
                 logger.error("deleting the copy of %s: %s", blob.name, damage)
                 folder.delete(blob)
-        speedup = 1
         time.sleep(_SCRUB_PAUSE_S)

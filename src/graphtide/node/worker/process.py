@@ -3,8 +3,8 @@
 The main thread runs an event loop with the log, membership and probes. Other threads answer
 reads and, at a lower priority, run the dataflow. This module only puts the parts together.
 
-A worker keeps nothing on disk and has nothing to flush, so exiting is always safe. That is also
-how it gives up an assignment or an outdated graph: its supervisor starts it again.
+A worker keeps only a cache on disk and has nothing to flush, so exiting is always safe. That is
+also how it gives up an assignment or an outdated graph: its supervisor starts it again.
 """
 
 import asyncio
@@ -53,7 +53,7 @@ from graphtide.node.worker.assignments.search import answering_heartbeats, find_
 from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.capacity import Capacity, keep_measuring
 from graphtide.node.worker.config import Assignment, WorkerConfig
-from graphtide.node.worker.copy_watch import CopyWatch
+from graphtide.node.worker.copy_watch import CopyWatch, empty_cache_of_spare, own_disk
 from graphtide.node.worker.driver import Driver
 from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.epochs import Epochs
@@ -114,10 +114,12 @@ class WorkerProcess:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_common_kernels())
                 tasks.create_task(self._rendezvous.listen())
+                emptying = tasks.create_task(empty_cache_of_spare(own_disk(self._config)))
                 with answering_as_spare(self._log, (self._config.host, self._rendezvous.port)):
                     assignment, seen = await find_assignment(
                         self._registry, self._config, self._requests
                     )
+                emptying.cancel()
                 await self._serve(assignment, seen, tasks)
 
     async def _serve(
@@ -156,7 +158,7 @@ class WorkerProcess:
         tasks.create_task(self._hold_log(assignment, workers))
 
         snapshots = Snapshots(
-            self._registry, replica.layout, self._storage, partitioner, config.node
+            self._registry, replica.layout, self._storage, partitioner, own_disk(config)
         )
         model_file = as_accepted(await read_model(self._registry, replica.model))
         model = load_model(model_file, self._description.schema.feature_limit)
@@ -196,7 +198,9 @@ class WorkerProcess:
             config.token,
             self._has_retired,
         )
-        self._running = _Running(server, driver, epochs, snapshotter, audits, capacity, watch)
+        self._running = _Running(
+            server, driver, epochs, snapshotter, copies, audits, capacity, watch
+        )
         for part in (epochs, snapshotter, audits, dumps, watch):
             tasks.create_task(part.run())
         for duty in (
@@ -305,6 +309,7 @@ class _Running(NamedTuple):
     driver: Driver
     epochs: Epochs
     snapshotter: Snapshotter
+    copies: CopyWatch
     audits: AuditWatch
     capacity: Capacity
     watch: StragglerWatch
@@ -333,6 +338,7 @@ class _Running(NamedTuple):
         status.room = room.additions if (room := self.capacity.room) else None
         status.largest_hubs, status.edge_ends = self.driver.largest_hubs, self.driver.edge_ends
         status.snapshots_saved = self.snapshotter.saved
+        status.save_failure, status.delete_failure = self.copies.failures()
         status.audits = list(worker.audits)
         status.audit_findings = self.audits.findings
         status.disagreements = self.audits.disagreements

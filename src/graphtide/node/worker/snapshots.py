@@ -25,7 +25,7 @@ from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
 from graphtide.protocol.access import is_loopback
 from graphtide.snapshots.codec import encode
-from graphtide.snapshots.saving import Snapshots
+from graphtide.snapshots.saving import Snapshots, WholeImage
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 
 TURNS = 8
@@ -199,7 +199,9 @@ class Snapshotter:
         if endangered:
             bytes_per_s = max(bytes_per_s, URGENT_BYTES_PER_S)
         try:
-            if await self._snapshots.save(partition, image, bytes_per_s, endangered):
+            if await self._snapshots.save(
+                partition, WholeImage(image, bytes_per_s), endangered=endangered
+            ):
                 self.saved += 1
                 self._newest_known = image.position
                 logger.info("saved a snapshot at position %d", image.position)

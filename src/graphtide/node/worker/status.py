@@ -75,6 +75,8 @@ class WorkerStatus(msgspec.Struct, kw_only=True):
     largest_hubs: dict[int, int] = {}  # degrees, by id
     edge_ends: int = 0  # a replica's add up to twice its edges
     snapshots_saved: int = 0
+    save_failure: str | None = None  # why its last save failed, unless one has succeeded since
+    delete_failure: str | None = None  # why it could not delete old snapshots from the bucket
     audits: list[AuditReport] = []  # the most recent
     audit_findings: int = 0  # audits in which it found its own state wrong
     disagreements: int = 0  # audits in which another replica had another digest
@@ -174,6 +176,16 @@ def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatu
             found.append(f"writes are being held back: {sequencer.reason}")
         elif sequencer.room == 0:
             found.append(f"writes that grow the graph are refused: {sequencer.reason}")
+    found += [
+        f"{each.node} cannot save snapshots, so the log goes on growing: {each.save_failure}"
+        for each in workers
+        if each.save_failure
+    ][:1]
+    found += [
+        f"old snapshots pile up, since {each.node} cannot delete them: {each.delete_failure}"
+        for each in workers
+        if each.delete_failure
+    ][:1]
     doubted = [each.node for each in workers if each.audit_failures][:MOST_NAMED]
     found += [
         f"{node} has failed an audit or a checksum, or disagreed with another replica"

@@ -1,19 +1,22 @@
 """Blobs, and what every kind of storage does with them.
 
-A blob is written once and never changes. Its name holds its size and checksum, so whoever has a
-copy can tell whether it is sound, and a copy from an old disk is either right or never asked for.
-It also holds its cluster's identity. Only that cluster ever deletes it.
+A blob is written once and never changes. Its name holds its size, and the seed of the checks that
+its parts end with: see `graphtide.snapshots.stores.parts`. So whoever has a copy can tell whether
+it is sound, and a copy from an old disk is either right or never asked for. Releases up to 0.2.0
+wrote blobs with no seed, and one checksum of all their bytes.
+
+The name also holds the cluster's identity. Only that cluster ever deletes the blob.
 """
 
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Annotated, NamedTuple, Protocol, Self
 
 import msgspec
 import xxhash
 
 _HEX = "([0-9a-f]{16})"
-_NAME = re.compile(rf"p(\d+)-l(\d+)-t(\d+)-b(\d+)-{_HEX}(?:-m{_HEX})?(?:-c{_HEX})?")
+_NAME = re.compile(rf"p(\d+)-l(\d+)-t(\d+)-b(\d+)-{_HEX}(?:-s{_HEX})?(?:-m{_HEX})?(?:-c{_HEX})?")
 _HexOrEmpty = Annotated[str, msgspec.Meta(pattern=rf"^{_HEX}?\Z")]
 Natural = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -30,17 +33,24 @@ class Blob(msgspec.Struct, frozen=True):
     # from the catalogue, which gives each one out once
     upload_id: Natural = msgspec.field(name="ticket")
     size_bytes: Natural
-    checksum: Natural
+    checksum: Natural  # 0 if it has a seed
     cluster: _HexOrEmpty = ""  # its identity
     mark: _HexOrEmpty = ""  # in a bucket: see `graphtide.snapshots.ownership`
     key: str = ""  # that it is encrypted with in a bucket, in hex. Its name does not have this
+    seed: _HexOrEmpty = ""  # random
+
+    @property
+    def begun(self) -> Self:
+        """The blob as it was known when its upload began, which is before it had a size."""
+        return msgspec.structs.replace(self, size_bytes=0) if self.seed else self
 
     @property
     def name(self) -> str:
-        manifest = f"p{self.partition}-l{self.layout}"
+        upload = f"p{self.partition}-l{self.layout}-t{self.upload_id}"
+        seed = f"-s{self.seed}" if self.seed else ""
         mark = f"-m{self.mark}" if self.mark else ""
         owner = f"-c{self.cluster}" if self.cluster else ""
-        return f"{manifest}-t{self.upload_id}-b{self.size_bytes}-{self.checksum:016x}{mark}{owner}"
+        return f"{upload}-b{self.size_bytes}-{self.checksum:016x}{seed}{mark}{owner}"
 
     @classmethod
     def parse(cls, name: str) -> Self | None:
@@ -49,16 +59,32 @@ class Blob(msgspec.Struct, frozen=True):
         if match is None:
             return None
         partition, layout, upload_id, size_bytes = map(int, match.groups()[:4])
-        digest, mark, cluster = match.groups("")[4:]
-        return cls(layout, partition, upload_id, size_bytes, int(digest, 16), cluster, mark)
+        digest, seed, mark, cluster = match.groups("")[4:]
+        numbers = layout, partition, upload_id, size_bytes, int(digest, 16)
+        return cls(*numbers, cluster, mark, seed=seed)
 
 
 class Delivery(NamedTuple):
-    """How fast to send a blob, and where best to keep it."""
+    """How to send a blob, and where best to keep it."""
 
-    bytes_per_s: float  # of each copy; unless it is infinite, the disks also serve the log first
+    is_urgent: bool  # if not, the disks serve the log first
     near: str  # the node whose store, if it has one, should get a copy
     workers: int  # of the blob's layout
+    expected_bytes: int = 0
+
+
+class PartReader(Protocol):
+    """The way to the parts of one blob that has a seed."""
+
+    @property
+    def hosts(self) -> Collection[str]:
+        """Those of the stores that it reads from."""
+
+    def read(self, index: int) -> memoryview:
+        """A sound part, with its check. Blocks, in any thread. Or raise `StorageError`."""
+
+    def close(self) -> None:
+        """Make reads give up, where they would have tried again."""
 
 
 class Storage(Protocol):
@@ -68,15 +94,19 @@ class Storage(Protocol):
         """The blob as a new upload is to be named, so that no other cluster's has that name."""
 
     async def put(
-        self, blob: Blob, pieces: Sequence[memoryview], delivery: Delivery
+        self, blob: Blob, parts: Iterable[memoryview], delivery: Delivery
     ) -> tuple[str, ...]:
         """Return once the blob would survive the loss of a machine, or raise `StorageError`.
 
-        Returns the stores that are to keep it, if it is kept by stores.
+        The parts are taken in a thread, only a few ahead of those that have been stored.
+        Returns the stores that are to keep the blob, if it is kept by stores.
         """
 
+    async def reader(self, blob: Blob, stores: Sequence[str]) -> PartReader:
+        """For a blob that has a seed. It waits for no store or bucket."""
+
     async def get(self, blob: Blob, stores: Sequence[str]) -> memoryview:
-        """The blob's bytes: checked, writable and aligned to 8. Or raise `StorageError`."""
+        """All of a blob that has no seed: checked, and aligned to 8. Or raise `StorageError`."""
 
     async def is_safe(self, blob: Blob, stores: Sequence[str]) -> bool:
         """Whether the blob is still where `put` left it. Or raise `StorageError`."""

@@ -1,7 +1,8 @@
 """One store's blobs, as files in a folder on the same disk as the log.
 
-A file that has a blob's name was complete, checked and fsynced before it got that name. Anything
-else is an upload in progress, and is deleted when that fails or the folder is next opened.
+A file that has a blob's name was complete, checked and fsynced before it got that name. An upload
+that broke off is kept under another name, even across a restart, so that it can be resumed. It goes
+when it is garbage, when it has been idle for long, or when another upload needs its room.
 Deleting a file does not disturb a reader that has it open. Methods block; any thread may call them.
 """
 
@@ -17,21 +18,18 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Self
 
-import xxhash
-
 from graphtide.protocol.files import sync
-from graphtide.snapshots.stores.blobs import Blob, StorageError
-from graphtide.snapshots.stores.wire import CHUNK_BYTES
+from graphtide.snapshots.stores.blobs import Blob, StorageError, slices
+from graphtide.snapshots.stores.intake import Intake, drop_from_cache, rest
+from graphtide.snapshots.stores.parts import Checker, count_parts, new_buffer, span_of
+from graphtide.snapshots.stores.wire import CHUNK_BYTES, Busy
 
 _PARTIAL = ".partial"
-_SYNC_BYTES = 4 << 20  # at most this much for each upload can stand in front of the log's fsync
+_DELETED = ".deleted"  # while its room is freed, so that the log can count on getting that back
 _FREE_BYTES = 16 << 20  # at a time, of a deleted copy
 _REST_PER_FREEING = 3.0  # times as long as it took
-_MAX_REST_S = 0.25  # a sync that took longer was probably interrupted by a pause
-_RESUME_WITHIN_S = 30.0
-
-Fill = Callable[[memoryview], None]
-"""Fills a buffer with the next bytes of a blob."""
+_RESUME_WITHIN_S = 30.0  # for a download
+_LONGEST_IDLE_S = 900.0  # of an upload: long enough for its save to end, and a repair to resume it
 
 
 class _Stamp(NamedTuple):
@@ -54,12 +52,15 @@ class Folder:
         self._reserve_bytes = reserve_bytes
         self._verified: dict[Blob, _Stamp] = {}  # written, or read in full, since it was opened
         self._loans: dict[tuple[Blob, object], float] = {}  # one for each download, and its end
+        self._unbroken: set[Blob] = set()  # uploads all of whose parts it has checked itself
         self._allocating = threading.Lock()
         self._turn_at_disk = threading.Lock()
         path.mkdir(parents=True, exist_ok=True)
         sync(path.parent)
-        for partial in path.glob(f"*{_PARTIAL}"):
-            partial.unlink()
+        for file in path.glob("*.*"):
+            is_resumable = (blob := Blob.parse(file.stem)) and blob.seed and blob == blob.begun
+            if file.suffix == _DELETED or (file.suffix == _PARTIAL and not is_resumable):
+                file.unlink()
 
     @property
     def free_bytes(self) -> int:
@@ -79,16 +80,14 @@ class Folder:
         named = (Blob.parse(path.name) for path in self._path.iterdir())
         return {blob for blob in named if blob is not None}
 
+    def unfinished(self) -> set[Blob]:
+        """The uploads that are in progress, or may be resumed."""
+        named = (Blob.parse(path.stem) for path in self._path.glob(f"*{_PARTIAL}"))
+        return {blob for blob in named if blob is not None}
+
     def open(self, blob: Blob) -> BinaryIO:
         """Raises `OSError` or `StorageError` unless there is a copy of the right size."""
-        with ExitStack() as on_failure:
-            file = on_failure.enter_context((self._path / blob.name).open("rb", buffering=0))
-            if not _lock(file, fcntl.LOCK_SH):
-                raise FileNotFoundError(errno.ENOENT, "it is being deleted", file.name)
-            if os.fstat(file.fileno()).st_size != blob.size_bytes:
-                raise StorageError(f"the copy of {blob.name} has the wrong size")
-            on_failure.pop_all()
-        return file
+        return open_copy(self._path, blob)
 
     @contextmanager
     def lending(self, blob: Blob) -> Iterator[None]:
@@ -119,61 +118,65 @@ class Folder:
         return frozenset(blob for blob, stamp in stamps if self._stamp(blob) == stamp)
 
     def delete(self, blob: Blob) -> None:
-        """The name goes at once, and the room in steps, unless a reader or a link needs it."""
+        """Its copy, and an upload of it. One that is in progress then fails."""
         self._verified.pop(blob, None)
-        path = self._path / blob.name
-        try:
-            file = path.open("r+b", buffering=0)
-        except (FileNotFoundError, PermissionError):
-            path.unlink(missing_ok=True)
-            return
-        with file:
-            path.unlink(missing_ok=True)
-            if os.fstat(file.fileno()).st_nlink == 0 and _lock(file, fcntl.LOCK_EX):
-                _free_in_steps(file)
+        self._unbroken.discard(blob.begun)
+        _delete(self._path / blob.name)
+        _delete(self._partial(blob))
+
+    def delete_idle_uploads(self, idle_s: float = _LONGEST_IDLE_S) -> None:
+        for blob in self.unfinished():
+            with suppress(FileNotFoundError), self._partial(blob).open("rb") as file:
+                is_old = abs(time.time() - os.fstat(file.fileno()).st_mtime) >= idle_s
+                if is_old and _lock(file, fcntl.LOCK_EX):
+                    self._unbroken.discard(blob)
+                    doomed = self._partial(blob).rename(self._path / (blob.name + _DELETED))
+                    file.close()
+                    _delete(doomed)
 
     @contextmanager
-    def room_for(self, blob: Blob) -> Iterator[BinaryIO]:
-        """A file to `write` the blob to. Raises at once if the disk is too full for it."""
-        partial = self._partial(blob)
-        with partial.open("xb") as file:
+    def receiving(self, blob: Blob, room_bytes: int, *, urgent: bool) -> Iterator[Intake]:
+        """Begin an upload, or resume it. Raises at once if the disk is too full for it.
+
+        If the block has added the last part, the blob would survive a power cut when it ends.
+        """
+        path = self._partial(blob)
+        with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0) as file:
+            if not (_lock(file, fcntl.LOCK_EX) and _is_named(file, path)):
+                raise Busy(f"{blob.name} is being sent already")
+            intake = Intake(blob, file, self._turn_at_disk, urgent)
+            if intake.parts == 0:
+                self._unbroken.add(blob.begun)
             try:
-                with self._allocating:
-                    self.check_room(blob.size_bytes)
-                    os.posix_fallocate(file.fileno(), 0, blob.size_bytes)
-                yield file
+                self.extend(intake, room_bytes)
+                yield intake
             except BaseException:
-                partial.unlink(missing_ok=True)
+                if not (blob.seed and intake.parts):
+                    self._unbroken.discard(blob.begun)
+                    path.unlink(missing_ok=True)
                 raise
+            if whole := intake.whole:
+                path.rename(self._path / whole.name)
+                sync(self._path)
+                if blob.begun in self._unbroken:  # or else it counts once it has been scrubbed
+                    self._verified[whole] = _Stamp.of(os.fstat(file.fileno()))
+                self._unbroken.discard(blob.begun)
 
-    def write(self, blob: Blob, file: BinaryIO, fill: Fill, *, urgent: bool) -> None:
-        """Receive the blob into its room, and return once it would survive a power cut."""
-        digest = xxhash.xxh3_64()
-        buffer = memoryview(bytearray(CHUNK_BYTES))
-        for start in range(0, blob.size_bytes, CHUNK_BYTES):
-            chunk = buffer[: blob.size_bytes - start]
-            fill(chunk)
-            digest.update(chunk)
-            file.write(chunk)
-            if (start + CHUNK_BYTES) % _SYNC_BYTES == 0:
-                self._sync(file, urgent)
-        if digest.intdigest() != blob.checksum:
-            raise StorageError(f"the bytes received are not those of {blob.name}")
-        self._sync(file, urgent)
-        self._partial(blob).rename(self._path / blob.name)
-        sync(self._path)
-        self._verified[blob] = _Stamp.of(os.fstat(file.fileno()))
+    def extend(self, intake: Intake, size_bytes: int) -> None:
+        """See that an upload is still wanted, and has so much room. Or raise `StorageError`."""
+        if not _is_named(intake.file, self._partial(intake.blob)):
+            raise StorageError(f"{intake.blob.name} has been overtaken, or given up")
+        if (more_bytes := size_bytes - os.fstat(intake.file.fileno()).st_size) > 0:
+            with self._allocating:
+                self.make_room(more_bytes)
+                os.posix_fallocate(intake.file.fileno(), size_bytes - more_bytes, more_bytes)
 
-    def find_damage(self, blob: Blob, bytes_per_s: int) -> str | None:
+    def find_damage(self, blob: Blob, bytes_per_s: Callable[[], float]) -> str | None:
         """Read the copy slowly, and say what is wrong with it, if it is there and is not sound."""
-        digest = xxhash.xxh3_64()
         try:
             with self.open(blob) as file:
                 stamp = _Stamp.of(os.fstat(file.fileno()))
-                for chunk in read_while_kept(file):
-                    digest.update(chunk)
-                    time.sleep(len(chunk) / bytes_per_s)
-                _drop_from_cache(file)
+                is_sound = all(map(Checker(blob).accepts, read_parts(blob, file, bytes_per_s)))
         except FileNotFoundError:
             return None
         except StorageError as error:
@@ -182,13 +185,15 @@ class Folder:
             if error.errno != errno.EIO:  # running out of descriptors says nothing of the copy
                 raise
             return str(error)
-        if digest.intdigest() != blob.checksum:
+        if not is_sound:
             return "its checksum is wrong"
         self._verified[blob] = stamp
         return None
 
-    def check_room(self, size_bytes: int) -> None:
-        """Raises `StorageError` if the disk is too full."""
+    def make_room(self, size_bytes: int) -> None:
+        """Raises `StorageError` if the disk is too full, even without the idle uploads."""
+        if self.free_bytes - size_bytes < self._reserve_bytes:
+            self.delete_idle_uploads(idle_s=0.0)
         free_bytes = self.free_bytes
         if free_bytes - size_bytes < self._reserve_bytes:
             raise StorageError(
@@ -203,25 +208,64 @@ class Folder:
             return None
 
     def _partial(self, blob: Blob) -> Path:
-        return self._path / (blob.name + _PARTIAL)
-
-    def _sync(self, file: BinaryIO, urgent: bool) -> None:
-        """Uploads take turns, and leave the disk to the log for as long as they have used it."""
-        file.flush()
-        with self._turn_at_disk:
-            started = time.monotonic()
-            os.fdatasync(file.fileno())
-            if not urgent:
-                time.sleep(min(time.monotonic() - started, _MAX_REST_S))
-        _drop_from_cache(file)
+        return self._path / (blob.begun.name + _PARTIAL)
 
 
-def read_while_kept(file: BinaryIO) -> Iterator[bytes]:
-    """A copy in chunks. Raises `FileNotFoundError` once it is deleted, so as to free its room."""
-    while chunk := file.read(CHUNK_BYTES):
-        if os.fstat(file.fileno()).st_nlink == 0:
-            raise FileNotFoundError(errno.ENOENT, "it has been deleted", file.name)
-        yield chunk
+def open_copy(folder: Path, blob: Blob) -> BinaryIO:
+    """As `Folder.open`, for any process."""
+    with ExitStack() as on_failure:
+        file = on_failure.enter_context((folder / blob.name).open("rb", buffering=0))
+        if not _lock(file, fcntl.LOCK_SH):
+            raise FileNotFoundError(errno.ENOENT, "it is being deleted", file.name)
+        if os.fstat(file.fileno()).st_size != blob.size_bytes:
+            raise StorageError(f"the copy of {blob.name} has the wrong size")
+        on_failure.pop_all()
+    return file
+
+
+def read_parts(
+    blob: Blob, file: BinaryIO, bytes_per_s: Callable[[], float], first: int = 0
+) -> Iterator[memoryview]:
+    """A copy, at most at that rate, and with the disk left to the log for half of the time.
+
+    Raises `FileNotFoundError` once the copy is deleted, so as to free its room.
+    """
+    file.seek(span_of(blob, first).start)
+    for index in range(first, count_parts(blob)):
+        span = span_of(blob, index)
+        part, rate = new_buffer(len(span)), bytes_per_s()
+        for chunk in slices([part], CHUNK_BYTES):
+            if os.fstat(file.fileno()).st_nlink == 0:
+                raise FileNotFoundError(errno.ENOENT, "it has been deleted", file.name)
+            started_s = time.monotonic()
+            if os.readv(file.fileno(), [chunk]) < len(chunk):
+                raise StorageError(f"the copy of {blob.name} has been cut short")
+            took_s = time.monotonic() - started_s
+            rest(took_s, at_least_s=len(chunk) / rate - took_s)
+        drop_from_cache(file, span)
+        yield part
+
+
+def _is_named(file: BinaryIO, path: Path) -> bool:
+    try:
+        return os.path.samestat(os.fstat(file.fileno()), path.stat())
+    except FileNotFoundError:
+        return False
+
+
+def _delete(path: Path) -> None:
+    """The name goes at once, and the room in steps, unless a reader or a link needs it."""
+    try:
+        file = path.open("r+b", buffering=0)
+    except (FileNotFoundError, PermissionError):
+        path.unlink(missing_ok=True)
+        return
+    with file:
+        if os.fstat(file.fileno()).st_nlink == 1 and _lock(file, fcntl.LOCK_EX):
+            with suppress(OSError):  # a disk may be too full to rename anything
+                path = path.rename(path.with_suffix(_DELETED))
+                _free_in_steps(file)
+        path.unlink(missing_ok=True)
 
 
 def _lock(file: BinaryIO, kind: int) -> bool:
@@ -238,9 +282,4 @@ def _free_in_steps(file: BinaryIO) -> None:
     for size_bytes in reversed(range(0, os.fstat(file.fileno()).st_size, _FREE_BYTES)):
         started = time.monotonic()
         file.truncate(size_bytes)
-        time.sleep(min(_REST_PER_FREEING * (time.monotonic() - started), _MAX_REST_S))
-
-
-def _drop_from_cache(file: BinaryIO) -> None:
-    """Leave the page cache to the log, and make the next scrub read the disk itself."""
-    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        rest(_REST_PER_FREEING * (time.monotonic() - started))

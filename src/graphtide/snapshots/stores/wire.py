@@ -3,7 +3,8 @@
     has:    request ->   <- reply
     room:   request ->   <- reply (a put would be accepted)
     get:    request ->   <- reply, a range of the blob's bytes
-    put:    request ->   <- reply (there is room),   the blob's bytes ->   <- reply (fsynced)
+    put:    request ->   <- reply (there is room, and it has so many parts already)
+            then for each further part:   its size, its bytes ->   <- reply (fsynced)
 
 Sockets block, with a timeout, so every function here belongs in a thread.
 """
@@ -13,7 +14,7 @@ import socket
 import struct
 import time
 from contextlib import suppress
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
@@ -21,6 +22,7 @@ from graphtide.protocol.access import Address
 from graphtide.protocol.formats import PEER_FORMAT
 from graphtide.protocol.tls import as_client
 from graphtide.snapshots.stores.blobs import Blob, Natural, StorageError
+from graphtide.snapshots.stores.parts import PART_BYTES
 
 Verb = Literal["has", "room", "get", "put"]
 
@@ -35,6 +37,10 @@ class Refusal(StorageError):
     """The other side answered, and said no."""
 
 
+class Busy(Refusal):
+    """Another connection is sending that blob, or was until a moment ago."""
+
+
 class Opening(msgspec.Struct, frozen=True):
     """The first message on a connection."""
 
@@ -47,10 +53,23 @@ class Request(Opening, frozen=True):
     urgent: bool = False
     start: Natural = 0  # of the range to get
     end: Natural | None = None
+    expected_bytes: Natural = 0  # the room that a put needs, if the blob has no size yet
+
+    @property
+    def room_bytes(self) -> int:
+        return self.blob.size_bytes or self.expected_bytes
+
+
+class PartHeader(msgspec.Struct, frozen=True):
+    """A size of None says only that the sender is still there."""
+
+    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=PART_BYTES)] | None
 
 
 class Reply(msgspec.Struct, frozen=True):
     refusal: str | None = None
+    is_busy: bool = False
+    parts: Natural = 0  # of the blob that is being put, that the store has fsynced
 
 
 def send(connection: socket.socket, message: msgspec.Struct) -> None:
@@ -102,11 +121,12 @@ def receive_until_broken(connection: socket.socket, buffer: memoryview) -> int:
     return filled
 
 
-def expect_consent(connection: socket.socket) -> None:
+def expect_consent(connection: socket.socket) -> Reply:
     """Take the next reply, and raise `Refusal` if it is one."""
-    refusal = receive(connection, Reply).refusal
-    if refusal is not None:
-        raise Refusal(refusal)
+    reply = receive(connection, Reply)
+    if reply.refusal is not None:
+        raise (Busy if reply.is_busy else Refusal)(reply.refusal)
+    return reply
 
 
 def ask(address: Address, request: Opening, patience_s: float) -> socket.socket:
@@ -114,11 +134,17 @@ def ask(address: Address, request: Opening, patience_s: float) -> socket.socket:
 
     Any step on it raises `TimeoutError` if it takes longer than `patience_s`.
     """
+    return ask_with_reply(address, request, patience_s)[0]
+
+
+def ask_with_reply(
+    address: Address, request: Opening, patience_s: float
+) -> tuple[socket.socket, Reply]:
     connection = as_client(socket.create_connection(address, patience_s), request.token)
     try:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         send(connection, request)
-        expect_consent(connection)
+        return connection, expect_consent(connection)
     except BaseException:
         connection.close()
         raise
-    return connection

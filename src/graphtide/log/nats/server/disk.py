@@ -14,6 +14,7 @@ import os
 import secrets
 import shutil
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
@@ -83,13 +84,14 @@ class LogDisk:
 
     def space(self) -> DiskSpace:
         """Writes must stop while snapshots still fit, since only those let the log be trimmed."""
-        largest = max(_file_sizes(self._snapshots), default=0) if self._snapshots else 0
-        needed_bytes = LEFT_FOR_LOG_BYTES + IN_FLIGHT_BYTES + 2 * largest
+        # Twice, since both of the copies that make a snapshot count may be on this disk.
+        next_bytes = 2 * _room_for_next_snapshot(self._snapshots) if self._snapshots else 0
+        needed_bytes = LEFT_FOR_LOG_BYTES + IN_FLIGHT_BYTES + next_bytes
         return DiskSpace(shutil.disk_usage(self.folder).free, needed_bytes)
 
     def log_bytes(self) -> int:
         """The room that `discard` would make."""
-        return sum(_file_sizes(self._streams))
+        return sum(size_bytes for _, size_bytes in _file_sizes(self._streams))
 
     def has_room_to_start(self) -> bool:
         """It tries, since the count of free bytes knows nothing of quotas or inodes."""
@@ -160,12 +162,26 @@ def is_out_of_room(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
-def _file_sizes(folder: Path) -> list[int]:
+def _room_for_next_snapshot(folder: Path) -> int:
+    """As much as the largest takes, less the room of its partition's other files.
+
+    Those are either the next snapshot, which has claimed its room already, or about to be deleted.
+    """
+    taken, largest = Counter[str](), Counter[str]()
+    for name, size_bytes in _file_sizes(folder):
+        partition = name.partition("-t")[0]
+        taken[partition] += size_bytes
+        if not Path(name).suffix:
+            largest[partition] = max(largest[partition], size_bytes)
+    return max([0, *(2 * size_bytes - taken[each] for each, size_bytes in largest.items())])
+
+
+def _file_sizes(folder: Path) -> list[tuple[str, int]]:
     sizes = []
     for parent, _, names in os.walk(folder):
         for name in names:
             with contextlib.suppress(FileNotFoundError):  # it has just been deleted
-                sizes.append(Path(parent, name).stat().st_size)
+                sizes.append((name, Path(parent, name).stat().st_size))
     return sizes
 
 

@@ -1,0 +1,107 @@
+"""A snapshot's bytes as they are saved and as they are read, in bounded memory."""
+
+import threading
+import weakref
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from functools import partial
+from typing import Protocol
+
+import numpy as np
+
+from graphtide.snapshots.stores.blobs import Blob, StorageError
+from graphtide.snapshots.stores.parts import CHECK_BYTES, CONTENT_BYTES, PART_BYTES, count_parts
+from graphtide.snapshots.stores.patience import in_thread
+
+_PARTS_AHEAD = 12
+_PARTS_KEPT = 24  # those ahead included
+FETCHED_AT_ONCE_BYTES = _PARTS_AHEAD * PART_BYTES - 1  # a blob up to this size is read only once
+
+
+class Source(Protocol):
+    """A snapshot that is being made."""
+
+    @property
+    def began(self) -> int: ...
+
+    @property
+    def position(self) -> int:
+        """At least `began`. It is known once all the pieces have been taken."""
+
+    @property
+    def expected_bytes(self) -> int: ...
+
+    def __iter__(self) -> Iterator[memoryview]:
+        """The pieces. They are taken once, in a thread, so this may block. It may raise too."""
+
+
+class Content(Protocol):
+    """A saved snapshot. It stays readable until it is dropped."""
+
+    @property
+    def size_bytes(self) -> int: ...
+
+    def read(self, offset: int, count: int) -> memoryview:
+        """Checked bytes, which must not be changed. Fewer only at the end.
+
+        Blocks, in any thread, and may raise `StorageError`. It is fast in roughly rising order.
+        """
+
+
+class InMemory:
+    """A `Content` that is all there."""
+
+    def __init__(self, whole: memoryview) -> None:
+        self.size_bytes = len(whole)
+        self._whole = whole
+
+    def read(self, offset: int, count: int) -> memoryview:
+        return self._whole[offset : offset + count]
+
+
+class InParts:
+    """A `Content` that fetches parts ahead of its readers, and keeps the latest few."""
+
+    def __init__(
+        self, blob: Blob, fetch: Callable[[int], memoryview], on_drop: Callable[[], None]
+    ) -> None:
+        self._count = count_parts(blob)
+        self.size_bytes = blob.size_bytes - self._count * CHECK_BYTES
+        self._fetch = fetch
+        self._lock = threading.Lock()
+        self._parts = OrderedDict[int, Future[memoryview]]()  # the most recently used last
+        self._release = weakref.finalize(self, on_drop)
+        self._release.atexit = False
+
+    def await_first_parts(self) -> None:
+        """Raises `StorageError` if they cannot be had. If they are all, nothing more is needed."""
+        for index in range(min(self._count, _PARTS_AHEAD)):
+            self._part(index)
+        if self._count <= _PARTS_AHEAD:
+            self._release()
+
+    def read(self, offset: int, count: int) -> memoryview:
+        end, views = min(offset + count, self.size_bytes), []
+        while offset < end:
+            index, within = divmod(offset, CONTENT_BYTES)
+            views.append(self._part(index)[within : min(within + end - offset, CONTENT_BYTES)])
+            offset += len(views[-1])
+        if len(views) == 1:
+            return views[0]
+        return np.concatenate([np.empty(0, np.uint8), *map(np.asarray, views)]).data
+
+    def _part(self, index: int) -> memoryview:
+        with self._lock:
+            for wanted in range(index, min(index + _PARTS_AHEAD, self._count)):
+                if wanted not in self._parts:
+                    self._parts[wanted] = in_thread(partial(self._fetch, wanted))
+                self._parts.move_to_end(wanted)
+            while len(self._parts) > _PARTS_KEPT:
+                self._parts.popitem(last=False)
+            part = self._parts[index]
+        try:
+            return part.result()
+        except StorageError:
+            self._release()  # the error refers to this content, so it may not be dropped for long
+            raise
