@@ -241,6 +241,7 @@ def _peers() -> Format:
         "read-index": read_index._Question | read_index._ReadIndex,
         "store-request": wire.Opening,
         "store-answer": wire.Reply,
+        "store-part": wire.PartHeader,
         "header": [wire._HEADER.format, link.HEADER.format],
     }
     return Format("peer", formats.PEER_FORMAT, formats.PEER_FORMAT, {}, sent)
