@@ -12,24 +12,18 @@ import contextlib
 import mmap
 import os
 import weakref
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import aligned_zeros
-from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Int64s
 
 MACHINE_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 _SMALL_BYTES = 1 << 21
 _MAP_NORESERVE = 0x4000
-_FLAGS_IN_A_BLOCK = 1 << 14
-_BLOCKS_AT_ONCE = 32
-_BLOCKS_FOR_A_THREAD = 256  # counting fewer takes no longer than waking one
 
 
 class Reservation(NamedTuple):
@@ -109,53 +103,3 @@ class Column:
         self.array = self._space[:length]
         if self._blank is not None:
             self.array[used:] = self._blank
-
-
-class Flags(Column):
-    """A set of numbers, which any thread adds to by setting `array[number]`."""
-
-    def __init__(self) -> None:
-        super().__init__(np.bool_)
-
-    def extend_to(self, length: int) -> None:
-        """The array is a whole number of 64-bit words."""
-        super().extend_to(length + -length % 8)
-
-    def numbers(self, pool: Pool, *, clear: bool = False) -> Int64s:
-        """Those that are in the set, in order."""
-        words, blocks = self.array.view(np.int64), -(-len(self.array) // _FLAGS_IN_A_BLOCK)
-        starts = np.zeros(blocks + 1, np.int64)
-        share = partial(pool.share, blocks, _BLOCKS_AT_ONCE)
-        share(_count_flags, words, starts[1:], per_thread=_BLOCKS_FOR_A_THREAD)
-        numbers = np.empty(starts.cumsum(out=starts)[-1], np.int64)
-        if len(numbers):
-            per_thread = _BLOCKS_AT_ONCE if len(numbers) > _FLAGS_IN_A_BLOCK else blocks
-            share(_list_flags, self.array, starts, numbers, clear, per_thread=per_thread)
-        return numbers
-
-
-@kernel
-def _count_flags(work: Work, words: Int64s, counts: Int64s) -> None:
-    for blocks in claims(work):
-        for block in blocks:
-            count, first = 0, block * _FLAGS_IN_A_BLOCK // 8
-            for at in range(first, min(first + _FLAGS_IN_A_BLOCK // 8, len(words))):
-                count += words[np.uint64(at)] * 0x0101010101010101 >> 56  # the sum of its bytes
-            counts[block] = count
-
-
-@kernel
-def _list_flags(work: Work, flags: Bools, starts: Int64s, numbers: Int64s, clear: bool) -> None:
-    words = flags.view(np.int64)
-    for blocks in claims(work):
-        for block in blocks:
-            at, number, stop = starts[block], block * _FLAGS_IN_A_BLOCK, starts[block + 1]
-            while at < stop:
-                if words[np.uint64(number >> 3)]:
-                    for each in range(number, number + 8):
-                        if at < stop:
-                            numbers[np.uint64(at)] = each
-                        at += flags[np.uint64(each)]
-                    if clear:
-                        words[np.uint64(number >> 3)] = 0
-                number += 8

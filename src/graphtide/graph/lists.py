@@ -44,7 +44,7 @@ from graphtide.graph.cells import (
     stride_of,
 )
 from graphtide.graph.checksums import Checksums, Sums, note_arc
-from graphtide.graph.columns import Column, Flags
+from graphtide.graph.columns import Column
 from graphtide.graph.directories import (
     FIRST_LEVEL,
     block_for,
@@ -54,6 +54,7 @@ from graphtide.graph.directories import (
     prefetch_directory,
 )
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, copy_attributes
+from graphtide.graph.number_sets import Members, NumberSet, clear_around, include, prefetch_member
 from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK, Heap, has_room, prefetch_release, release
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.lanes import prefetch
@@ -64,6 +65,7 @@ ARCS_IN_A_SLICE = 1 << 17  # for each core
 
 _AHEAD = 12
 _ARCS_FOR_THREADS = 1 << 12
+_HEADS_AT_ONCE = 1 << 20
 _LISTS_AT_ONCE = 256
 _TOO_LONG = -1
 _WORD_BYTES = 4
@@ -83,8 +85,9 @@ class _Bookkeeping(NamedTuple):
     tops: Int64s
     allocators: Int64s  # [cores, ALLOCATOR_CELLS]
     published: Int64s  # heads
-    touched: Bools
-    rehashed: Bools
+    is_published: bool
+    touched: Members
+    rehashed: Members
     sums: Sums
 
 
@@ -98,9 +101,10 @@ class Lists:
         self.short_order, self.attribute_width = short_order, attribute_width
         self.copies = 0  # of all arcs, in all lists
         self.checksums = Checksums(threads)
-        self.touched = Flags()  # the lists that have changed since `publish`
+        self.touched = NumberSet()  # the lists that have changed since a `publish`, if any
+        self._is_published = False
         # Those that became hashed or short, or whose segments changed. Its user clears it.
-        self.rehashed = Flags()
+        self.rehashed = NumberSet()
         self._threads, self._multiplier = threads, hash_key * 0x9E3779B97F4A7C15 % 2**63 | 1
         self._heads, self._published, self._directories = (Column(np.int64) for _ in range(3))
         self._page_order = pages.page_order_for(attribute_width)
@@ -256,12 +260,15 @@ class Lists:
         """Given all of `touched`: bring `heads` up to date, and free what readers have left."""
         arguments = (self.adjacency, self._bookkeeping, touched)
         self._threads.shard(len(touched), _ARCS_FOR_THREADS, _settle, *arguments)
+        if not self._is_published:
+            self._is_published, heads, new = True, self.heads, self.published_heads
+            self._threads.map(len(heads), _HEADS_AT_ONCE, lambda at: np.copyto(heads[at], new[at]))
 
     @property
     def _bookkeeping(self) -> _Bookkeeping:
         of_memory = (self._pages.array, self._page_order, self._tops, self._allocators)
-        of_changes = (self.touched.array, self.rehashed.array, self.checksums.sums)
-        return _Bookkeeping(*of_memory, self._published.array, *of_changes)
+        of_changes = (self.touched.members, self.rehashed.members, self.checksums.sums)
+        return _Bookkeeping(*of_memory, self._published.array, self._is_published, *of_changes)
 
     def _make_room(self) -> None:
         """It takes no memory until it is used."""
@@ -315,9 +322,11 @@ def _change_one(heap: Heap, books: _Bookkeeping, arcs: Arcs, i: int) -> None:
     head, done = changed(heap, before, arc_of(arcs, i), copies, is_shared)
     if done != copies:  # seldom, so threads do not fight over this array's cache lines
         arcs.copies[i] = done
-    heap.lists.heads[number], books.touched[number] = head, True
+    heap.lists.heads[number] = head
+    if books.is_published:
+        include(books.touched, number)
     if (is_hashed(head) or is_hashed(before)) and head >> LEVEL_SHIFT != before >> LEVEL_SHIFT:
-        books.rehashed[number] = True
+        include(books.rehashed, number)
 
 
 @kernel
@@ -341,7 +350,7 @@ def _change(
             heap = _heap_for(lists, books, number)
             prefetch(lists.heads, arcs.vertices[far])
             prefetch(books.published, arcs.vertices[far])
-            prefetch(books.touched, arcs.vertices[far])
+            prefetch_member(books.touched, arcs.vertices[far])
             prefetch(arcs.keys, far)
             prefetch(arcs.copies, far)
             prefetch_directory(lists, lists.heads[arcs.vertices[near]], arc_of(arcs, near))
@@ -374,7 +383,8 @@ def _settle(shard: Shard, lists: Adjacency, books: _Bookkeeping, touched: Int64s
             old, new = lists.heads[number], books.published[number]
             if old > 0 and not _is_same_block(old, new):
                 release(heap, old)
-            lists.heads[number], books.touched[number] = new, False
+            lists.heads[number] = new
+            clear_around(books.touched, number)
 
 
 @kernel

@@ -151,7 +151,7 @@ class Partition:
     @property
     def neighbours(self) -> Neighbours:
         """Likewise."""
-        hubs, touched = self.hubs, self.lists.touched.array
+        hubs, touched = self.hubs, self.lists.touched.members
         by_vertex = (self.flags, hubs.slots.array, hubs.sources.array, touched)
         return Neighbours(self.adjacency, hubs.links.adjacency, *by_vertex)
 
@@ -305,7 +305,8 @@ class Partition:
         self.add_vertices(ids[self.index.find(ids) == 0])
         numbers, (flags, masters, priorities) = self.index.find(ids), self.vertices
         priorities[numbers] = LONGEST_LIST - len(self.split_ranks) - np.arange(len(ids))
-        masters[numbers], self.lists.rehashed.array[numbers] = self.worker, True
+        masters[numbers] = self.worker
+        self.lists.rehashed.add(numbers)
         flags[numbers] |= SPLIT
         self.split_ranks = Ranks(np.concatenate([self.split_ranks.ids, ids]))
         if (owned := numbers[flags[numbers] & OWNED != 0]).size:

@@ -61,7 +61,8 @@ def _unsplit(graph: Partition, ids: Int64s, changes: Changes) -> None:
     priorities[graph.index.find(staying)] = LONGEST_LIST - np.arange(len(staying))
     priorities[numbers], masters[numbers] = 0, graph.partitioner.owners(ids, graph.workers)
     flags[numbers] ^= SPLIT
-    graph.lists.rehashed.array[numbers] = graph.lists.touched.array[numbers] = True
+    graph.lists.rehashed.add(numbers)
+    graph.lists.touched.add(numbers)
     graph.split_owned = graph.split_owned[flags[graph.split_owned] & SPLIT != 0]
     _hand_over(graph, numbers[flags[numbers] & OWNED == 0], changes)
     if graph.gathered:
@@ -75,7 +76,7 @@ def _hand_over(graph: Partition, mirrors: Int64s, changes: Changes) -> None:
     """Their owners need their neighbours' rows now, and keep their edges with listed vertices."""
     arcs = graph.lists.arcs(mirrors)
     changes.introduce(arcs.neighbours, graph.vertices.masters[arcs.vertices].astype(np.int64))
-    graph.lists.touched.array[arcs.neighbours] = True  # as is every vertex that is introduced
+    graph.lists.touched.add(arcs.neighbours)  # as is every vertex that is introduced
     dropped = arcs.select(graph.flags[arcs.neighbours] & SPLIT != 0).negated()
     graph.change_arcs(Arcs.join(dropped, dropped.reversed()), changes)
 

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.graph.cells import Adjacency
+from graphtide.graph.number_sets import Members
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 OWNED, HUB, SPLIT = 1, 2, 4  # a vertex's flags
@@ -48,7 +49,7 @@ class Neighbours(NamedTuple):
     flags: Bytes
     slots: Int32s
     sources: Bools  # false only for a vertex that has no hub for a neighbour
-    touched: Bools  # whether its list has changed since the last publication
+    touched: Members  # whose lists have changed since the last publication
 
 
 class PublishedGraph(NamedTuple):

@@ -33,6 +33,7 @@ from graphtide.graph.entries import (
     Arc,
     copy_attributes,
 )
+from graphtide.graph.number_sets import Members, include, is_member
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.rows import published_address
 from graphtide.graph.views import HUB, OWNED, Neighbours
@@ -213,7 +214,7 @@ def mark_dirty(
     aggregation: Aggregation,
     view: Neighbours,
     changed: Int64s,
-    dirty: Bools,
+    dirty: Members,
 ) -> None:
     """Flag the owned vertices, other than hubs and touched ones, that a changed row reaches."""
     lists, flags, touched = view.lists, view.flags, view.touched
@@ -221,14 +222,13 @@ def mark_dirty(
         for i in some:
             _prefetch_lists(lists, changed, i, some.stop)
             vertex, head = changed[i], lists.heads[changed[i]]
-            if flags[vertex] == OWNED and not touched[vertex]:
-                dirty[vertex] = True
+            if flags[vertex] == OWNED and not is_member(touched, vertex):
+                include(dirty, vertex)
             for index in range(count_blocks(lists, head) if aggregation.row_width else 0):
                 block = block_at(lists, head, index)
                 for cell in range(length_of(block)):
                     entry = entry_at(lists, block, cell)
-                    target = np.uint64(entry >> NUMBER_SHIFT)
+                    target = entry >> NUMBER_SHIFT
                     is_reached = relation_of(aggregation, entry ^ _OTHER_SIDE) >= 0
-                    # Looking first leaves the line shared, when another thread has set the flag.
-                    if is_reached & (flags[target] == OWNED) & ~(touched[target] | dirty[target]):
-                        dirty[target] = True
+                    if is_reached & (flags[target] == OWNED) and not is_member(touched, target):
+                        include(dirty, target)

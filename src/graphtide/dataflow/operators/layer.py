@@ -32,7 +32,8 @@ from graphtide.dataflow.operators.partials import Partials
 from graphtide.dataflow.recovery import Trust
 from graphtide.graph.arcs import Filter
 from graphtide.graph.changes import Changes
-from graphtide.graph.columns import Column, Flags, distinct
+from graphtide.graph.columns import Column, distinct
+from graphtide.graph.number_sets import NumberSet
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.graph.views import HUB, OWNED, SPLIT
@@ -76,7 +77,7 @@ class Layer:
         self.partials = Partials(grid, graph, aggregation)
         step = upstream._weights.update.output_step if upstream else 0.0
         self.multicast = Multicast(grid, graph, self.rows, weights.sent_width, step, counters)
-        self._dirty = Flags()
+        self._dirty = NumberSet()
         self._deferred = _NONE  # the vertices whose outputs are still to be computed
         self._unconfirmed = [_NONE]  # those whose input rows were due in the last exchange
 
@@ -104,7 +105,6 @@ class Layer:
         # Changes spread along arcs, so in a sparse graph they reach few rows.
         changing = min(2 * self._graph.owned_count, self._graph.arc_count // 8)
         self.rows.claim_memory(changing if self._upstream else 0)
-        self._dirty.array.fill(False)
 
     def run(self, trust: Trust, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""
@@ -251,10 +251,10 @@ class Layer:
         if not is_incremental:
             self._deferred = graph.owned()
             return
-        neighbours, dirty = graph.neighbours, self._dirty.array
+        neighbours, dirty = graph.neighbours, self._dirty.members
         if np.count_nonzero(changed) > _MOSTLY * graph.vertex_count:
-            count = len(graph.flags)
-            dirty[:count] = (graph.flags == OWNED) & ~neighbours.touched[:count]
+            self._dirty.add(np.flatnonzero(graph.flags == OWNED))
+            self._dirty.remove(changes.touched)
         else:
             arguments = (self._weights.aggregation, neighbours, changed, dirty)
             graph.pool.share(len(changed), _VERTICES_AT_ONCE, deltas.mark_dirty, *arguments)
