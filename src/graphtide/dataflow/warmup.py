@@ -10,6 +10,7 @@ from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import restore
+from graphtide.kernels.crew import Crew
 from graphtide.kernels.threads import PerThread, Pool, T, Work
 from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
@@ -24,12 +25,16 @@ class _EagerPool(Pool):
     def share(
         self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any, per_thread: int = 0
     ) -> list[T]:
+        for each in arguments:
+            if isinstance(each, PerThread):
+                each.table()
         own = (each[0] if isinstance(each, PerThread) else each for each in arguments)
         return [kernel(Work(np.zeros(1, np.int64), count, grain, 0), *own)]
 
 
 def compile_kernels(model: Model | None = None) -> None:
     """Compile every kernel, or load it from the cache on disk: for float32 rows, or the model's."""
+    Crew(2)
     model, ids = model or load_model(stand_in()), np.arange(16)
     batches = [
         _batch(op, ids, ids // 8, model.schema)

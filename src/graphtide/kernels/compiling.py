@@ -30,6 +30,8 @@ from numba.core import caching
 from numba.core.ccallback import CFunc
 from numba.core.sigutils import normalize_signature
 
+from graphtide.kernels.entrance import WithEntrance
+
 CACHED_VERSIONS = 16
 
 _CHECKSUM_BYTES = 8
@@ -49,7 +51,7 @@ _frozen_functions: set[Callable[..., Any]] = set()
 
 def kernel(function: _Function) -> _Function:
     """Compile a function that Python calls, and keep the result on disk."""
-    dispatcher = numba.njit(**_OPTIONS)(function)
+    dispatcher = numba.njit(pipeline_class=WithEntrance, **_OPTIONS)(function)
     return cast(_Function, _without_literals(_cached(dispatcher, function)))
 
 

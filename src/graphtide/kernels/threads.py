@@ -6,8 +6,7 @@ There are three ways to divide work, and in none does the result depend on the d
 - `shard`: each thread takes the items of its own vertices, in order, so it needs no lock for them.
 - `submit`: a task runs beside the caller, as when rows are unpacked while others are being sent.
 
-A thread calls its kernel once, however much it claims, because each call needs the interpreter
-lock, and would have to wait for the thread that serves reads.
+`share` is one call from Python, and its helpers never take the interpreter lock (`crew`).
 """
 
 import threading
@@ -16,7 +15,8 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
-from queue import SimpleQueue
+from operator import is_not
+from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -24,7 +24,12 @@ from numba import types
 from numba.core.imputils import RefType, iternext_impl
 from numba.extending import intrinsic, lower_builtin, models, register_model
 
+from graphtide.kernels.atomics import compare_and_swap as compare_and_swap
+from graphtide.kernels.atomics import fence as fence
+from graphtide.kernels.atomics import fetch_add as fetch_add
 from graphtide.kernels.compiling import inline
+from graphtide.kernels.crew import Crew
+from graphtide.kernels.parcels import Parcel
 from graphtide.protocol.arrays import Int64s
 
 T = TypeVar("T")
@@ -42,6 +47,7 @@ class Work(NamedTuple):
     count: int  # type: ignore[assignment]
     grain: int
     thread: int
+    job: int = 0  # by which other threads join the call: see `graphtide.kernels.entrance`
 
 
 class Shard(NamedTuple):
@@ -54,7 +60,24 @@ class Shard(NamedTuple):
 
 
 class PerThread(list[Any]):
-    """An argument of `Pool.share`, such as working space, of which each thread has its own."""
+    """An argument of `Pool.share`, such as working space, of which each thread has its own.
+
+    Keep it, since it lays each item out for the helpers only once. All have the same type.
+    """
+
+    def __init__(self, items: Iterable[Any] = ()) -> None:
+        super().__init__(items)
+        self._parcels: list[Parcel] = []
+        self._laid_out: list[Any] = []
+
+    def table(self) -> int:
+        """The address of an array with that of each item."""
+        if len(self) != len(self._laid_out) or any(map(is_not, self, self._laid_out)):
+            first = Parcel(self[0])
+            self._parcels = [first, *(Parcel(each, first) for each in self[1:])]
+            self._addresses = np.array([each.address for each in self._parcels])
+            self._table, self._laid_out = int(self._addresses.ctypes.data), list(self)
+        return self._table
 
 
 class Pool:
@@ -76,9 +99,12 @@ class Pool:
         self._start = start or ThreadPoolExecutor(max(1, cores - 1), "pool").submit
         self._largest_grain = largest_grain
         self._queue: deque[tuple[Task[Any], Future[Any]]] = deque()
-        self._idle: SimpleQueue[int] = SimpleQueue()
+        self._crew = Crew(cores) if cores > 1 else None
+        self._sharing = threading.Lock()
+        self._is_dismissing = False
+        self._absent: SimpleQueue[int] = SimpleQueue()  # the numbers that no helper has
         for thread in range(1, cores):
-            self._idle.put(thread)
+            self._absent.put(thread)
         self._helper = threading.local()  # has a `number` on a thread that is helping
         self._picked = np.empty((cores, PICKED_AT_ONCE + 1), np.int64)
 
@@ -89,17 +115,27 @@ class Pool:
     def share(
         self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any, per_thread: int = 0
     ) -> list[T]:
-        """Call `kernel(work, *arguments)` on a thread for each `per_thread` or `grain` items."""
-        cursor, grain = np.zeros(1, np.int64), min(grain, self._largest_grain)
-        threads = -(-count // min(per_thread or grain, self._largest_grain))
+        """Call `kernel(work, *arguments)` on a thread for each `per_thread` or `grain` items.
 
-        def task(thread: int) -> list[T]:
-            if cursor[0] >= count:  # it comes too late, and a call would only hand the GIL around
-                return []
-            own = (each[thread] if isinstance(each, PerThread) else each for each in arguments)
-            return [kernel(Work(cursor, count, grain, thread), *own)]
-
-        return [result for some in self.run([task] * min(self.cores, threads)) for result in some]
+        Threads that are busy take no part, and while one call is shared, others run alone.
+        """
+        assert hasattr(kernel, "py_func"), "only a kernel has an entrance"
+        if count <= 0:
+            return []
+        threads = min(self.cores, -(-count // min(per_thread or grain, self._largest_grain)))
+        thread, crew = self._thread, self._crew
+        work = (np.zeros(1, np.int64), count, min(grain, self._largest_grain), thread)
+        own = [each[thread] if isinstance(each, PerThread) else each for each in arguments]
+        if not (crew and threads > 1 and self._sharing.acquire(blocking=False)):
+            return [kernel(Work(*work), *own)]
+        try:
+            self._muster(threads - 1)
+            tables = [each.table() if isinstance(each, PerThread) else 0 for each in arguments]
+            crew.prepare(threads - 1, tables)
+            first = kernel(Work(*work, crew.job), *own)
+            return [first, *crew.results(first)]
+        finally:
+            self._sharing.release()
 
     def shard(
         self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any, per_core: int = 1
@@ -139,8 +175,9 @@ class Pool:
         """Queue a task. With one core it runs only in `result` or `run_next`."""
         future: Future[T] = Future()
         self._queue.append((task, future))
-        if self.cores > 1:
-            self._start(self._help)
+        if self._crew:
+            self._crew.give_a_ticket()
+            self._muster(1)
         return future
 
     def result(self, future: Future[T]) -> T:
@@ -152,10 +189,21 @@ class Pool:
     def abandon(self) -> None:
         """Cancel the tasks that have not begun, and wait for those that have."""
         self._cancel_queued()
-        idle = [self._idle.get() for _ in range(1, self.cores)]
-        self._cancel_queued()  # which those have submitted meanwhile
-        for thread in idle:
-            self._idle.put(thread)
+        self.replace_helpers(self._cancel_queued)  # which those have submitted meanwhile
+
+    def replace_helpers(self, meanwhile: Callable[[], None] = lambda: None) -> None:
+        """Wait for the helpers to leave, so that `start` is asked for new ones."""
+        if not self._crew:
+            return
+        self._is_dismissing = True
+        self._crew.dismiss()
+        numbers = [self._absent.get() for _ in range(1, self.cores)]
+        meanwhile()
+        self._crew.admit()
+        for number in numbers:
+            self._absent.put(number)
+        self._is_dismissing = False
+        self._muster(len(self._queue))
 
     def run_next(self) -> bool:
         """Run a task that no helper has begun, and say whether there was one."""
@@ -172,11 +220,20 @@ class Pool:
     def _thread(self) -> int:
         return getattr(self._helper, "number", 0)
 
-    def _help(self) -> None:
-        self._helper.number = self._idle.get()
-        self.run_next()
-        self._idle.put(self._helper.number)
+    def _muster(self, helpers: int) -> None:
+        """Start so many more, as far as any are absent."""
+        with suppress(Empty):  # another thread has just started the last
+            for _ in range(0 if self._is_dismissing else min(helpers, self._absent.qsize())):
+                self._start(partial(self._help, self._absent.get_nowait()))
+
+    def _help(self, number: int) -> None:
+        assert self._crew is not None
+        self._helper.number = number
+        while self._crew.wait_for_a_ticket(number):
+            self.run_next()
         del self._helper.number
+        self._absent.put(number)
+        self._muster(len(self._queue))  # for a task that came while this one was leaving
 
     def _take_next(self) -> tuple[Task[Any], Future[Any]] | None:
         with suppress(IndexError):  # another thread took the last one
@@ -187,46 +244,6 @@ class Pool:
         while queued := self._take_next():
             queued[1].cancel()
             queued[1].set_running_or_notify_cancel()  # or `wait` would not see it
-
-
-def _cell(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-    array = context.make_array(signature.args[0])(context, builder, args[0])
-    return builder.gep(array.data, [args[1]])
-
-
-@_intrinsic
-def fetch_add(_: Any, counters: Any, offset: Any, amount: Any) -> Any:
-    """Atomically add to element `offset` of a flattened int64 array. Returns what it was."""
-
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        cell = _cell(context, builder, signature, args)
-        return builder.atomic_rmw("add", cell, args[2], "seq_cst")
-
-    return types.int64(counters, types.int64, types.int64), emit
-
-
-@_intrinsic
-def compare_and_swap(_: Any, cells: Any, offset: Any, expected: Any, new: Any) -> Any:
-    """Atomically set an int64 element to `new` if it is `expected`, and say whether it was."""
-
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        cell = _cell(context, builder, signature, args)
-        return builder.extract_value(builder.cmpxchg(cell, args[2], args[3], "seq_cst"), 1)
-
-    return types.boolean(cells, types.int64, types.int64, types.int64), emit
-
-
-@_intrinsic
-def fence(_: Any) -> Any:
-    """Keep earlier writes before later writes, and earlier reads before anything later.
-
-    On x86 it costs nothing, and only holds back the compiler.
-    """
-
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        builder.fence("acq_rel")
-
-    return types.void(), emit
 
 
 class _ClaimsType(types.SimpleIteratorType):  # type: ignore[misc]

@@ -4,11 +4,12 @@ It runs once, on the vertex's owner, when they are set. It is an `Update` with n
 """
 
 from collections.abc import Sequence
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.threads import Pool, Work, claims
+from graphtide.kernels.threads import PerThread, Pool, Work, claims
 from graphtide.model.update import GROUP, Group, Update, empty_group, run_update
 from graphtide.protocol.arrays import Float32s, Floats
 
@@ -21,6 +22,7 @@ class Encoder:
     def __init__(self, update: Update, widths: Sequence[int], row_type: type[np.floating]) -> None:
         self.update, self._widths, self._row_type = update, widths, row_type
         self._blanks: Floats | None = None
+        self._groups: WeakKeyDictionary[Pool, PerThread] = WeakKeyDictionary()
 
     @property
     def blanks(self) -> Floats:
@@ -35,12 +37,11 @@ class Encoder:
         assert features.shape[1] == self._widths[vertex_type]
         rows = np.empty((len(features), self.update.output_width), self._row_type)
         features = np.require(features, np.float32, ["C", "W", "A"])
-
-        def encode_some(work: Work) -> None:
-            _encode(work, self.update, empty_group(self.update), vertex_type, features, rows)
-
+        if pool not in self._groups:
+            self._groups[pool] = PerThread(empty_group(self.update) for _ in range(pool.cores))
+        arguments = (self.update, self._groups[pool], vertex_type, features, rows)
         per_thread = max(GROUP, _PARAMETERS_FOR_A_THREAD // len(self.update.parameters))
-        pool.share(len(features), GROUP, encode_some, per_thread=min(per_thread, 1 << 12))
+        pool.share(len(features), GROUP, _encode, *arguments, per_thread=min(per_thread, 1 << 12))
         return rows
 
 

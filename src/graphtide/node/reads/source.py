@@ -5,13 +5,10 @@ view is copied to a cell of plain memory while the reader's gate is closed.
 """
 
 import functools
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
-import numba
 import numpy as np
 from numba import types
-from numba.extending import intrinsic
 
 from graphtide.dataflow.in_process import run_together
 from graphtide.dataflow.operators.scan import Scratch
@@ -19,7 +16,8 @@ from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.serving.reader import Published, Reader, enter, leave
 from graphtide.dataflow.serving.view import fold
 from graphtide.dataflow.worker import Worker
-from graphtide.kernels.compiling import c_function, typed_kernel
+from graphtide.kernels.compiling import c_function
+from graphtide.kernels.parcels import Parcel, unwrap
 from graphtide.kernels.threads import Work
 from graphtide.model.weights import Model
 from graphtide.node.reads import system_calls as libc
@@ -28,7 +26,6 @@ from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.reads import UNPUBLISHED
 
 _IDS_AT_ONCE = 256
-_CELL_BYTES = 1 << 14
 _GATE_POLL_US = 50
 
 
@@ -43,21 +40,6 @@ class _Context(NamedTuple):
     scratch: Scratch
 
 
-class _Cell:
-    """Holds values of one type as a kernel lays them out, and keeps their arrays alive."""
-
-    def __init__(self, first: Any) -> None:
-        self.pointer_type = types.CPointer(numba.typeof(first))
-        self._memory = np.zeros(_CELL_BYTES, np.uint8)
-        self.address = self._memory.ctypes.data
-        self._store = _storer(self.pointer_type.dtype)
-        self.set(first)
-
-    def set(self, value: Any) -> None:
-        self._value = value
-        self._store(self.address, value)
-
-
 class ViewSource:
     """Feeds `threads` from the next view that `reader` publishes on. The reader keeps it alive.
 
@@ -67,14 +49,14 @@ class ViewSource:
     def __init__(self, reader: Reader, fresh_until_s: Float64s, threads: ReadThreads) -> None:
         self._threads = threads
         self._contexts = [_context(reader, fresh_until_s, call) for call in threads.calls]
-        self._published: _Cell | None = None
+        self._published: Parcel | None = None
         reader.on_publish = self._follow
 
     def _follow(self, published: Published) -> None:
         if self._published is not None:
             self._published.set(published)
             return
-        cell = self._published = _Cell(published)
+        cell = self._published = Parcel(published)
         function = _reading(cell.pointer_type, self._contexts[0].pointer_type)
         self._threads.set_source(function, cell.address, [each.address for each in self._contexts])
 
@@ -83,13 +65,13 @@ def compile_source(model: Model) -> None:
     """Compile its kernels for this model, or load them from the cache."""
     worker = Worker(model, 0, 1, None)
     context = _context(worker.reader, np.zeros(1), SourceCall.empty(model.output_width))
-    worker.reader.on_publish = lambda it: _reading(_Cell(it).pointer_type, context.pointer_type)
+    worker.reader.on_publish = lambda it: _reading(Parcel(it).pointer_type, context.pointer_type)
     run_together([worker.window(EmptyFeed())])
 
 
-def _context(reader: Reader, fresh_until_s: Float64s, call: SourceCall) -> _Cell:
+def _context(reader: Reader, fresh_until_s: Float64s, call: SourceCall) -> Parcel:
     space = np.zeros(1, np.int64), np.zeros_like(call.ids), reader.empty_scratch()
-    return _Cell(_Context(reader.gate, fresh_until_s, call, *space))
+    return Parcel(_Context(reader.gate, fresh_until_s, call, *space))
 
 
 @functools.cache
@@ -99,47 +81,15 @@ def _reading(published: Any, context: Any) -> Any:
 
 def _read(view_cell: Any, context_cell: Any, count: int) -> int:
     """See `ReadThreads.set_source`."""
-    own = _load(context_cell)
+    own = unwrap(context_cell)
     while not enter(own.gate):
         libc.usleep(_GATE_POLL_US)
-    position, view, memo = _load(view_cell)
+    position, view, memo = unwrap(view_cell)
     own.call.fresh_until_s[0] = own.fresh_until_s[0]  # before a later position can raise it
     own.call.position[0] = UNPUBLISHED
     if own.call.fresh_until_s[0] > -np.inf:
         own.call.position[0], own.cursor[0] = position, 0
-        work = Work(own.cursor, count, _IDS_AT_ONCE, 0)
+        work = Work(own.cursor, count, _IDS_AT_ONCE, 0, 0)
         fold(work, view, memo, own.call.ids, own.vertices, own.scratch, own.call.rows)
     leave(own.gate)
     return 0
-
-
-@functools.cache
-def _storer(kind: Any) -> Callable[[int, Any], None]:
-    """It refuses a value of any other type, which `_read` would misread."""
-    return typed_kernel(_store, types.void(types.int64, kind))
-
-
-def _store(address: int, value: Any) -> None:
-    _store_at(address, value)
-
-
-def _declare_store(_: Any, address: Any, value: Any) -> Any:
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        layout = context.get_value_type(value)
-        if context.get_abi_sizeof(layout) > _CELL_BYTES:
-            raise AssertionError(f"a cell is too small for {value}")
-        builder.store(args[1], builder.inttoptr(args[0], layout.as_pointer()))
-
-    return types.void(types.int64, value), emit
-
-
-def _declare_load(_: Any, pointer: Any) -> Any:
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        layout = context.get_value_type(pointer.dtype)
-        return builder.load(builder.bitcast(args[0], layout.as_pointer()))
-
-    return pointer.dtype(pointer), emit
-
-
-_store_at: Callable[[int, Any], None] = intrinsic(_declare_store)
-_load: Callable[[Any], Any] = intrinsic(_declare_load)

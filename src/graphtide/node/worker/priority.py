@@ -83,7 +83,9 @@ class DataflowThread:
                 logger.warning("other programs keep the cores busy: computing at normal priority")
                 self._insist_until_s = now_s + INSIST_FOR_S
             self._last = usage
-        self._is_insisting = now_s < self._insist_until_s
+        if self._is_insisting != (now_s < self._insist_until_s):
+            self._is_insisting = not self._is_insisting
+            self.pool.replace_helpers()
         return self._normal.submit(work).result() if self._is_insisting else work()
 
     def _start_helper(self, work: Callable[[], None]) -> None:
