@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import contextlib
 import os
+import signal
 import tempfile
 import time
 from collections import Counter
@@ -75,8 +76,10 @@ def measure(folder: Path, scenario: Scenario, cpus: tuple[int, ...], are_guests:
         scenario.total_seconds,
     )
     nodes, access = local.status(folder).nodes, load_config(files.config_file).access
-    processes.stop([files.run(node.name) for node in nodes if "worker" in node.roles])
-    meter = Meter(folder, [node.name for node in nodes], cpus[:log_cores])
+    [worker] = (files.run(node.name) for node in nodes if "worker" in node.roles)
+    # Paused and not stopped, or every client would keep trying to connect to it.
+    processes.send_signal(processes.node_processes(worker), signal.SIGSTOP)
+    meter = Meter(folder, [node.name for node in nodes if "log" in node.roles], cpus[:log_cores])
     token = narrow(access.token, Role.WRITE) if are_guests else access.token
     duty = Duty(list(access.urls), token, range(scenario.writers), 1, range(0), 0, range(0), 0.0)
     duty = duty._replace(clients_per_process=rig.LARGE_WRITERS_PER_PROCESS)

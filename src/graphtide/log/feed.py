@@ -7,6 +7,9 @@ What is offered has no gaps, and has been checked against its cut. A record that
 batch takes its position and changes nothing, for every reader alike, but only once it has been
 reported. At most `MAX_HELD_BYTES` are held or on their way, and more for each further core.
 
+The record batches of a cut are fetched, checked and held together, as one `Batches`. So a stream of
+thousands of small batches a second takes little of the interpreter lock from the dataflow.
+
 A replay is paced. After a loss all log readers read old records at the same moment, and the servers
 would queue the sequencer's cuts behind their answers. So while they are far behind, all log readers
 together ask for only `REPLAY_BYTES` of record batches at a time, and as much of cuts.
@@ -27,6 +30,7 @@ from graphtide.log.cuts import Trimmed, follow
 from graphtide.log.messages import Cut, Location, Placement
 from graphtide.log.nats.streams import READ_PATIENCE_S
 from graphtide.log.record_batches import fetch, unpack
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
@@ -46,7 +50,8 @@ REPLAY_BYTES = 4 << 20
 REPLAY_AGE_MS = 1000  # of a cut, from which on fetching its record batches counts as a replay
 
 _MAX_FETCHING_BYTES = 4 << 20
-_HELD_OVERHEAD_BYTES = 2 << 10  # the Python objects of a batch
+_MAX_GROUP_BYTES = 2 << 20  # of record batches that are fetched together, by `_fetch_bytes`
+_HELD_OVERHEAD_BYTES = 2 << 10  # of a batch: the Python objects that it has if it is held alone
 _FETCH_OVERHEAD_BYTES = 16 << 10  # to limit the number of requests
 _MAX_STEPS = 1024
 _REPLAY_PATIENCE_S = 0.5  # a repeat would only add to what the servers have queued
@@ -65,11 +70,17 @@ def most_held_bytes(cores: int) -> int:
 
 
 class _Held(NamedTuple):
-    position: int
-    batch: Batch | None
+    """It is offered whole, and counts in full until the last of it is taken."""
+
+    batches: Batches
+    first: int  # position
+    last: int
     cost_bytes: int
     removals: int  # of vertices
-    padding_bytes: int = 0  # that its attributes gain when it is routed
+    padding_bytes: int  # that its attributes gain when it is routed
+
+
+_Group = list[tuple[int, Placement]]  # each with its first position
 
 
 class _Step(NamedTuple):
@@ -96,6 +107,10 @@ class _Stretch:
     def note_newest(self, cut: Cut) -> None:
         if self.newest is None or cut.index > self.newest.index:
             self.newest = cut
+
+    def up_to(self, position: int) -> list[Batches]:
+        begun = takewhile(lambda held: held.first <= position, self.held)
+        return [some for held in begun if (some := held.batches.between(self.taken, position))]
 
     def is_replay(self, cut: Cut) -> bool:
         return self.newest is None or self.newest.clock_ms - cut.clock_ms >= REPLAY_AGE_MS
@@ -159,10 +174,10 @@ class LogFeed:
                 raise stretch.trimmed
             offered_bytes, removals_left = 0, MAX_OFFERED_REMOVALS // self._log_readers
             for held in stretch.held:
-                if held.position > stretch.taken + 1:
+                if held.first > stretch.taken + 1:
                     removals_left -= held.removals
                 if offered_bytes > self._max_offered_bytes or removals_left < 0:
-                    return Offer(held.position - 1, behind=True)
+                    return Offer(held.first - 1, behind=True)
                 offered_bytes += held.cost_bytes + held.padding_bytes
             newest = stretch.newest
             behind = newest is None or (  # until the log's end is known, assume that it is far
@@ -182,10 +197,9 @@ class LogFeed:
 
     def peek(self, position: int) -> list[tuple[int, Batch]]:
         """The batches held up to `position`, which was offered, in order of position."""
+        stretch = self._stretch
         with self._changed:
-            return _batches_of(
-                takewhile(lambda held: held.position <= position, self._stretch.held)
-            )
+            return _one_by_one(stretch.up_to(position))
 
     def take(self, position: int) -> list[tuple[int, Batch]]:
         """As `peek`, and hold them no longer."""
@@ -194,15 +208,16 @@ class LogFeed:
         with self._changed:
             if position > stretch.offered:
                 raise RuntimeError(f"position {position} is beyond the offer, {stretch.offered}")
+            batches = stretch.up_to(position)
             stretch.taken = max(stretch.taken, position)
-            while stretch.held and stretch.held[0].position <= position:
+            while stretch.held and stretch.held[0].last <= position:
                 taken.append(stretch.held.popleft())
             while stretch.audits and stretch.audits[0].position <= position:
                 stretch.audits.popleft()
         if taken:
             freed_bytes = sum(each.cost_bytes for each in taken)
             self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
-        return _batches_of(taken)
+        return _one_by_one(batches)
 
     async def run(self) -> None:
         """Fill the feed from wherever it was last told to seek, until cancelled."""
@@ -243,16 +258,18 @@ class LogFeed:
             if cut.mark and cut.start == position:
                 with self._changed:
                     stretch.audits.append(Audit(cut.start + 1, cut.mark.stripe, cut.mark.stripes))
-            own = list(self._own_placements(cut, after=position))
-            reaches = [first - 1 for first, _ in own] + [cut.end]
-            await steps.put(_Step(reaches[0], cut.clock_ms, None))
             is_replay = stretch.is_replay(cut)
             stretch.fetching.limit_bytes = self._replay_bytes if is_replay else _MAX_FETCHING_BYTES
             patience_s = _REPLAY_PATIENCE_S if is_replay else READ_PATIENCE_S
-            for (first, placement), reach in zip(own, reaches[1:], strict=True):
-                await stretch.holding.acquire(_cost_bytes(placement) * len(placement.slots))
-                await stretch.fetching.acquire(_fetch_bytes(placement.location))
-                fetching = self._fetch(stretch, placement, first, patience_s, cut.has_size_limits)
+            room_bytes = min(stretch.fetching.limit_bytes, stretch.holding.limit_bytes)
+            own = self._own_placements(cut, after=position)
+            groups = list(_grouped(own, min(_MAX_GROUP_BYTES, room_bytes // 2)))
+            reaches = [group[0][0] - 1 for group in groups] + [cut.end]
+            await steps.put(_Step(reaches[0], cut.clock_ms, None))
+            for group, reach in zip(groups, reaches[1:], strict=True):
+                await stretch.holding.acquire(_cost_bytes(group))
+                await stretch.fetching.acquire(_fetch_bytes(group))
+                fetching = self._fetch(stretch, group, patience_s, cut.has_size_limits)
                 await steps.put(_Step(reach, cut.clock_ms, tasks.create_task(fetching)))
             position = max(position, cut.end)
 
@@ -268,34 +285,48 @@ class LogFeed:
             first += len(placement.slots)
 
     async def _fetch(
-        self,
-        stretch: _Stretch,
-        placement: Placement,
-        first: int,
-        patience_s: float,
-        is_limited: bool,
+        self, stretch: _Stretch, group: _Group, patience_s: float, is_limited: bool
     ) -> list[_Held]:
+        locations = [placement.location for _, placement in group]
         queued_bytes = stretch.fetching.used_bytes
-        record = await fetch(self._log, placement.location, first, queued_bytes, patience_s)
-        stretch.fetching.release(_fetch_bytes(placement.location))
-        batches, cost_bytes = dict(enumerate(unpack(record))), _cost_bytes(placement)
-        held = [
-            self._decode(batches.get(slot, b""), position, cost_bytes, is_limited)
-            for position, slot in enumerate(placement.slots, first)
-        ]
-        skipped = [each.position for each in held if each.batch is None]
-        if skipped and self._report_skipped:
-            await self._report_skipped(skipped)
-        return held
-
-    def _decode(self, encoded: bytes, position: int, cost_bytes: int, is_limited: bool) -> _Held:
+        records = await fetch(self._log, locations, group[0][0], queued_bytes, patience_s)
+        stretch.fetching.release(_fetch_bytes(group))
+        encoded: dict[int, bytes] = {}  # by position
+        for (first, placement), batches in zip(group, map(unpack, records), strict=True):
+            for position, slot in enumerate(placement.slots, first):
+                encoded[position] = batches[slot] if slot < len(batches) else b""
         try:
-            batch = decode(encoded, self._schema, has_size_limits=is_limited)
+            parts = self._decode(encoded, is_limited)
+        except InvalidInput:
+            valid = {at: each for at, each in encoded.items() if self._is_valid(at, each, is_limited)}
+            if self._report_skipped:
+                await self._report_skipped(sorted(encoded.keys() - valid.keys()))
+            parts = self._decode(valid, is_limited) if valid else []
+        cost_bytes = _cost_bytes(group) // max(1, len(parts))
+        stretch.holding.release(_cost_bytes(group) - cost_bytes * len(parts))
+        return [part._replace(cost_bytes=cost_bytes) for part in parts]
+
+    def _decode(self, encoded: dict[int, bytes], is_limited: bool) -> list[_Held]:
+        """They are held one by one if together they might be too much for an offer."""
+        batches = Batches.decode(list(encoded), list(encoded.values()), self._schema, is_limited)
+        whole = self._measure(batches)
+        most_removals = MAX_OFFERED_REMOVALS // self._log_readers // 4
+        if whole.removals <= most_removals and whole.padding_bytes <= _MAX_GROUP_BYTES:
+            return [whole]
+        return [self._measure(batches.between(position - 1, position)) for position in encoded]
+
+    def _measure(self, batches: Batches) -> _Held:
+        first, last = int(batches.positions[0]), int(batches.positions[-1])
+        removals = batches.updates.op.tobytes().count(Op.REMOVE_VERTEX)
+        return _Held(batches, first, last, 0, removals, padding_bytes(batches.updates, self._schema))
+
+    def _is_valid(self, position: int, encoded: bytes, is_limited: bool) -> bool:
+        try:
+            decode(encoded, self._schema, has_size_limits=is_limited)
         except InvalidInput as error:
             logger.warning("position %d holds no valid batch, and is skipped: %s", position, error)
-            return _Held(position, None, cost_bytes, 0)
-        removals = batch.op.tobytes().count(Op.REMOVE_VERTEX)
-        return _Held(position, batch, cost_bytes, removals, padding_bytes(batch, self._schema))
+            return False
+        return True
 
     async def _advance(self, stretch: _Stretch, steps: asyncio.Queue[_Step]) -> None:
         """Move the offer on, as the fetches complete in order."""
@@ -310,14 +341,28 @@ class LogFeed:
                     self._changed.notify_all()
 
 
-def _batches_of(held: Iterable[_Held]) -> list[tuple[int, Batch]]:
-    return [(each.position, each.batch) for each in held if each.batch is not None]
+def _one_by_one(held: list[Batches]) -> list[tuple[int, Batch]]:
+    return [each for batches in held for each in batches]
 
 
-def _cost_bytes(placement: Placement) -> int:
-    """What each of its batches counts as while it is held."""
-    return placement.location.size_bytes // len(placement.slots) + _HELD_OVERHEAD_BYTES
+def _grouped(placements: Iterable[tuple[int, Placement]], most_bytes: int) -> Iterator[_Group]:
+    """A record batch that is larger than `most_bytes` is a group by itself."""
+    group, size_bytes = _Group(), 0
+    for each in placements:
+        own_bytes = _fetch_bytes([each])
+        if group and size_bytes + own_bytes > most_bytes:
+            yield group
+            group, size_bytes = [], 0
+        group.append(each)
+        size_bytes += own_bytes
+    if group:
+        yield group
 
 
-def _fetch_bytes(location: Location) -> int:
-    return location.size_bytes + _FETCH_OVERHEAD_BYTES
+def _cost_bytes(group: _Group) -> int:
+    """What it counts as while it is held."""
+    return sum(each.location.size_bytes + _HELD_OVERHEAD_BYTES * len(each.slots) for _, each in group)
+
+
+def _fetch_bytes(group: _Group) -> int:
+    return sum(each.location.size_bytes + _FETCH_OVERHEAD_BYTES for _, each in group)

@@ -11,8 +11,9 @@ import contextlib
 import functools
 import logging
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import groupby
 from typing import Annotated
 
 import msgspec
@@ -281,14 +282,49 @@ def check_record_batch(record: bytes, schema: Schema) -> None:
 
 
 async def fetch(
-    log: Log, location: Location, position: int, queued_bytes: int, patience_s: float
-) -> bytes:
-    """The committed record batch that holds `position`, however long that takes. Raises `Trimmed`.
+    log: Log, locations: Sequence[Location], position: int, queued_bytes: int, patience_s: float
+) -> list[bytes]:
+    """Committed record batches, however long that takes. Raises `Trimmed`.
 
-    `queued_bytes` is how much else is being fetched, which adds to `patience_s` for each answer.
+    `position` is the lowest that they hold. `queued_bytes` is how much else is being fetched, which
+    adds to `patience_s` for each answer.
     """
-    shard = SHARDS[location.shard]
     timeout_s = patience_s + queued_bytes / _SLOW_BYTES_PER_S
+    found: dict[Location, bytes] = {}
+
+    async def fetch_one(location: Location) -> None:
+        found[location] = await _fetch_one(log, location, position, timeout_s)
+
+    async def fetch_run(run: list[Location]) -> None:
+        if len(run) > 1:
+            with contextlib.suppress(NoAnswer):  # each is then asked for by itself
+                records = await SHARDS[run[0].shard].scan(log, run[0].offset, len(run), timeout_s)
+                for location, record in zip(run, records, strict=False):
+                    if checksum(record.message.body) == location.checksum:
+                        found[location] = record.message.body
+        for location in run:
+            if location not in found:
+                tasks.create_task(fetch_one(location))
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for run in _consecutive(locations):
+                tasks.create_task(fetch_run(run))
+    except* Trimmed as errors:
+        raise errors.exceptions[0] from None
+    return [found[location] for location in locations]
+
+
+def _consecutive(locations: Sequence[Location]) -> Iterator[list[Location]]:
+    ranked = enumerate(sorted(locations, key=lambda each: (each.shard, each.offset)))
+    for _, run in groupby(ranked, lambda each: (each[1].shard, each[1].offset - each[0])):
+        yield [location for _, location in run]
+
+
+async def _fetch_one(
+    log: Log, location: Location, position: int, timeout_s: float
+) -> bytes:
+    shard = SHARDS[location.shard]
     while True:
         for tries in range(_QUICK_TRIES):
             try:
