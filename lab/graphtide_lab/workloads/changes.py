@@ -1,6 +1,7 @@
 """Updates as the benchmark makes and replays them: with vertices by number."""
 
 from collections.abc import Sequence
+from itertools import pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -26,7 +27,7 @@ class Changes(NamedTuple):
         features = None
         if len(self.features):
             features = np.zeros((len(self.op), market.width), np.float32)
-            features[self.op == Op.SET_FEATURES] = self.features
+            features[self.op == Op.SET_FEATURES.value] = self.features
         edges = Edges(self.src, self.dst, self.kind)
         return Updates(
             *(self.op, market.own_ids(self.src), market.own_ids(self.dst), self.kind, features),
@@ -77,6 +78,21 @@ def select(changes: Changes, rows: Int64s) -> Changes:
     has_features = op == Op.SET_FEATURES
     feature_rows = has_features.cumsum(dtype=np.int32)[rows[has_features[rows]]] - 1
     return Changes(op[rows], src[rows], dst[rows], kind[rows], features[feature_rows])
+
+
+def split(changes: Changes, count: int) -> list[Changes]:
+    """Views of so many runs of the updates, of equal length or nearly."""
+    op, src, dst, kind, features = changes
+    rows = np.arange(count + 1) * len(changes.op) // count
+    feature_rows = np.flatnonzero(changes.op == Op.SET_FEATURES.value).searchsorted(rows)
+    return [
+        Changes(op[some], src[some], dst[some], kind[some], features[of_features])
+        for some, of_features in zip(
+            starmap(slice, pairwise(rows.tolist())),
+            starmap(slice, pairwise(feature_rows.tolist())),
+            strict=True,
+        )
+    ]
 
 
 def shuffle(changes: Changes, random: np.random.Generator) -> Changes:

@@ -35,7 +35,8 @@ class _Purge(Stream):
         parts = []
         if (first_tick := self._scenario.tick_at(1 / 3)) <= tick:  # on top of the rate
             last_tick = min(first_tick + EXODUS_TICKS, self._scenario.tick_at(2 / 3))
-            parts.append(edge_changes(Op.REMOVE_EDGE, self._exodus(max(1, last_tick - tick))))
+            turns_left = max(1, (last_tick - tick) // self._ticks_at_once)
+            parts.append(edge_changes(Op.REMOVE_EDGE, self._exodus(turns_left)))
         if self._tick < self._scenario.tick_at(2 / 3) <= tick:
             self._forget_celebrity()
             if self._writer == 0:

@@ -18,8 +18,10 @@ from graphtide_lab.workloads.changes import (
     concatenate,
     edge_changes,
     shuffle,
+    split,
     vertex_changes,
 )
+from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Edges, Purpose
 from graphtide_lab.workloads.numbering import LISTING_STRIDE, find_turns
 from graphtide_lab.workloads.scenario import (
@@ -30,6 +32,8 @@ from graphtide_lab.workloads.scenario import (
 )
 
 CELEBRITY_FRACTION = 0.10  # of all updates, besides what their popularity brings them
+
+LARGE_TICKS_AT_ONCE = 10  # on the large rig, where a batch by itself would cost three times as much
 
 _SALTS = 1 << 62
 
@@ -50,18 +54,23 @@ class Stream:
         self._timetable = [change for change in timetable if change[1] not in self._giants]
         self._population = scenario.population(0)
         self._tick = -1
+        is_even = scenario.is_large and scenario.workload is not Workload.OVERLOAD
+        self._ticks_at_once = LARGE_TICKS_AT_ONCE if is_even else 1
+        self._made: deque[Changes] = deque()
 
     def batch(self, tick: int) -> Changes:
-        """The writer's next batch, as of this tick."""
-        parts = self._parts(tick, self._scenario.batch_size(tick))
-        self._tick = tick
-        return shuffle(concatenate(parts), self._random)
+        """The writer's next batch, as of this tick, or of the earlier one that made it."""
+        if not self._made:
+            parts = self._parts(tick, self._scenario.batch_size(tick) * self._ticks_at_once)
+            self._tick = tick
+            self._made += split(shuffle(concatenate(parts), self._random), self._ticks_at_once)
+        return self._made.popleft()
 
     def _parts(self, tick: int, size: int) -> list[Changes]:
         parts = [*self._arrivals(tick), *self._scheduled(tick), *self._events(tick, size)]
         parts.append(self._feature_changes(tick, size))
         room = max(0, size - sum(len(part.op) for part in parts))
-        return [*parts, *self._churn(tick, (room + tick % 2) // 2)]
+        return [*parts, *self._churn(tick, (room + tick // self._ticks_at_once % 2) // 2)]
 
     def _events(self, tick: int, size: int) -> list[Changes]:
         """What a workload puts into a batch in place of ordinary edge changes."""
