@@ -27,7 +27,7 @@ from typing import NamedTuple
 from graphtide.dataflow.ports import Audit, Offer
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed, follow
-from graphtide.log.messages import Cut, Location, Placement
+from graphtide.log.messages import Cut, Placement
 from graphtide.log.nats.streams import READ_PATIENCE_S
 from graphtide.log.record_batches import fetch, unpack
 from graphtide.protocol.batches import Batches
@@ -298,7 +298,9 @@ class LogFeed:
         try:
             parts = self._decode(encoded, is_limited)
         except InvalidInput:
-            valid = {at: each for at, each in encoded.items() if self._is_valid(at, each, is_limited)}
+            valid = {
+                at: each for at, each in encoded.items() if self._is_valid(at, each, is_limited)
+            }
             if self._report_skipped:
                 await self._report_skipped(sorted(encoded.keys() - valid.keys()))
             parts = self._decode(valid, is_limited) if valid else []
@@ -318,7 +320,9 @@ class LogFeed:
     def _measure(self, batches: Batches) -> _Held:
         first, last = int(batches.positions[0]), int(batches.positions[-1])
         removals = batches.updates.op.tobytes().count(Op.REMOVE_VERTEX)
-        return _Held(batches, first, last, 0, removals, padding_bytes(batches.updates, self._schema))
+        return _Held(
+            batches, first, last, 0, removals, padding_bytes(batches.updates, self._schema)
+        )
 
     def _is_valid(self, position: int, encoded: bytes, is_limited: bool) -> bool:
         try:
@@ -361,7 +365,9 @@ def _grouped(placements: Iterable[tuple[int, Placement]], most_bytes: int) -> It
 
 def _cost_bytes(group: _Group) -> int:
     """What it counts as while it is held."""
-    return sum(each.location.size_bytes + _HELD_OVERHEAD_BYTES * len(each.slots) for _, each in group)
+    return sum(
+        each.location.size_bytes + _HELD_OVERHEAD_BYTES * len(each.slots) for _, each in group
+    )
 
 
 def _fetch_bytes(group: _Group) -> int:

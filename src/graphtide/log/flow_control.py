@@ -25,8 +25,10 @@ from collections import deque
 LEAST_HOLD_S = 0.05
 MOST_HOLD_S = 0.11  # which leaves more than half of the 250 ms allowed for an acknowledgement
 
-# that the log should get: each is synced by itself, which a slow disk feels
-_RECORD_BATCHES_PER_S = 2_000
+# The log should get no more: each costs it a millisecond of CPU, and a sync. It gets twice as many
+# before writers are held for over `_USUAL_HOLD_S`.
+_RECORD_BATCHES_PER_S = 1_000
+_USUAL_HOLD_S = 0.09
 _BUSY_WRITERS = 3  # in one cut
 _BUSY_S = 0.5
 _MANY_BATCHES_PER_S = 250
@@ -72,7 +74,8 @@ class Crowd:
         is_strained = self._batches_per_s >= _MANY_BATCHES_PER_S or now_s < self._slow_until_s
         if now_s >= self._busy_until_s or not is_strained:
             return 0.0
-        return min(max(LEAST_HOLD_S, self._count / _RECORD_BATCHES_PER_S), MOST_HOLD_S)
+        wanted_s = self._count / _RECORD_BATCHES_PER_S
+        return min(max(LEAST_HOLD_S, min(wanted_s, _USUAL_HOLD_S), wanted_s / 2), MOST_HOLD_S)
 
 
 class Census:

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import random
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -83,29 +84,62 @@ class Wait:
     is_held: Callable[[], bool] = lambda: False
 
 
-@dataclass
+@dataclass(slots=True)
 class _Queued:
-    """Its wait runs down except while its record batch is on the way to the log."""
-
     batch: bytes
     wait: Wait
-    timeout: asyncio.Timeout | None  # until its caller has gone
+    end_s: float  # when that runs out, unless it is paused
+
+
+class _RecordBatch(RequestGroup[_Queued, Location | None]):
+    """Its batches' waits run down except while it is on the way to the log.
+
+    The result is None for one whose wait has run out. They share a timer, since writes are many.
+    """
+
+    _timer: asyncio.TimerHandle | None = None
+    _due_s = math.inf
+
+    @property
+    def is_held(self) -> bool:
+        return all(each.wait.is_held() for each in self.items)
+
+    def queued(self, batch: bytes, wait: Wait) -> _Queued:
+        """An item that is about to join."""
+        self._expire_by(end_s := self._loop.time() + wait.left_s)
+        return _Queued(batch, wait, end_s)
 
     def pause(self) -> None:
-        if self.timeout and not self.timeout.expired() and (end_s := self.timeout.when()):
-            self.wait.left_s = end_s - asyncio.get_running_loop().time()
-            self.timeout.reschedule(None)
+        if self._timer:
+            self._timer.cancel()
+            self._timer, self._due_s, now_s = None, math.inf, self._loop.time()
+            for each, result in zip(self.items, self._results, strict=True):
+                if not result.done():
+                    each.wait.left_s = each.end_s - now_s
+                    if each.wait.left_s < _TIMER_STEP_S:
+                        each.wait.left_s = 0.0
+                        result.set_result(None)
 
     def resume(self) -> None:
-        if self.timeout and self.timeout.when() is None:
-            self.timeout.reschedule(asyncio.get_running_loop().time() + self.wait.left_s)
+        if not self._timer:
+            for each, result in zip(self.items, self._results, strict=True):
+                if not result.done():
+                    each.end_s = self._loop.time() + each.wait.left_s
+                    self._expire_by(each.end_s)
 
+    def _abandon(self) -> None:
+        super()._abandon()
+        self.pause()
 
-_RecordBatch = RequestGroup[_Queued, Location | None]
+    def _expire_by(self, end_s: float) -> None:
+        if end_s < self._due_s:
+            if self._timer:
+                self._timer.cancel()
+            self._timer, self._due_s = self._loop.call_at(end_s, self._expire), end_s
 
-
-def _is_held(record_batch: _RecordBatch) -> bool:
-    return all(each.wait.is_held() for each in record_batch.items)
+    def _expire(self) -> None:
+        self.pause()
+        self.resume()
 
 
 class Uploader:
@@ -135,20 +169,9 @@ class Uploader:
         Copies left by other attempts are never committed. Raises `InvalidInput` or `Overloaded` if
         a proxy refuses the record batch.
         """
-        wait = wait or Wait()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(wait.left_s) as timeout:
-                queued = _Queued(batch, wait, timeout)
-                try:
-                    location, slot = await self._record_batch_for(batch, hold_s, is_alone).join(
-                        queued
-                    )
-                finally:
-                    queued.pause()
-                    queued.timeout = None
-                return (location, slot) if location else None
-        wait.left_s = 0.0
-        return None
+        record_batch = self._record_batch_for(batch, hold_s, is_alone)
+        location, slot = await record_batch.join(record_batch.queued(batch, wait or Wait()))
+        return (location, slot) if location else None
 
     def _record_batch_for(self, batch: bytes, hold_s: float, is_alone: bool) -> _RecordBatch:
         record_batch = self._record_batch
@@ -158,7 +181,7 @@ class Uploader:
             record_batch.close()
         if record_batch is None or not record_batch.is_open:
             store = functools.partial(self._store_in_turn, in_crowd=hold_s >= MOST_HOLD_S)
-            record_batch, self._record_batch_bytes = RequestGroup(store, hold_s), 0
+            record_batch, self._record_batch_bytes = _RecordBatch(store, hold_s), 0
         elif not hold_s:
             asyncio.get_running_loop().call_soon(record_batch.hurry)
         self._record_batch, self._record_batch_bytes = (
@@ -178,7 +201,8 @@ class Uploader:
             wanted_bytes = MOST_BYTES
         taken_bytes = 0
         try:
-            await self._budget.acquire(wanted_bytes)
+            if not self._budget.try_acquire(wanted_bytes):
+                await self._budget.acquire(wanted_bytes)
             taken_bytes = wanted_bytes
             if not await self._gets_turn(record_batch):
                 return None
@@ -192,13 +216,12 @@ class Uploader:
 
     async def _gets_turn(self, record_batch: _RecordBatch) -> bool:
         """Wait out the rest before an attempt. False if all its batches are being held back."""
-        for each in record_batch.items:
-            each.resume()
-        if not _is_held(record_batch):
+        record_batch.resume()
+        if not record_batch.is_held:
             await self._pacer.take_turn()
-        for each in record_batch.close():
-            each.pause()
-        return not _is_held(record_batch)
+        record_batch.close()
+        record_batch.pause()
+        return not record_batch.is_held
 
     async def _store(self, record_batch: _RecordBatch, record: bytes) -> Location | None:
         loop = asyncio.get_running_loop()
@@ -321,9 +344,7 @@ def _consecutive(locations: Sequence[Location]) -> Iterator[list[Location]]:
         yield [location for _, location in run]
 
 
-async def _fetch_one(
-    log: Log, location: Location, position: int, timeout_s: float
-) -> bytes:
+async def _fetch_one(log: Log, location: Location, position: int, timeout_s: float) -> bytes:
     shard = SHARDS[location.shard]
     while True:
         for tries in range(_QUICK_TRIES):
