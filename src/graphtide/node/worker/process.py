@@ -59,6 +59,7 @@ from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.epochs import Epochs
 from graphtide.node.worker.freshness import FRESH_FOR_S
 from graphtide.node.worker.growth import keep_reporting_growth
+from graphtide.node.worker.outline import keep_reporting_outline
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.read_index import Duties, ReadIndexNode, parent_of
 from graphtide.node.worker.read_share import keep_sharing_cores
@@ -180,6 +181,7 @@ class WorkerProcess:
         copies = CopyWatch(self._log, snapshots, assignment.partition)
         tasks.create_task(copies.run(has_bucket=isinstance(self._description.storage, Bucket)))
         tasks.create_task(keep_reporting_growth(self._log, worker, copies))
+        tasks.create_task(keep_reporting_outline(self._log, driver))
         audits = AuditWatch(self._log, replica, assignment, worker.audits, [self._view, dumps])
         snapshotter = Snapshotter(
             driver, self._registry, snapshots, schedule, copies, self._view.lag_s, audits
