@@ -80,7 +80,7 @@ def dump_through(monkeypatch, steps_before, plant=lambda: None):
             worker.advance_dump()
         assert dump.is_whole
         assert not worker.graph.watchers
-    return [by_id(dump.position, dump.ids, dump.embeddings) for dump in dumps] == wholes
+    return [by_id(dump.position, *dump.sink.whole()) for dump in dumps] == wholes
 
 
 @pytest.mark.parametrize("steps_before", range(5))
@@ -101,8 +101,8 @@ def test_a_dump_that_forgets_what_a_window_changed_is_caught(monkeypatch, forget
 def test_a_dump_hurries_and_then_gives_up_rather_than_keep_too_many_rows(monkeypatch):
     replica, random = marketplace(), np.random.default_rng(0)
     worker = replica.workers[0]
-    monkeypatch.setattr(dump_module, "most_rows_kept", lambda graph: len(graph.ids) // 2)
-    dump, was_pressed = worker.begin_dump(), False
+    half_bytes = worker.layers[-1].rows.array.nbytes // 2
+    dump, was_pressed = worker.begin_dump(memory_bytes=half_bytes), False
     for some in np.array_split(IDS[::-1], 40):
         was_pressed |= dump.is_pressed
         write(replica, Op.SET_FEATURES, some, 0, random.standard_normal((len(some), 16)))

@@ -26,7 +26,7 @@ from graphtide.log.sequencer_client import newest_position
 from graphtide.metadata.description import read_description
 from graphtide.metadata.topology import Replica, read_topology
 from graphtide.node.worker.config import Assignment
-from graphtide.node.worker.dumps import Begin, Fetch, Piece, Release, subject
+from graphtide.node.worker.dumps import Answer, Begin, Fetch, Piece, Release, subject
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.arrow import embedding_column
 from graphtide.protocol.errors import InvalidInput, Unavailable
@@ -39,13 +39,14 @@ ROW_GROUP_BYTES = 16 << 20
 
 _REQUEST_S = 2.0
 _POLL_S = 0.05
-_answers: msgspec.msgpack.Decoder[Piece | bool] = msgspec.msgpack.Decoder(Piece | bool)
+_COPYING = 0.25  # of the progress that is shown
+_answers: msgspec.msgpack.Decoder[Answer] = msgspec.msgpack.Decoder(Answer)
 
 logger = logging.getLogger(__name__)
 
 
 class Limits(NamedTuple):
-    timeout_s: float  # of each wait for a worker
+    timeout_s: float  # of each wait for a worker that makes no progress
     max_lag_s: float  # a replica that is further behind is not held up
 
 
@@ -118,8 +119,8 @@ async def _attempt_patiently(
                 schema = (await read_description(Registry(log))).schema
                 at_least = await newest_position(log)
             replica = serving[-attempt % len(serving)]
-            copies = _Copies(log, replica, _Columns(replica, schema, only_type), limits)
-            return await _write(path, copies, at_least, report)
+            copies = _Copies(log, replica, _Columns(replica, schema, only_type), limits, report)
+            return await _write(path, copies, at_least)
         except (_Interrupted, TimeoutError) as error:
             reason = str(error) or "the log does not answer"
             if attempt < ATTEMPTS:
@@ -130,12 +131,20 @@ async def _attempt_patiently(
 class _Copies:
     """Those that one replica makes under one dump id."""
 
-    def __init__(self, log: Log, replica: Replica, columns: _Columns, limits: Limits) -> None:
+    def __init__(
+        self,
+        log: Log,
+        replica: Replica,
+        columns: _Columns,
+        limits: Limits,
+        report: Callable[[float], None],
+    ) -> None:
         self.replica = replica
         self.columns = columns
         self.position: int | None = None  # known once there is a piece
         self._log = log
         self._limits = limits
+        self._report = report
         self._dump_id = secrets.randbits(62) + 1
 
     async def begin(self, at_least: int) -> None:
@@ -155,6 +164,8 @@ class _Copies:
             rows = np.frombuffer(piece.embeddings, np.float32)
             yield self.columns.of(ids, rows.reshape(len(ids), self.replica.output_width))
             row += len(ids)
+            fetched = (partition + (row + 1) / (piece.total_rows + 1)) / self.replica.workers
+            self._report(_COPYING + (1 - _COPYING) * fetched)
             if row == piece.total_rows:
                 return
 
@@ -164,26 +175,32 @@ class _Copies:
             self._log.publish(subject(Assignment(self.replica.number, partition)), request)
 
     async def _insist(self, partition: int, request: Begin | Fetch, otherwise: str) -> Piece | bool:
-        """The first answer that is not False."""
+        """The first answer that is a piece, or True."""
         assignment, body = (
             Assignment(self.replica.number, partition),
             msgspec.msgpack.encode(request),
         )
-        deadline_s = time.monotonic() + self._limits.timeout_s
+        deadline_s, made = time.monotonic() + self._limits.timeout_s, 0.0
         while time.monotonic() < deadline_s:
             try:
                 reply = await self._log.request(subject(assignment), body, _REQUEST_S)
-                if answer := _answers.decode(reply.body):
+                answer = _answers.decode(reply.body)
+                if isinstance(answer, Piece) or answer is True:
                     return answer
+                if isinstance(answer, str):
+                    otherwise = f"gave up: {answer}"
+                    break
+                if answer > made:
+                    deadline_s, made = time.monotonic() + self._limits.timeout_s, answer
+                    if partition == 0:
+                        self._report(_COPYING * made)
             except NoAnswer as error:
                 logger.debug("asking again: %s", error)
             await asyncio.sleep(_POLL_S)
         raise _Interrupted(f"replica {assignment.replica}, partition {partition} {otherwise}")
 
 
-async def _write(
-    path: Path, copies: _Copies, at_least: int, report: Callable[[float], None]
-) -> Dumped:
+async def _write(path: Path, copies: _Copies, at_least: int) -> Dumped:
     replica, schema, rows = copies.replica, copies.columns.schema, 0
     group: list[pa.RecordBatch] = []
     with pq.ParquetWriter(path, schema, compression="none", use_dictionary=["type"]) as file:
@@ -196,7 +213,6 @@ async def _write(
                     if sum(each.nbytes for each in group) >= ROW_GROUP_BYTES:
                         await asyncio.to_thread(file.write_table, pa.Table.from_batches(group))
                         group.clear()
-                report((partition + 1) / replica.workers)
         finally:
             copies.release()
         file.write_table(pa.Table.from_batches(group, file.schema))

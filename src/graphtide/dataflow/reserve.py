@@ -16,7 +16,6 @@ read during a window may be off by that window's changes.
 from typing import NamedTuple
 
 from graphtide.dataflow.exchange.rounds import HELD_BYTES
-from graphtide.dataflow.serving.dump import most_rows_kept
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.columns import unreserved_bytes
 from graphtide.graph.footprint import Doublings, Footprint, HubPrices
@@ -49,10 +48,9 @@ def reserve_for(worker: Worker) -> Reserve:
     graph, (totals_bytes, bounds_bytes) = worker.graph, _hub_bytes(worker)
     prices = HubPrices(_COPIES_OF_A_HUB * totals_bytes, bounds_bytes + totals_bytes / GROUP)
     stored = Footprint(graph, prices)
-    dump_bytes = graph.owned_count * (2 * 8 + 4 * worker.layers[-1].inputs.weights.output_width)
     return Reserve(
         _undo_bytes(worker) + stored.copy_on_write_bytes() + unreserved_bytes(),
-        image_bytes(graph) + dump_bytes,
+        image_bytes(graph),
         _working_bytes(worker, stored.hub_lengths) + stored.longest_list_bytes(),
         stored.doublings(),
         stored.hub_bytes_per_end(),
@@ -66,8 +64,8 @@ def _undo_bytes(worker: Worker) -> int:
     graph, (first, *later) = worker.graph, worker.layers
     of_features = first.rows.undo_bytes(graph.owned_count + len(graph.split_ranks))
     of_hidden = sum(layer.rows.undo_bytes(graph.vertex_count) for layer in later)
-    row_bytes = worker.layers[-1].rows.array.strides[0]
-    of_dump = most_rows_kept(graph) * row_bytes + _SLOT_BYTES * len(graph.ids)
+    dump = worker.dump
+    of_dump = dump.unused_bytes if dump else 0
     return of_features + of_hidden + of_dump + _FREED_BYTES * graph.owned_count * graph.has_encoder
 
 

@@ -28,7 +28,7 @@ from graphtide.dataflow.ports import Audit, AuditReport, EmptyFeed, Feed
 from graphtide.dataflow.progress import Plan, Standing, agree
 from graphtide.dataflow.recovery import Trust, introduce_to_newcomers, newcomers
 from graphtide.dataflow.repartition import Repartition
-from graphtide.dataflow.serving.dump import Dump
+from graphtide.dataflow.serving.dump import Dump, Gathered, Sink
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import MEMO_BYTES, View
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
@@ -155,7 +155,7 @@ class Worker:
         # Audits and dumps take no lock that a client's read waits for.
         self._audit_reader = Reader(model, hub_order, pool, 0)
         self._dump_reader = Reader(model, hub_order, pool, 0)
-        self._dump: Dump | None = None
+        self.dump: Dump | None = None
         self._view: View | None = None  # the published one
         *blank_rows, self._blank_embeddings = blank_outputs(model)
         self.layers = build_layers(
@@ -193,26 +193,29 @@ class Worker:
 
         Call it between windows, and not while recovering. It holds up no read.
         """
-        dump = self.begin_dump()
+        dump = self.begin_dump(gathered := Gathered(self.reader.width))
         while not dump.has_ended:
             self.advance_dump()
-        return dump.position, dump.ids, dump.embeddings
+        return dump.position, *gathered.whole()
 
-    def begin_dump(self) -> Dump:
+    def begin_dump(self, sink: Sink | None = None, memory_bytes: int = ANY_AMOUNT) -> Dump:
         """As `embeddings`, by `advance_dump`, between which windows may run. It ends any other."""
         assert self._view is not None
-        if self._dump:
-            self._dump.end()
-        rows, self._dump = self.layers[-1].rows, None
-        self._dump = Dump(self.graph, rows, self._dump_reader, self.position, self._view)
-        return self._dump
+        if self.dump:
+            self.dump.end()
+        rows, self.dump = self.layers[-1].rows, None
+        sink = Gathered(self.reader.width) if sink is None else sink
+        self.dump = Dump(
+            self.graph, rows, self._dump_reader, self.position, self._view, sink, memory_bytes
+        )
+        return self.dump
 
     def advance_dump(self) -> None:
         """Fold a slice. Call it between windows, and not while recovering."""
-        assert self._dump is not None
+        assert self.dump is not None
         assert self._view is not None
-        self._dump.advance(self._view)
-        self._dump = None if self._dump.has_ended else self._dump
+        self.dump.advance(self._view)
+        self.dump = None if self.dump.has_ended else self.dump
 
     def join(self, feed: Feed) -> Iterator[Round]:
         """Begin an epoch: go back in the log to the graph that is furthest behind."""
@@ -356,9 +359,9 @@ class Worker:
 
     def _publish(self) -> None:
         """Move the readers on, and only then reuse what their last view was made of."""
-        if self._dump and self._view:
-            self._dump.outlast(self._view, self._changes.touched)
-            self._dump = None if self._dump.has_ended else self._dump
+        if self.dump and self._view:
+            self.dump.outlast(self._view, self._changes.touched)
+            self.dump = None if self.dump.has_ended else self.dump
         weights, hub_outputs = (
             self.layers[-1].inputs.weights,
             self.layers[-1].hub_outputs.array.copy(),

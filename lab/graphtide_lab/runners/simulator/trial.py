@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
-from graphtide.dataflow.serving.dump import Dump
+from graphtide.dataflow.serving.dump import Dump, Gathered
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
 from graphtide.graph.snapshots import ImageCopy
@@ -304,9 +304,11 @@ class Trial:
             worker.advance_dump()
         if self._dumps[worker].has_ended and (dump := self._dumps.pop(worker)).is_whole:
             places = {vertex: place for place, vertex in enumerate(self._ids.tolist())}
-            known, reference = are_among(dump.ids, self._ids), self._references[dump.position]
+            assert isinstance(dump.sink, Gathered)
+            ids, embeddings = dump.sink.whole()
+            known, reference = are_among(ids, self._ids), self._references[dump.position]
             answers = reference.embeddings.copy()
-            answers[[places[each] for each in dump.ids[known].tolist()]] = dump.embeddings[known]
+            answers[[places[each] for each in ids[known].tolist()]] = embeddings[known]
             if reference.wrong(answers).any():
                 raise Violation(f"a dump is wrong at position {dump.position}")
             self.events["dumps"] += 1

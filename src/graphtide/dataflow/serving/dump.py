@@ -4,56 +4,86 @@ Hubs' embeddings are ready, and are copied at once. Any other needs its list and
 rows as they were. Those rows are kept, from the undo log, before each window is published. Lists
 are not: a vertex whose list a window has changed is folded then, while the old one is still there.
 So a window does work for a dump only in proportion to what it has changed.
+
+A dump is given so much memory for those rows. It gets on at least as fast as it uses that up.
 """
+
+from collections.abc import Callable
 
 import numpy as np
 
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import View
-from graphtide.graph.columns import places_in
+from graphtide.graph.columns import room_for
 from graphtide.graph.old_rows import OldRows
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.graph.views import HUB
 from graphtide.kernels.lanes import padded
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Bools, Float32s, Int64s
+
+Sink = Callable[[Int64s, Float32s], None]  # is given ids and their embeddings, which it may keep
 
 _VERTICES_IN_A_SLICE = 1 << 12  # for each core: a few milliseconds at width 16
-_KEPT_FOR_AN_OWNED = 4  # rows. A large cluster's workers have no room to keep all their mirrors
+_BYTES_FOR_A_NUMBER = 5  # whether it is due, and where its old row is
+_USED_BY_THE_END = 0.6  # of its memory. The rest is for one window that changes far more
+_LEAST_KEPT = 0.1  # of all rows. With less memory, even an ordinary window might not fit
 
 
-def most_rows_kept(graph: Partition) -> int:
-    """By a dump that begins now."""
-    return min(len(graph.ids), _KEPT_FOR_AN_OWNED * graph.owned_count + _VERTICES_IN_A_SLICE)
+class Gathered:
+    """A sink that keeps everything in memory."""
+
+    def __init__(self, width: int) -> None:
+        self._ids, self._embeddings = [np.zeros(0, np.int64)], [np.zeros((0, width), np.float32)]
+
+    def __call__(self, ids: Int64s, embeddings: Float32s) -> None:
+        self._ids.append(ids)
+        self._embeddings.append(embeddings)
+
+    def whole(self) -> tuple[Int64s, Float32s]:
+        return np.concatenate(self._ids), np.concatenate(self._embeddings)
 
 
 class Dump:
     """To be begun and advanced between windows, and not while recovering. `reader` is its own.
 
-    Once it `is_whole`, it has the `ids` and `embeddings` of all live vertices, in no order.
+    Once it `is_whole`, its `sink` has had all live vertices, in no order.
     """
 
     def __init__(
-        self, graph: Partition, rows: Rows, reader: Reader, position: int, view: View
+        self,
+        graph: Partition,
+        rows: Rows,
+        reader: Reader,
+        position: int,
+        view: View,
+        sink: Sink,
+        memory_bytes: int,
     ) -> None:
         """`rows` are the last layer's input, and `view` is the one published at `position`."""
-        self.position = position
+        self.position, self.sink = position, sink
         self._graph, self._rows, self._reader = graph, rows, reader
-        self._vertices = vertices = graph.owned(graph.are_live)
-        self.ids = np.empty_like(vertices)
-        self._padded = np.empty((len(vertices), padded(reader.width)), np.float32)
-        self.embeddings = self._padded[:, : reader.width]
-        self._is_due = np.ones(len(vertices), np.bool_)
-        self._folded = self._next = 0
-        self._most_kept = most_rows_kept(graph)
-        self._can_keep_all = self._most_kept == len(graph.ids)
+        numbers, self._row_bytes = len(graph.ids), rows.array.strides[0]
+        affordable = (memory_bytes - _BYTES_FOR_A_NUMBER * numbers) // max(1, self._row_bytes)
+        self._most_kept = min(numbers, affordable) if affordable >= _LEAST_KEPT * numbers else 0
+        self._can_keep_all = self._most_kept == numbers
+        self._is_due = room_for(numbers, np.zeros(0, np.bool_))[:numbers]
+        counts = []
+
+        def are_live_hubs(owned: Int64s) -> Bools:
+            are_live = self._is_due[owned] = graph.are_live(owned)
+            counts.append(np.count_nonzero(are_live))
+            return are_live & (graph.flags.take(owned) & HUB).astype(np.bool_)
+
+        hubs = graph.owned(are_live_hubs)
+        self.total, self.folded, self._next = int(sum(counts)), 0, 0
         self._old: OldRows | None = OldRows(rows, graph.pool)
         graph.watchers.append(self._keep_numbers)
-        self._fold(np.flatnonzero(graph.flags.take(vertices) & HUB), view)
+        self._fold(hubs, view)
 
     @property
     def is_whole(self) -> bool:
-        return self._folded == len(self.ids)
+        return self.folded == self.total
 
     @property
     def has_ended(self) -> bool:
@@ -61,15 +91,21 @@ class Dump:
         return self._old is None
 
     @property
+    def unused_bytes(self) -> int:
+        """Of the memory that it may take. Any thread may ask."""
+        old = self._old
+        return max(0, self._most_kept - old.count) * self._row_bytes if old else 0
+
+    @property
     def is_pressed(self) -> bool:
-        """Whether it had better end before another window."""
-        kept = self._old.count if self._old else 0
-        return not self._can_keep_all and 2 * kept > self._most_kept
+        """Whether it had better be advanced before another window."""
+        allowed = _USED_BY_THE_END * self._most_kept * self.folded / max(1, self.total)
+        return self._old is not None and not self._can_keep_all and self._old.count >= allowed
 
     def advance(self, view: View) -> None:
         """Fold a slice, given the view that is published now."""
         first = self._next
-        self._next += _VERTICES_IN_A_SLICE * self._graph.pool.cores
+        self._next += self._slice * len(self._is_due) // max(1, self.total)
         self._fold(first + np.flatnonzero(self._is_due[first : self._next]), self._as_it_was(view))
         if self.is_whole:
             self.end()
@@ -81,14 +117,17 @@ class Dump:
             self.end()
             return
         self._old.keep_changed()
-        places, are_ours = places_in(self._vertices, touched)
-        places = places[are_ours]
-        self._fold(places[self._is_due[places]], self._as_it_was(view))
+        touched = touched.compress(touched < len(self._is_due))
+        self._fold(touched.compress(self._is_due.take(touched)), self._as_it_was(view))
 
     def end(self) -> None:
         """Free what it has kept."""
         self._old = None
         self._graph.watchers.remove(self._keep_numbers)
+
+    @property
+    def _slice(self) -> int:
+        return _VERTICES_IN_A_SLICE * self._graph.pool.cores
 
     def _keep_numbers(self, _: Int64s) -> None:
         """While a graph has a watcher, no vertex loses its number."""
@@ -99,8 +138,10 @@ class Dump:
         inputs = view.inputs._replace(versions=self._old.versions)
         return view._replace(inputs=inputs, is_hub=view.is_hub[:0])
 
-    def _fold(self, places: Int64s, view: View) -> None:
-        into = slice(self._folded, self._folded + len(places))
-        self._is_due[places], self._folded = False, into.stop
-        self.ids[into] = self._graph.ids.take(self._vertices.take(places))
-        self._reader.read_from(view, self.ids[into], self._padded[into])
+    def _fold(self, vertices: Int64s, view: View) -> None:
+        for first in range(0, len(vertices), self._slice):
+            some, width = vertices[first : first + self._slice], self._reader.width
+            ids, rows = self._graph.ids.take(some), np.empty((len(some), padded(width)), np.float32)
+            self._reader.read_from(view, ids, rows)
+            self._is_due[some], self.folded = False, self.folded + len(some)
+            self.sink(ids, rows[:, :width])

@@ -43,6 +43,7 @@ _HELD_FACTOR = 2  # what a feed holds, over the intake
 _ROUTING_FACTOR = 5  # the memory for routing and applying records, over their size
 _MOST_FOR_WINDOWS = 0.2  # of the limit
 _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there is no room left
+_FOR_A_DUMP, _SMALL_BYTES = 0.09, 64 << 20  # of what the worker has, unless that is so little
 _WORTH_TRIMMING = 0.01  # of the limit
 
 
@@ -110,6 +111,7 @@ class Capacity:
         self.room: Room | None = None  # unknown while the derived state is missing or behind
         self.fullness: dict[str, float] = {}
         self.limit_bytes = 0
+        self.dump_bytes = 0  # what one that begins now may take
         self.window = WindowSize(0, 0, 0)
         self._spare_ends = 0  # as in `room`, but known at all times
         # Pages that are given back are slow to get again. So that is done only near the limit,
@@ -153,6 +155,9 @@ class Capacity:
         ends = {name: (refusing_at(name) - at) * _ENDS_IN_A_LIMIT for name, at in hard.items()}
         spare_bytes = refusing_at(MEMORY) * limit_bytes - peak_bytes
         ends[MEMORY] = prices.ends_for(spare_bytes)
+        self.dump_bytes = int(
+            min(spare_bytes, max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES))
+        )
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
         reason = describe_fullness(self._node, limit, self.fullness[limit])
@@ -197,6 +202,7 @@ async def keep_measuring(
         if capacity.has_outgrown_its_view and driver.worker.is_compared:
             raise StartOver("there is no memory to keep old rows for readers during this replay")
         driver.worker.budget = capacity.budget(numbers)
+        driver.dump_memory_bytes = capacity.dump_bytes
         if isinstance(driver.feed, LogFeed):
             driver.feed.hold_at_most(capacity.window.held_bytes)
         if capacity.should_trim:

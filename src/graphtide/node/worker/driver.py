@@ -28,6 +28,7 @@ from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
 from graphtide.node import tuning
 from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.worker import pacing
+from graphtide.node.worker.dump_file import DumpFile
 from graphtide.node.worker.dumps import Copy, Dumps
 from graphtide.node.worker.phases import JOIN, REST, PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
@@ -65,6 +66,7 @@ class Driver:
         self.outline: PartitionOutline | None = None
         self.edge_ends = 0
         self.has_mesh = False
+        self.dump_memory_bytes = 0  # any thread may set it
         self.fullness: dict[str, float] = {}
         self._hubs_due_s = self._edges_due_s = 0.0
         self._least_listed = 0  # degree
@@ -75,7 +77,7 @@ class Driver:
         self._image_requests: SimpleQueue[Future[Image]] = SimpleQueue()
         self._copying: tuple[ImageCopy, Future[Image]] | None = None
         self._image_arrays: list[weakref.ref[NDArray[Any]]] = []
-        self._dumping: tuple[int, Dump] | None = None
+        self._dumping: tuple[Copy, Dump] | None = None
 
     @property
     def copied_bytes(self) -> int:
@@ -83,7 +85,7 @@ class Driver:
         arrays = [array() for array in self._image_arrays]
         of_image = sum(each.nbytes for each in arrays if each is not None)
         of_log = self.feed.arrived_bytes if isinstance(self.feed, LogFeed) else 0
-        return self._dumps.held_bytes + of_image + of_log
+        return of_image + of_log
 
     async def run(self, mesh: Mesh) -> None:
         """Work until the epoch ends in `LinkBroken` or `Trimmed`, which is raised."""
@@ -210,22 +212,45 @@ class Driver:
         dump_id, worker.dump_id = worker.dump_id, self._dumps.take_dump_id(worker.position)
         if dump_id and not worker.recovering:
             self.timer.begin("dump")
-            self._dumps.drop()
-            self._dumping = dump_id, worker.begin_dump()
+            self._begin_dump(dump_id)
         if self._dumping and not worker.recovering:
             self._advance_dump(*self._dumping)
 
-    def _advance_dump(self, dump_id: int, dump: Dump) -> None:
+    def _begin_dump(self, dump_id: int) -> None:
+        worker = self.worker
+        self._dumps.note(dump_id, 0.0)
+        try:
+            file = DumpFile(self._dumps.folder, worker.reader.width, worker.graph.owned_count)
+        except OSError as error:
+            self._give_up_dump(dump_id, str(error))
+            return
+        if self._dumping:
+            self._dumping[0].file.close()
+        dump = worker.begin_dump(file, self.dump_memory_bytes)
+        self._dumping = Copy(dump_id, dump.position, file), dump
+
+    def _advance_dump(self, copy: Copy, dump: Dump) -> None:
         self.timer.begin("dump")
         deadline_s = time.monotonic() + DUMPING_S
         while not dump.has_ended and (time.monotonic() < deadline_s or dump.is_pressed):
             self.worker.advance_dump()
-        if dump.has_ended:
-            self._dumping = None
-            if dump.is_whole:
-                self._dumps.hold(Copy(dump_id, dump.position, dump.ids, dump.embeddings))
-            else:
-                logger.warning("gave up a dump, since a window changed more rows than it can keep")
+        self._dumps.note(copy.dump_id, dump.folded / max(1, dump.total))
+        if not dump.has_ended:
+            return
+        self._dumping, failure = None, ""
+        try:
+            copy.file.finish()
+        except OSError as error:
+            failure = str(error)
+        if dump.is_whole and not failure:
+            self._dumps.hold(copy)
+        else:
+            copy.file.close()
+            self._give_up_dump(copy.dump_id, failure or "a window changed too many rows to keep")
+
+    def _give_up_dump(self, dump_id: int, reason: str) -> None:
+        logger.warning("gave up a dump: %s", reason)
+        self._dumps.note(dump_id, reason)
 
 
 def _run_rounds(rounds: Iterator[Round], mesh: Mesh) -> float:

@@ -10,16 +10,17 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, NamedTuple
 
 import msgspec
 
 from graphtide.log.connection import Log, Message
 from graphtide.node.worker.config import Assignment
-from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.node.worker.dump_file import DumpFile
 
 PIECE_BYTES = 512 << 10  # a probe may have to wait for one, on the same connection
-HELD_FOR_S = 3600.0
+HELD_FOR_S = 3600.0  # after it was made, or last fetched from
 
 DumpId = Annotated[int, msgspec.Meta(gt=0, le=2**63 - 1)]
 
@@ -35,7 +36,8 @@ class Begin(msgspec.Struct, frozen=True, tag=True):
 
 
 class Fetch(msgspec.Struct, frozen=True, tag=True):
-    """Answered with a `Piece`, or with False if there is no copy under the dump id."""
+    """Answered with a `Piece`. Or else with the share of the copy that has been made, with why it
+    was given up, or with False if the dump id is unknown."""
 
     dump_id: DumpId
     first_row: Annotated[int, msgspec.Meta(ge=0)]
@@ -54,17 +56,16 @@ class Piece(msgspec.Struct, frozen=True):
     embeddings: bytes  # float32 [n, width]
 
 
+Answer = Piece | float | str | bool
+
+
 class Copy(NamedTuple):
     dump_id: int
     position: int
-    ids: Int64s  # [n]
-    embeddings: Float32s  # [n, width]
+    file: DumpFile
 
     def piece(self, first_row: int) -> Piece:
-        row_bytes = self.ids.itemsize + self.embeddings.itemsize * self.embeddings.shape[1]
-        rows = slice(first_row, first_row + PIECE_BYTES // row_bytes)
-        ids, embeddings = self.ids[rows].tobytes(), self.embeddings[rows].tobytes()
-        return Piece(self.position, len(self.ids), ids, embeddings)
+        return Piece(self.position, len(self.file), *self.file.read(first_row, PIECE_BYTES))
 
 
 def subject(assignment: Assignment) -> str:
@@ -72,21 +73,36 @@ def subject(assignment: Assignment) -> str:
 
 
 class Dumps:
-    """Belongs to the event loop. The dataflow thread calls `take_dump_id`, `drop` and `hold`."""
+    """Belongs to the event loop. The dataflow thread calls `take_dump_id`, `note` and `hold`."""
 
-    def __init__(self, log: Log, assignment: Assignment, lag_s: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        log: Log,
+        assignment: Assignment,
+        lag_s: Callable[[], float],
+        folder: str | None = None,
+    ) -> None:
+        self.folder = folder  # for copies; by default, the temporary one
         self._log = log
         self._lag_s = lag_s
         self._assignment = assignment
         self._loop = asyncio.get_running_loop()
         self._begun: deque[Begin] = deque(maxlen=1)
         self._copy: Copy | None = None
+        self._unfinished: tuple[int, float | str] = 0, 0.0
+        self._expiry: asyncio.TimerHandle | None = None
+        self._files = ThreadPoolExecutor(1, "dump")  # reads and closes them, in order
         self._is_withheld = False
 
     async def run(self) -> None:
         """Answer requests until cancelled."""
-        with self._log.subscription(subject(self._assignment), self._answer):
-            await self._loop.create_future()
+        requests: asyncio.Queue[Message] = asyncio.Queue()
+        try:
+            with self._log.subscription(subject(self._assignment), requests.put_nowait):
+                while True:
+                    await self._answer(await requests.get())
+        finally:
+            self._keep(None)
 
     def withhold(self, is_withheld: bool) -> None:
         """Whether its rows may be wrong, and must not be fetched."""
@@ -97,41 +113,46 @@ class Dumps:
         is_due = self._begun and self._begun[0].at_least <= position
         return self._begun.pop().dump_id if is_due else 0
 
-    @property
-    def held_bytes(self) -> int:
-        copy = self._copy
-        return copy.ids.nbytes + copy.embeddings.nbytes if copy else 0
-
-    def drop(self) -> None:
-        """Before another copy is made, so that there are never two."""
-        self._copy = None
+    def note(self, dump_id: int, state: float | str) -> None:
+        """How far a new copy has got, or why it was given up. Any older one goes."""
+        self._unfinished = dump_id, state
+        self._loop.call_soon_threadsafe(self._keep, None)
 
     def hold(self, copy: Copy) -> None:
         self._loop.call_soon_threadsafe(self._keep, copy)
 
-    def _keep(self, copy: Copy) -> None:
+    def _keep(self, copy: Copy | None) -> None:
+        if self._expiry:
+            self._expiry.cancel()
+        if self._copy and self._copy is not copy:
+            self._files.submit(self._copy.file.close)
         self._copy = copy
-        self._loop.call_later(HELD_FOR_S, self._act, Release(copy.dump_id))
+        self._expiry = self._loop.call_later(HELD_FOR_S, self._keep, None) if copy else None
 
-    def _answer(self, message: Message) -> None:
+    async def _answer(self, message: Message) -> None:
         try:
             request = msgspec.msgpack.decode(message.body, type=Begin | Fetch | Release)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             logger.warning("ignoring a malformed request for a dump: %s", error)
             return
-        answer = self._act(request)
+        answer = await self._act(request)
         if message.reply:
             self._log.publish(message.reply, msgspec.msgpack.encode(answer))
 
-    def _act(self, request: Begin | Fetch | Release) -> Piece | bool:
+    async def _act(self, request: Begin | Fetch | Release) -> Answer:
         if isinstance(request, Begin):
             if agrees := self._lag_s() <= request.max_lag_s and not self._is_withheld:
                 self._begun.append(request)
             return agrees
-        copy = self._copy
+        copy, (unfinished, state) = self._copy, self._unfinished
         if copy is None or copy.dump_id != request.dump_id:
-            return False
-        if isinstance(request, Fetch):
-            return not self._is_withheld and copy.piece(request.first_row)
-        self._copy = None
-        return True
+            return unfinished == request.dump_id and state
+        if isinstance(request, Release):
+            self._keep(None)
+            return True
+        self._keep(copy)
+        try:
+            piece = await self._loop.run_in_executor(self._files, copy.piece, request.first_row)
+        except OSError as error:
+            return str(error)
+        return not self._is_withheld and piece

@@ -174,7 +174,7 @@ class WorkerProcess:
         ViewSource(worker.reader, self._view.fresh_until_s, server.threads)
         tasks.create_task(keep_sharing_cores(self._view, self._thread, server.threads))
         feed = self._open_feed(assignment.partition, workers, tasks)
-        dumps = Dumps(self._log, assignment, self._view.lag_s)
+        dumps = Dumps(self._log, assignment, self._view.lag_s, config.cache_folder)
         driver = Driver(worker, feed, self._thread, server.notify_published, dumps)
         epochs = Epochs(ownership, rendezvous, driver, self._log)
         schedule = Schedule(Pace.of(config), assignment, workers, time_of_day_s())

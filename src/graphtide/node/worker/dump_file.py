@@ -1,0 +1,82 @@
+"""A worker's embeddings at one position, in a file without a name, which no crash leaves behind."""
+
+import bisect
+import errno
+import os
+import shutil
+import tempfile
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from graphtide.protocol.arrays import Float32s, Int64s
+
+_WRITERS = 3
+_SLICES_IN_FLIGHT = 8
+_ID_BYTES = 8
+
+
+class DumpFile:
+    """A dump's sink. It holds each slice as its ids and then its rows. All may raise `OSError`."""
+
+    def __init__(self, folder: str | None, width: int, most_rows: int) -> None:
+        self._row_bytes = 4 * width
+        path = Path(folder or tempfile.gettempdir())
+        path.mkdir(parents=True, exist_ok=True)
+        needed, free = most_rows * (_ID_BYTES + self._row_bytes), shutil.disk_usage(path).free
+        if 2 * needed > free:  # the log may share the disk
+            sizes = f"{needed >> 20:,} MiB, which is over half of the {free >> 20:,} MiB free"
+            raise OSError(errno.ENOSPC, f"its copy takes {sizes} in {path}")
+        self._file = tempfile.TemporaryFile(buffering=0, dir=path)  # noqa: SIM115 - see `close`
+        self._starts = [0]  # the first row of each slice
+        self._writers = ThreadPoolExecutor(_WRITERS, "dump")
+        self._writes: deque[Future[None]] = deque()
+        self._failure: OSError | None = None
+
+    def __len__(self) -> int:
+        return self._starts[-1]
+
+    def __call__(self, ids: Int64s, rows: Float32s) -> None:
+        """This may be in the middle of a window, so only `finish` raises."""
+        self._writes.append(self._writers.submit(self._write, len(self), ids, rows))
+        self._starts.append(len(self) + len(ids))
+        if len(self._writes) > _SLICES_IN_FLIGHT:
+            self._writes.popleft().result()
+
+    def finish(self) -> None:
+        """Wait until all is written."""
+        for write in self._writes:
+            write.result()
+        self._writers.shutdown()
+        if self._failure:
+            raise self._failure
+
+    def read(self, first_row: int, most_bytes: int) -> tuple[bytes, bytes]:
+        """Some ids from that row on, unless there are none, and their rows."""
+        if first_row >= len(self):
+            return b"", b""
+        both_bytes, after = _ID_BYTES + self._row_bytes, bisect.bisect(self._starts, first_row)
+        start, stop = self._starts[after - 1 : after + 1]
+        count, skipped = min(stop - first_row, most_bytes // both_bytes), first_row - start
+        ids_at, descriptor = start * both_bytes, self._file.fileno()
+        rows_at = ids_at + (stop - start) * _ID_BYTES + skipped * self._row_bytes
+        ids = os.pread(descriptor, count * _ID_BYTES, ids_at + skipped * _ID_BYTES)
+        return ids, os.pread(descriptor, count * self._row_bytes, rows_at)
+
+    def close(self) -> None:
+        """Freeing a large file takes seconds."""
+        self._writers.shutdown(cancel_futures=True)
+        self._file.close()
+
+    def _write(self, first_row: int, ids: Int64s, rows: Float32s) -> None:
+        at = first_row * (_ID_BYTES + self._row_bytes)
+        try:
+            for array in (ids, rows):
+                left = np.ascontiguousarray(array).data.cast("B")
+                while left:
+                    written = os.pwrite(self._file.fileno(), left, at)
+                    left, at = left[written:], at + written
+        except OSError as error:
+            self._failure = error
