@@ -14,7 +14,7 @@ import pytest
 from numpy.lib import _arraysetops_impl as set_operations
 
 from graphtide.dataflow.worker import Tuning
-from graphtide.graph import cells, index
+from graphtide.graph import buckets, cells
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.entries import TAG_BITS, Arc
 from graphtide.graph.partition import Partition
@@ -29,17 +29,15 @@ IDS = np.random.default_rng(0).integers(2**62, size=500)
 FLOOD = 1500
 
 
-def first_cells_in_index(table, ids):
-    return uncompiled(index.cell_of_hash)(table, uncompiled(index.hash_of)(table, ids))
+def hashes_in_index(graph, ids):
+    return uncompiled(buckets.hash_of)(graph.index.table, ids) % 2**32
 
 
 def probes_in_index(graph, ids):
-    """Add the ids. Returns how many cells it takes to find one, on average."""
+    """Add the ids. Returns how many cells are passed to find one, on average, and one more."""
     graph.add_vertices(ids)
-    table = graph.index.table
-    used = np.flatnonzero(table[:-1, 0])
-    first = first_cells_in_index(table, ~table[used, 0])
-    return 1 + ((used - first) % (len(table) - 1)).mean()
+    passed = graph.index.table.buckets[buckets.HEADER + 1 :, 1] >> 32
+    return 1 + buckets.CELLS * passed.sum() / len(ids)
 
 
 def probes_in_list(graph, numbers):
@@ -57,8 +55,7 @@ def hashes_in_list(lists, keys):
 
 def test_ids_that_collide_in_one_index_do_not_in_the_next():
     known, candidates = Partition(1), np.arange(1 << 20)
-    first = first_cells_in_index(known.index.table.repeat(1000, axis=0), candidates)
-    ids = candidates[np.argsort(first)[:FLOOD]]
+    ids = candidates[np.argsort(hashes_in_index(known, candidates))[:FLOOD]]
     assert probes_in_index(known, ids) > FLOOD / 4
     assert probes_in_index(Partition(1), ids) < 3
 

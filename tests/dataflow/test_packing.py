@@ -9,7 +9,8 @@ from graphtide import Op
 from graphtide.dataflow.exchange.grid import LARGEST_GROUP
 from graphtide.dataflow.exchange.packing import Packed, deal, largest_bytes, pack, parse, unpack
 from graphtide.dataflow.ports import Garbled
-from graphtide.graph.index import Index, hash_of
+from graphtide.graph.buckets import hash_of
+from graphtide.graph.index import Index
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.kernels.compiling import uncompiled

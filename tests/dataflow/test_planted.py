@@ -24,11 +24,12 @@ from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph import unsplit
 from graphtide.graph.arcs import NO_ARCS
+from graphtide.graph.buckets import HEADER
 from graphtide.graph.cells import count_segments
 from graphtide.graph.changes import Changes
 from graphtide.graph.entries import NUMBER_SHIFT
 from graphtide.graph.hubs import Hubs
-from graphtide.graph.index import FREE, Index
+from graphtide.graph.index import Index
 from graphtide.graph.lists import Lists
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
@@ -67,15 +68,17 @@ def small_and_repeatable(monkeypatch):
 
 
 def keep_the_cells_of_released_ids(release, index, numbers):
-    table = index.table.copy()
+    buckets, ids = (each.copy() for each in index.table)
     release(index, numbers)
-    index.table[:] = table
+    index.table.buckets[:], index.ids[:] = buckets, ids
 
 
-def leave_gaps_in_the_table(_, index, numbers):
-    index.table[np.isin(index.table[:, 1], numbers)] = 0
-    index.ids[numbers] = FREE
-    index._free = np.append(index._free, numbers)
+def leave_gaps_in_the_table(release, index, numbers):
+    """A search ends at a bucket that an id has left, though others had passed it."""
+    cells = index.table.buckets[HEADER + 1 :].view(np.int32)
+    are_left = np.isin(cells[:, 4:], numbers).any(axis=1)
+    release(index, numbers)
+    cells[are_left, 3] = 0
 
 
 def never_remove_a_link(link, hubs, arcs):

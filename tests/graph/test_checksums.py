@@ -5,8 +5,8 @@ import pytest
 
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import snapshots
+from graphtide.graph.buckets import HEADER
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
-from graphtide.graph.index import NUMBER
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT, with_attributes
 from graphtide.graph.snapshots import take_image
@@ -53,6 +53,12 @@ def feature(graph):
     return graph.features.array[graph.owned()[-1]]
 
 
+def number_in_the_index(graph):
+    """In the last bucket that has any, since earlier regions are no longer searched."""
+    numbers = graph.index.table.buckets[HEADER + 1 :].view(np.int32)[:, 4]
+    return numbers[np.flatnonzero(numbers)[-1] :]
+
+
 FAULTS = {  # an array, and the bit of its first element
     "feature": lambda graph: (feature(graph).view(np.int32), 0),
     "copies": lambda graph: (first_cell(graph, OWNED, is_wide=True), 7),
@@ -62,7 +68,7 @@ FAULTS = {  # an array, and the bit of its first element
     "mirror": lambda graph: (first_cell(graph, 0), 3),
     "attribute": lambda graph: (first_cell(graph, OWNED)[1:], 0),
     "id": lambda graph: (graph.ids[1:], 20),
-    "index": lambda graph: (graph.index.table[graph.index.table[:-1, NUMBER].argmax(), NUMBER:], 0),
+    "index": lambda graph: (number_in_the_index(graph), 0),
     "owner": lambda graph: (graph.flags[graph.owned()[0] :], 0),
 }
 

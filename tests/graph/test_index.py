@@ -1,10 +1,15 @@
 """The index of ids, against Python's own containers."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
-from graphtide.graph.index import SHARED, Index, follow_hashes, hash_of
+from graphtide.graph.buckets import follow_hashes, hash_of, look_up
+from graphtide.graph.index import SHARED, Index
 from graphtide.kernels.compiling import uncompiled
+from graphtide.kernels.threads import Pool
+from graphtide.node.memory import resident_bytes
 
 
 def test_the_index_numbers_badly_split_ids_densely_and_reuses_numbers():
@@ -18,10 +23,13 @@ def test_the_index_numbers_badly_split_ids_densely_and_reuses_numbers():
     assert sorted(index.add(np.arange(2, 102))) == sorted(numbers[:100])
 
 
-def test_the_index_grows_in_slices_while_ids_come_and_go(monkeypatch):
+@pytest.mark.parametrize("multiplier", [3, 1 << 59], ids=["sound key", "32 hashes"])
+def test_the_index_grows_in_slices_while_ids_come_and_go(monkeypatch, multiplier):
     monkeypatch.setattr("graphtide.graph.index._LEAST_CELLS_COPIED", 1)
+    monkeypatch.setattr("graphtide.graph.index._MOST_WITH_LOOSE_LOAD", 0)
     random, index, expected = np.random.default_rng(0), Index(), {}
     everyone, steps_while_growing = random.integers(2**63, size=3000), 0
+    index.rekey([multiplier, 0x5851F42D4C957F2D])
     for _ in range(1500):
         ids = random.choice(everyone, random.choice([1, 3, 3, 8]))
         expected |= zip(ids.tolist(), index.add(ids).tolist(), strict=True)
@@ -30,8 +38,42 @@ def test_the_index_grows_in_slices_while_ids_come_and_go(monkeypatch):
         assert index.find(everyone).tolist() == [
             expected.get(each, 0) for each in everyone.tolist()
         ]
-        steps_while_growing += index._larger is not None
+        steps_while_growing += index.is_growing
     assert steps_while_growing > 100
+
+
+def test_a_reader_finds_every_id_while_threads_grow_the_table():
+    index, ids = Index(Pool(3)), np.arange(1_500_000) * 7919
+    known = ids[:300_000:100].copy()
+    expected = index.add_missing(ids[:300_000], are_distinct=True)[::100]
+    table, found = index.table, np.empty_like(known)
+
+    def grow():
+        for some in np.split(ids[300_000:], 120):
+            index.add_missing(some, are_distinct=True)
+
+    with ThreadPoolExecutor() as threads:
+        growing = threads.submit(grow)
+        while not growing.done():
+            look_up(table, known, found)
+            assert np.array_equal(found, expected)
+    assert np.array_equal(index.find(ids), np.arange(len(ids)) + 1)
+
+
+def test_an_id_takes_under_twenty_bytes_even_while_the_table_grows():
+    Index().add_missing(np.arange(100), are_distinct=True)  # loads the kernels
+    index, before = Index(), resident_bytes()
+    for first in range(0, 5_000_000, 50_000):
+        index.add_missing(np.arange(first, first + 50_000), are_distinct=True)
+        assert resident_bytes() - before < 17 * len(index) + (24 << 20)
+
+
+def test_numbers_never_pass_their_limit(monkeypatch):
+    monkeypatch.setattr("graphtide.graph.index.MAX_VERTICES", 100)
+    index = Index()
+    assert index.add(np.arange(99)).max() == 99
+    with pytest.raises(MemoryError, match="use more workers"):
+        index.add(np.arange(100))
 
 
 def find_hashes(index, hashes):
@@ -44,7 +86,7 @@ def find_hashes(index, hashes):
 @pytest.mark.parametrize("disorder", [0, 0.05, 0.5, 1])
 @pytest.mark.parametrize("density", [0.02, 0.1, 0.6])
 def test_both_searches_agree_however_the_ids_are_ordered(count, disorder, density):
-    random, index = np.random.default_rng(count), Index()
+    random, index = np.random.default_rng(count), Index(has_hashes=True)
     index.add(random.integers(2**63, size=count))
     ids = index.ids[1:][random.random(count) < density]
     index.rekey([3, 0x5851F42D4C957F2D])  # with which no two of these share a hash
@@ -56,7 +98,7 @@ def test_both_searches_agree_however_the_ids_are_ordered(count, disorder, densit
 
 
 def test_a_released_id_is_not_found_by_either_search():
-    index, ids = Index(), np.arange(100)
+    index, ids = Index(has_hashes=True), np.arange(100)
     numbers = index.add(ids + 1)
     hashes = index.hashes[numbers]
     index.release(numbers)
@@ -65,7 +107,7 @@ def test_a_released_id_is_not_found_by_either_search():
 
 
 def test_ids_that_share_a_hash_are_noted_whenever_they_come():
-    index, ids = Index(), np.random.default_rng(0).integers(2**63, size=300)
+    index, ids = Index(has_hashes=True), np.random.default_rng(0).integers(2**63, size=300)
     index.rekey([1 << 55, 0x5851F42D4C957F2D])  # only an id's lowest nine bits count
     for some in np.split(ids, 10):
         index.add(some)

@@ -23,6 +23,7 @@ from graphtide.protocol.arrays import Bools, Int64s
 MACHINE_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 _SMALL_BYTES = 1 << 21
+_HUGE_PAGE_BYTES = 1 << 21
 _MAP_NORESERVE = 0x4000
 
 
@@ -73,6 +74,15 @@ def room_for(length: int, like: NDArray[Any], reserved: Reservation = _USUAL) ->
     return np.frombuffer(space, like.dtype).reshape(-1, *like.shape[1:])
 
 
+def give_back(part: NDArray[Any]) -> None:
+    """Let the system have the memory of a part of what `room_for` made. It may become zeros."""
+    space = getattr(getattr(part.base, "base", None), "obj", None)
+    first = part.ctypes.data + -part.ctypes.data % _HUGE_PAGE_BYTES
+    size = (part.ctypes.data + part.nbytes - first) // _HUGE_PAGE_BYTES * _HUGE_PAGE_BYTES
+    if isinstance(space, mmap.mmap) and size > 0:
+        space.madvise(mmap.MADV_DONTNEED, first - np.frombuffer(space, np.uint8).ctypes.data, size)
+
+
 def unreserved_bytes() -> int:
     """Of this process's large columns that must be copied to grow. Any thread may ask."""
     return sum(_unreserved.copy().values())
@@ -92,14 +102,19 @@ class Column:
         self._space = aligned_zeros((0,) if width is None else (0, width), dtype)
         self.array = self._space
 
+    def with_room(self, length: int) -> NDArray[Any]:
+        """`array` as it would be at this length, for a kernel that may or may not fill it."""
+        if length > len(self._space):
+            self._space = room_for(length, self.array, self._reserved)
+            self._space[: len(self.array)] = self.array
+            self.array = self._space[: len(self.array)]
+        return self._space[:length]
+
     def extend_to(self, length: int) -> None:
         """Make `array` at least this long."""
         used = len(self.array)
         if length <= used:
             return
-        if length > len(self._space):
-            self._space = room_for(length, self.array, self._reserved)
-            self._space[:used] = self.array
-        self.array = self._space[:length]
+        self.array = self.with_room(length)
         if self._blank is not None:
             self.array[used:] = self._blank

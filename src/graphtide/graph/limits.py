@@ -3,10 +3,9 @@
 import numpy as np
 
 from graphtide.graph.blocks import MOST_REPEATS
-from graphtide.graph.entries import MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.entries import MAX_COPIES
 from graphtide.graph.image import Image
 
-MAX_VERTICES = 1 << (63 - NUMBER_SHIFT)  # mirrors included
 MAX_NEIGHBOURS = 400_000_000  # cells of one list. A few copies of an edge take one each
 MAX_DEGREE = 1 << 32  # beyond which sums may not be exact
 

@@ -19,14 +19,15 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from graphtide.graph.arcs import EITHER_SIDE, Arcs, Filter
+from graphtide.graph.buckets import IdTable, look_up
 from graphtide.graph.cells import Adjacency
 from graphtide.graph.changes import WORKER_BITS, Changes
 from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import Hubs
-from graphtide.graph.index import FREE, Index, look_up
-from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS, MAX_VERTICES
+from graphtide.graph.index import FREE, MAX_VERTICES, Index
+from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
 from graphtide.graph.lists import Lists
 from graphtide.graph.records import (
     DETAIL,
@@ -67,7 +68,7 @@ HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one 
 RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
 
 _AHEAD = 16
-_RECORDS_AT_ONCE = 1 << 12
+_RECORDS_AT_ONCE = 1 << 10
 _FLAGS_AT_ONCE = 1 << 20
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
 _SWEEP_SLACK = 64
@@ -100,7 +101,8 @@ class Partition:
         self.width = widths.widest
         self.pool = pool or Pool()
         hash_key = secrets.randbits(63) if hash_key is None else hash_key
-        self.index, self.lists = Index(), Lists(hub_order, self.pool, hash_key, widths.attributes)
+        self.index = Index(self.pool, has_hashes=workers > 1)
+        self.lists = Lists(hub_order, self.pool, hash_key, widths.attributes)
         self.raw_features = features_for(widths, encoder, self.index, self.pool)
         self.features = self.raw_features.rows
         self._all_rows = [self.features]
@@ -117,7 +119,8 @@ class Partition:
         # Each is told of vertices before their lists or features change. While there is any, no
         # number is released.
         self.watchers: list[Callable[[Int64s], None]] = []
-        self.add_vertices(np.zeros(0, np.int64))
+        self._sought = np.empty((self.pool.cores, 2 * _RECORDS_AT_ONCE), np.int64)
+        self.add_vertices(np.zeros(0, np.int64), are_distinct=True)
 
     @property
     def ids(self) -> Int64s:
@@ -206,8 +209,8 @@ class Partition:
         return np.concatenate(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, among))
 
     def numbers_of(self, ids: Int64s) -> Int64s:
-        """0 for an id that is not known here."""
-        return self.index.find(ids)
+        """0 for an id that is not known here. It uses the pool."""
+        return self.index.find(ids, self.pool)
 
     def lengths(self, numbers: Int64s) -> Int64s:
         """How many cells their lists have, which is what a scan reads."""
@@ -266,19 +269,24 @@ class Partition:
             "degree": int(self.hubs.degrees.array[self.hubs.owned].max(initial=0)) / MAX_DEGREE,
         }
 
-    def add_vertices(self, ids: Int64s) -> Int64s:
-        """Number these ids, which have no number yet. They may repeat."""
+    def reserve(self, vertices: int) -> None:
+        """Before adding very many: make room in the index for so many in all."""
+        self.index.reserve(vertices)
+
+    def add_vertices(self, ids: Int64s, *, are_distinct: bool = False) -> Int64s:
+        """Number these ids, which have no number yet. Distinct ones are added on all threads."""
         given = len(self.index)
         if len(self.widths.of_types) > 1 and len(ids):
-            self._prepare_rows(ids)
-        numbers, owners = self.index.add_missing(ids), self.partitioner.owners(ids, self.workers)
+            self._prepare_rows(ids, are_distinct)
+        numbers = owned = self.index.add_missing(ids, are_distinct=are_distinct)
         of_hubs = (self.hubs.slots, self.hubs.sources)
         for by_number in (*self._columns, self.lists, self.raw_features, *of_hubs):
             by_number.extend_to(len(self.ids))
-        is_owned = owners == self.worker
-        self.vertices.masters[numbers], self.flags[numbers] = owners, is_owned * OWNED
-        are_distinct = len(self.index) - given == len(ids)
-        self._count_owned(numbers[is_owned] if are_distinct else distinct(numbers[is_owned]), 1)
+        if self.workers > 1:  # or else the masters are never written, and take no memory
+            self.vertices.masters[numbers] = owners = self.partitioner.owners(ids, self.workers)
+            owned = numbers[owners == self.worker]
+        self.flags[owned] = OWNED
+        self._count_owned(owned if len(self.index) - given == len(ids) else distinct(owned), 1)
         return numbers
 
     def apply(
@@ -401,9 +409,9 @@ class Partition:
         self.owned_count += sign * len(numbers)
         self.feature_rows += sign * self.widths.rows_for(self.ids.take(numbers))
 
-    def _prepare_rows(self, ids: Int64s) -> None:
+    def _prepare_rows(self, ids: Int64s, are_distinct: bool) -> None:
         """A reader may find a new id at once, under a number that another type had before."""
-        ids = ids[np.sort(np.unique(ids, return_index=True)[1])]
+        ids = ids if are_distinct else ids[np.sort(np.unique(ids, return_index=True)[1])]
         numbers = self.index.next_numbers(len(ids))
         for rows in self._all_rows:
             rows.extend_to(max(len(self.ids), int(numbers[-1]) + 1))
@@ -433,9 +441,9 @@ class Partition:
     def _apply_slice(self, records: Int64s, features: Float32s, changes: Changes) -> None:
         """None of the records removes a vertex."""
         count = len(records)
-        ends = np.empty(2 * count, np.int64)
+        ends, sought = np.empty(2 * count, np.int64), self._sought
         unknown, sets_features = np.empty(2 * count, np.bool_), np.empty(count, np.bool_)
-        found = (self.index.table, records, ends, unknown, sets_features)
+        found = (self.index.table, records, sought, ends, unknown, sets_features)
         self.pool.share(count, _RECORDS_AT_ONCE, _find_ends, *found)
         if (missing := np.flatnonzero(unknown)).size:
             # A removal gives out no number. With number 0 it finds nothing to remove.
@@ -516,13 +524,20 @@ def _remove_any_vertex(work: Work, records: Int64s) -> bool:
 
 @kernel
 def _find_ends(
-    work: Work, table: Int64s, records: Int64s, ends: Int64s, unknown: Bools, sets_features: Bools
+    work: Work,
+    table: IdTable,
+    records: Int64s,
+    sought: Int64s,
+    ends: Int64s,
+    unknown: Bools,
+    sets_features: Bools,
 ) -> None:
     """Look up each record's vertex and neighbour."""
     for some in claims(work):
-        for i in some:
-            ends[2 * i], ends[2 * i + 1] = records[i, VERTEX], records[i, NEIGHBOUR]
-        look_up(table, ends[2 * some.start : 2 * some.stop], ends[2 * some.start : 2 * some.stop])
+        ids = sought[work.thread, : 2 * len(some)]
+        for at, i in enumerate(some):
+            ids[2 * at], ids[2 * at + 1] = records[i, VERTEX], records[i, NEIGHBOUR]
+        look_up(table, ids, ends[2 * some.start : 2 * some.stop])
         for i in some:
             op = records[i, DETAIL] >> OP_SHIFT & OP_MASK
             sets_features[i] = op == Op.SET_FEATURES

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from graphtide.graph.buckets import IdTable
 from graphtide.graph.cells import Adjacency
 from graphtide.graph.number_sets import Members
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
@@ -26,10 +27,10 @@ class Vertices(NamedTuple):
 
 
 class Lookup(NamedTuple):
-    """From ids to numbers, with the functions of `graphtide.graph.index`."""
+    """From ids to numbers, with the functions of `graphtide.graph.buckets`."""
 
-    table: Int64s
-    hashes: Int32s  # by number
+    table: IdTable
+    hashes: Int32s  # by number. A lone worker has none
 
 
 class HubSlots(NamedTuple):
@@ -59,7 +60,7 @@ class PublishedGraph(NamedTuple):
     counts only if `is_hub` has it. Only the lists of vertices that are not hubs may be read.
     """
 
-    table: Int64s  # as in `Lookup`
+    table: IdTable
     lists: Adjacency
     slots: Int32s  # by vertex
     is_hub: Bools  # by slot

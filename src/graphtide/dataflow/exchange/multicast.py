@@ -34,7 +34,7 @@ from graphtide.graph.cells import (
 )
 from graphtide.graph.changes import WORKER_BITS
 from graphtide.graph.entries import NUMBER_SHIFT
-from graphtide.graph.limits import MAX_VERTICES
+from graphtide.graph.index import MAX_VERTICES
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
 from graphtide.graph.views import OWNED, SPLIT, Vertices

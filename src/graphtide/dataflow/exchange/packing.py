@@ -28,7 +28,8 @@ from graphtide.dataflow.exchange.coding import (
 )
 from graphtide.dataflow.exchange.short_ids import Directory, confirm, search
 from graphtide.dataflow.ports import Garbled
-from graphtide.graph.index import SHARED, follow_hashes
+from graphtide.graph.buckets import follow_hashes
+from graphtide.graph.index import SHARED
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions, differs, published_address, write_row
 from graphtide.kernels.compiling import brief_kernel, inline, kernel

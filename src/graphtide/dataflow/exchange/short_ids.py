@@ -12,7 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.exchange.routing import owner_of
-from graphtide.graph.index import KEY, NUMBER, SHARED, cell_of_hash, hash_of, next_cell
+from graphtide.graph.buckets import IdTable, first_match, hash_of, id_in, match_from, number_in
+from graphtide.graph.index import SHARED
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import SPLIT, Vertices
 from graphtide.kernels.compiling import inline
@@ -24,7 +25,7 @@ UNKNOWN = -1  # as an id
 class Directory(NamedTuple):
     """What kernels need of a partition to find a mirror by its short id."""
 
-    table: Int64s
+    table: IdTable
     short_ids: Int32s
     heads: Int64s
     vertices: Vertices
@@ -43,17 +44,17 @@ def search(directory: Directory, sender: int, short_id: int, full_id: int) -> in
     """The number of the needed mirror that a row is for, or 0. `full_id` may be `UNKNOWN`."""
     table = directory.table
     short_id = short_id if full_id == UNKNOWN else hash_of(table, full_id)
-    cell = cell_of_hash(table, short_id)
-    while table[cell, KEY]:
-        number, found = table[cell, NUMBER], ~table[cell, KEY]
+    cell = first_match(table, short_id)
+    while cell:
+        number, found = number_in(table, cell), id_in(table, cell)
         if (
             hash_of(table, found) == short_id
             and full_id in (UNKNOWN, found)
             and owner_of(found, directory.multipliers, directory.workers) == sender
             and (directory.heads[number] or directory.vertices.flags[number] & SPLIT)
         ):
-            return number  # type: ignore[no-any-return]
-        cell = next_cell(table, cell)
+            return number
+        cell = match_from(table, short_id, cell + 1)
     return 0
 
 

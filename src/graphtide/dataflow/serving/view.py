@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
-from graphtide.graph.index import look_up
+from graphtide.graph.buckets import IdTable, look_up
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import aligned_zeros, copy_row, prefetch, prefetch_row
 from graphtide.kernels.threads import Work, claims, compare_and_swap, fence
@@ -30,7 +30,7 @@ class View(NamedTuple):
     """The index and the slots go on changing, in ways that `_hub_slot` and `fold` see through."""
 
     edition: int  # counts views from 1: a repair publishes the same position again
-    table: Int64s  # of the index
+    table: IdTable
     inputs: Inputs
     slots: Int32s  # by vertex
     is_hub: Bools  # by slot
