@@ -1,0 +1,120 @@
+"""Uploads to a folder that are cut off, by a crash or by a power cut."""
+
+import os
+from contextlib import suppress
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from graphtide.log.nats.server.disk import LogDisk
+from graphtide.snapshots.stores.blobs import Blob, StorageError
+from graphtide.snapshots.stores.folder import Folder
+from graphtide.snapshots.stores.parts import CONTENT_BYTES, as_parts, count_parts, stored_bytes
+from graphtide.snapshots.stores.wire import Busy
+
+BLOB = Blob(0, 0, 1, stored_bytes(2 * CONTENT_BYTES + 5000), 0, seed="7" * 16)
+
+
+@pytest.fixture(scope="module")
+def parts():
+    content = np.random.default_rng(0).bytes(2 * CONTENT_BYTES + 5000)
+    return list(as_parts(BLOB, [memoryview(content)]))
+
+
+def receive(folder, parts, blob=BLOB.begun):
+    """Returns how many parts the folder had."""
+    with folder.receiving(blob, BLOB.size_bytes, urgent=True) as intake:
+        first = intake.parts
+        for part in parts[first:]:
+            intake.add(part)
+    return first
+
+
+@pytest.mark.parametrize("size_bytes", [0, 1, CONTENT_BYTES - 1, CONTENT_BYTES, CONTENT_BYTES + 1])
+def test_a_blob_of_any_size_ends_with_a_short_part(tmp_path, size_bytes):
+    blob, folder = replace(BLOB, size_bytes=stored_bytes(size_bytes)), Folder(tmp_path, 0)
+    made = list(as_parts(blob, [memoryview(bytes(size_bytes))]))
+    receive(folder, made)
+    assert len(made) == count_parts(blob) and folder.verified() == {blob}
+    assert folder.find_damage(blob, lambda: 1e12) is None
+
+
+def test_a_power_cut_at_any_sync_loses_no_part_that_was_confirmed(tmp_path, parts, monkeypatch):
+    """Of the pages written since the last sync, a random half reach the disk."""
+
+    def cut_power_and_then_sync(descriptor):
+        nonlocal synced
+        written = np.frombuffer(os.pread(descriptor, BLOB.size_bytes, 0), np.uint8)
+        reached = random.integers(2, size=len(written) // 4096 + 1, dtype=bool).repeat(4096)
+        disks.append((intake.parts, np.where(reached[: len(written)], written, synced).tobytes()))
+        synced = written
+
+    random, synced, disks = np.random.default_rng(0), np.uint8(0), []
+    with Folder(tmp_path, 0).receiving(BLOB.begun, BLOB.size_bytes, urgent=True) as intake:
+        (name,) = (path.name for path in tmp_path.iterdir())
+        monkeypatch.setattr(os, "fdatasync", cut_power_and_then_sync)
+        for part in parts:
+            intake.add(part)
+    monkeypatch.undo()
+    assert {confirmed for confirmed, _ in disks} == {0, 1, 2}
+    for confirmed, disk in disks:
+        (tmp_path / BLOB.name).rename(tmp_path / name).write_bytes(disk)
+        folder = Folder(tmp_path, 0)
+        assert not folder.blobs()
+        assert receive(folder, parts) == confirmed
+        assert ((tmp_path / BLOB.name).read_bytes() == b"".join(parts)) is True
+
+
+def test_a_copy_that_was_resumed_after_a_restart_counts_only_once_it_is_scrubbed(tmp_path, parts):
+    receive(Folder(tmp_path, 0), parts[:2])
+    with next(tmp_path.iterdir()).open("r+b") as file:
+        file.write(b"rot")
+    assert receive(folder := Folder(tmp_path, 0), parts, BLOB) == 2
+    assert folder.blobs() == {BLOB} and not folder.verified()
+    assert folder.find_damage(BLOB, lambda: 1e12) == "its checksum is wrong"
+
+
+def test_a_part_of_another_blob_or_from_another_place_is_refused(tmp_path, parts):
+    for blob, wrong in (BLOB, parts[1:]), (replace(BLOB, seed="8" * 16), parts):
+        with pytest.raises(StorageError, match="not those of"):
+            receive(Folder(tmp_path, 0), wrong, blob.begun)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_second_sender_is_told_to_wait_and_disturbs_nothing(tmp_path, parts):
+    folder = Folder(tmp_path, 0)
+    with folder.receiving(BLOB.begun, 0, urgent=True) as intake:
+        with pytest.raises(Busy):
+            receive(folder, parts, BLOB)
+        folder.delete_idle_uploads(idle_s=0)
+        for part in parts:
+            intake.add(part)
+    assert folder.verified() == {BLOB}
+
+
+def test_an_upload_that_broke_off_gives_up_its_room_only_when_that_is_needed(tmp_path, parts):
+    receive(Folder(tmp_path, 0), parts[:1])
+    (folder := Folder(tmp_path, 0)).make_room(1)
+    folder.delete_idle_uploads()
+    assert folder.unfinished() == {BLOB.begun}
+    with suppress(StorageError):
+        folder.make_room(2**60)
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    ("files", "needed_bytes"),
+    [
+        ({"p0-l0-t1": 1000}, 2000),
+        ({"p0-l0-t1": 1000, "p0-l0-t2.partial": 900}, 200),
+        ({"p0-l0-t1": 1000, "p0-l0-t2": 1000}, 0),
+        ({"p0-l0-t1.deleted": 600, "p0-l0-t2": 1000}, 800),
+        ({"p0-l0-t1": 1000, "p1-l0-t2.partial": 5000}, 2000),
+    ],
+)
+def test_the_log_keeps_no_room_for_a_snapshot_that_has_its_own(tmp_path, files, needed_bytes):
+    for name, size_bytes in files.items():
+        (tmp_path / name).write_bytes(bytes(size_bytes))
+    with_store, without = (LogDisk(tmp_path, each).space() for each in (tmp_path, None))
+    assert with_store.needed_bytes - without.needed_bytes == needed_bytes
