@@ -87,8 +87,6 @@ async def _measure(storage: Storage, folder: Path, pieces: int) -> None:
         for index in range(pieces):
             assert content.read(index * len(piece), len(piece))[-64:] == piece[-64:]
 
-    with timed("at rest"):
-        await asyncio.sleep(2)
     with timed("save"):
         delivery = Delivery(is_urgent=False, near="", workers=1, expected_bytes=blob.size_bytes)
         stores = await storage.put(blob.begun, as_parts(blob, [piece] * pieces), delivery)

@@ -11,7 +11,9 @@ Sockets block, with a timeout, so every function here belongs in a thread.
 
 import math
 import socket
+import ssl
 import struct
+import threading
 import time
 from contextlib import suppress
 from typing import Annotated, Literal, TypeVar
@@ -31,6 +33,7 @@ CHUNK_BYTES = 1 << 20
 _HEADER = struct.Struct("<HH")  # the length that follows, and its format
 _MAX_MESSAGE_BYTES = 4096
 _Message = TypeVar("_Message", bound=msgspec.Struct)
+_turn_at_decrypting = threading.Lock()
 
 
 class Refusal(StorageError):
@@ -116,8 +119,24 @@ def receive_until_broken(connection: socket.socket, buffer: memoryview) -> int:
     receive_into(connection, buffer[:1])
     filled = 1
     with suppress(OSError):
-        while filled < len(buffer) and (received := connection.recv_into(buffer[filled:])):
+        while filled < len(buffer) and (received := _receive_some(connection, buffer[filled:])):
             filled += received
+    return filled
+
+
+def _receive_some(connection: socket.socket, buffer: memoryview) -> int:
+    """As `recv_into`, but with TLS it takes all that has come, and threads take turns at that.
+
+    TLS gives 16 KiB for each call. Threads that pass the GIL around after each are slower together
+    than one is alone.
+    """
+    filled, timeout_s = connection.recv_into(buffer), connection.gettimeout()
+    if isinstance(connection, ssl.SSLSocket):
+        connection.setblocking(False)
+        with _turn_at_decrypting, suppress(ssl.SSLWantReadError):
+            while filled < len(buffer) and (received := connection.recv_into(buffer[filled:])):
+                filled += received
+        connection.settimeout(timeout_s)
     return filled
 
 
