@@ -1,5 +1,6 @@
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from graphtide.snapshots.manifest import MAX_OPEN_UPLOADS, Manifest, Snapshot
 from graphtide.snapshots.stores.blobs import Blob
@@ -32,6 +33,16 @@ def test_no_manifest_however_stale_condemns_what_is_saved_then_or_later(steps):
     assert positions == sorted(positions)
     kept = [snapshot for snapshot in uploaded if not history[-1].is_garbage(snapshot.blob)]
     assert len(kept) <= 1 + MAX_OPEN_UPLOADS
+
+
+def test_a_snapshot_that_took_a_while_is_replaced_by_one_that_begins_where_it_ended():
+    manifest, begun = begin(Manifest(), 5)
+    manifest, during = begin(manifest, 7)
+    manifest = manifest.with_snapshot(long := replace(begun, position=9))
+    assert manifest.saved == long == manifest.with_snapshot(replace(during, position=8)).saved
+    assert [manifest.wants(position) for position in (8, 9, 10)] == [False, True, True]
+    manifest, quiet = begin(manifest, 9)
+    assert not manifest.with_snapshot(quiet).wants(9)
 
 
 def test_of_two_replicas_the_one_further_on_wins_in_either_order():

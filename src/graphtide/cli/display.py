@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import NoReturn
 
 from rich.console import Console, Group
+from rich.filesize import decimal
 from rich.live import Live
 from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeElapsedColumn
 from rich.table import Column, Table
@@ -18,6 +19,7 @@ from graphtide.cluster.status import ClusterStatus, NodeStatus
 from graphtide.metadata.summary import ModelSummary
 from graphtide.node.rates import Rates, rates_by_node
 from graphtide.node.worker.status import WorkerStatus
+from graphtide.snapshots.copies import oldest_age_s
 
 WATCHED_ROWS = 40
 WATCHED_WORKERS_PER_S = 100
@@ -58,6 +60,9 @@ def print_status(status: ClusterStatus) -> None:
     console.print(_headline(status))
     for warning in _warnings(status):
         console.print(warning, soft_wrap=True)
+    if (age_s := oldest_age_s(status.snapshots)) is not None:
+        size = decimal(sum(each.size_bytes for each in status.snapshots if each))
+        console.print(f"snapshots: {size}, the oldest saved {age_s:,.0f} s ago")
     if status.missed_removals:
         console.print(f"removals that found no such edge: {status.missed_removals:,}")
     for line in _model_lines(status.model) if status.model else ():

@@ -20,6 +20,7 @@ from graphtide.log.copies import REGISTRY_NAME
 from graphtide.node.listener import Connections, Port
 from graphtide.node.worker.status import WorkerStatus, highest_fullness, shared_machines
 from graphtide.node.worker.stragglers.diagnosis import Cause
+from graphtide.snapshots.copies import oldest_age_s
 
 UNKNOWN_LAG_S = float("inf")  # so that one alert covers workers that are late, and that are gone
 
@@ -234,6 +235,11 @@ def _of_replicas(sample: Sample, seen: Overview) -> Iterator[Metric]:
     yield _gauge("shared_machines", "Machines that serve in several replicas.", len(shared))
     findings = sum(each.audit_failures for each in sample.workers)
     yield _gauge("audit_failures", "Wrong state found by workers that are running.", findings)
+    failing = sum(each.save_failure is not None for each in sample.workers)
+    yield _gauge("workers_failing_to_save", "Workers whose last snapshot was not saved.", failing)
+    age_s = oldest_age_s(sample.snapshots)
+    about = "Since the oldest of the partitions' snapshots was saved."
+    yield _gauge("snapshot_age_seconds", about, math.nan if age_s is None else age_s)
     largest = max((each.resident_bytes for each in sample.workers), default=0)
     yield _gauge("largest_worker_bytes", "The most memory that any worker uses.", largest)
     used = [((limit,), at) for limit, (at, _) in highest_fullness(sample.workers).items()]

@@ -10,7 +10,7 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from contextlib import AbstractContextManager
 from functools import partial
 
@@ -64,6 +64,11 @@ class SnapshotStatus(msgspec.Struct, frozen=True):
     def is_whole(self, excused: Set[str] = frozenset()) -> bool:
         """Whether it has all its copies, but for those on these stores."""
         return self.copies is None or self.copies + len(excused & set(self.lacking)) >= self.wanted
+
+
+def oldest_age_s(snapshots: Iterable[SnapshotStatus | None]) -> float | None:
+    """Of those whose age is known."""
+    return max((each.age_s for each in snapshots if each and each.age_s is not None), default=None)
 
 
 def reporting_holdings(

@@ -31,7 +31,9 @@ def parts():
 
 def test_transfers_outlast_throttling_and_move_each_part_once(s3, parts):
     def throttle_after_two_parts(kind):
-        if s3.served[kind] >= 2 and time.monotonic() < ends_s.setdefault(kind, time.monotonic() + 2):
+        if s3.served[kind] >= 2 and time.monotonic() < ends_s.setdefault(
+            kind, time.monotonic() + 2
+        ):
             return 503, "SlowDown"
         return None
 

@@ -62,7 +62,7 @@ class _Handler(BaseHTTPRequestHandler):
             return self._answer(200, self._page(query.get("prefix", ""), after))
         return self._send(objects[key]) if key in objects else self._answer(404, b"")
 
-    do_PUT = do_POST = do_GET  # noqa: N815
+    do_PUT = do_POST = do_GET
 
     def _send(self, content: bytes) -> None:
         if wanted := re.match(r"bytes=0-(\d+)", self.headers.get("Range", "")):
