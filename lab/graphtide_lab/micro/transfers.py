@@ -125,8 +125,9 @@ def _timed(folder: Path, size_bytes: int, step: str) -> Iterator[None]:
     p50, p99 = np.percentile(syncs_s, [50, 99]) * 1e3
     peak_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
     print(
-        f"{step:10}{1e3 / took_s:6.0f} MB/s; CPU for each GB {own_s:.2f} s, servers {servers_s:.2f};"
-        f" peak {peak_mib} MiB; the log's sync p50 {p50:.1f} ms, p99 {p99:.1f}"
+        f"{step:10}{1e3 / took_s:6.0f} MB/s; CPU for each GB {own_s:.2f} s, "
+        f"servers {servers_s:.2f}; peak {peak_mib} MiB; "
+        f"the log's sync p50 {p50:.1f} ms, p99 {p99:.1f}"
     )
 
 

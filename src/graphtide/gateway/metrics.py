@@ -4,6 +4,7 @@ The cluster's metrics have as many series at 1,000 workers as at 2, and are all 
 Each worker's are apart, for whoever wants to pay for them.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
