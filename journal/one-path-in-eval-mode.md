@@ -80,8 +80,8 @@ Torch and PyG are trusted, and it is no sandbox. These are still served, and eac
 
 - state that is changed by `setattr` on the model's own Python module, or that is only the number of keys in a dict; the clock by way of `object.__getattribute__` or a log record;
 - reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`;
-- code for an `adj_t` that applies the same functions as the code for an `edge_index`, at another scale that shows only beyond every trial;
-- a branch on a size behind a test of precision that does not ask torch for a dtype, such as `torch.ones(()) + 1e-10 == 1` ([open](bugs/export_misses_what_no_trial_reaches.md)).
+- a cap beyond every trial that is chosen by rounding, with no branch and no comparison in torch, as by `((one + 1e-10) - one) * 1e10`;
+- a `message_and_aggregate` that multiplies by other rows than its `message` does, which equal those in every trial.
 
 ## Serving what the call returns
 
@@ -131,5 +131,31 @@ We looked for code that the gate has made dead, by the lines that `tests/pyg` ru
 | Code for an `adj_t` that clamps a degree at 1,000, where the code for an `edge_index` does not. | Refuse all code that only one call reaches; match its functions by name and constants; or match them by their inputs too. | The second, though it misses `(d / 1000).clamp(min=1)` against `(d / 2000).clamp(min=1)`. The first refuses every `message_and_aggregate`. The third was built and caught that, but refused 5 of 12 sound models, such as a copy of GCN before a `relu`: their two calls need not have the same numbers on the way. |
 | `h[:1000] + h[-1000:]`, which is `2 * h` in every trial. | Refuse every long slice from the end, or only its use with rows that are counted otherwise. | The second, so that `h[:users], h[-items:]` is judged as before. |
 
-The rule for an `adj_t` refuses some sound code: a `message_and_aggregate` that makes its own mean with `clamp(min=1)`, beside PyG's `aggr="mean"`. The remedy is an example with an `edge_index`.
+That rule for an `adj_t`, and the call with 16 bits, were [replaced](#one-path-in-every-form). The rule refused some sound code: a `message_and_aggregate` that makes its own mean with `clamp(min=1)`, beside PyG's `aggr="mean"`. The remedy is an example with an `edge_index`.
 It trusts PyG's functions, and a list of those that do not bend. That list has `eq`, `where` and casts to integers, which GCN's usual code needs, so `degree == 1000` on one path is not seen.
+
+## One path in every form
+
+[Two kinds of model](bugs/export_misses_what_no_trial_reaches.md) were still served wrongly, for one reason: the user's call, in float32 or with an `adj_t`, ran code that the translated call did not.
+
+| option | verdict |
+|---|---|
+| Match more functions, and answer more questions both ways. | Not built. Each earlier round of that left a variant. |
+| Watch a call in float32 under the gate's rules only. | Not built. It stops a size branch, but not `h.clamp(max=1e9)` behind the same test. |
+| Refuse all code that only one call runs. | It would refuse the `message_and_aggregate` that PyG teaches, which only calls `spmm`. |
+| Translate `message_and_aggregate` itself. | Not built. It needs a `propagate` of our own. |
+| **Require the same path, but let those two methods only multiply.** | Chosen (`tracing/paths.py`). |
+
+A path is each instruction of the model's own code, the plain numbers that it gives torch, and what it learns from torch. The call with an `adj_t` must have the traced call's path.
+So must a call of a copy in the real dtype, in which nothing is widened. It may match any of the traced settings, since those all give one program.
+`bends.py`, with its list of about 100 functions, and the call with 16 bits are gone. We expected the source to shrink, and it grew by about 110 lines.
+
+What went wrong on the way:
+
+- A helper with an `lru_cache` runs only in the first call, so an ordinary model had two paths. A path that differs is now compared with a second trace.
+- A layer that inherits PyG's `message` makes no move for it, so its `message_and_aggregate` had nothing to match.
+- The first paths had no answers. So `[h, h.clamp(max=1e9)][is_sparse(e)]` was accepted. So was a factor of `1 + (torch.ones(()) + 1e-10 == 1)`, with rows that were off by 2.2 on the example itself.
+  By reading, the last check took that for the model's own rounding, since its noise flips the comparison too. A test of that check failed on this model and was given another. The model now has its own test.
+
+Sound code that is now refused: any code that asks whether it has an `adj_t`, even in an `assert`; a float32 weight's `.numpy()`; and a branch that only a model of 16 bits takes.
+Each export makes one more copy of the model, and calls it once, or twice if it asks for its device. That time was not measured.

@@ -1,6 +1,6 @@
 # Export misses some code that no trial reaches
 
-**Open,** for what is listed as left.
+**Fixed.**
 
 **How it showed.** Models that compute something else on a graph of over 1,000 vertices were exported: a branch on `EdgeIndex(e).get_num_rows()`, a branch on a size behind a test of precision,
 code for an `adj_t` that alone clamps a degree, and `h[:1000] + h[-1000:]`.
@@ -9,10 +9,13 @@ code for an `adj_t` that alone clamps a degree, and `h[:1000] + h[-1000:]`.
 
 **Fix.** [Those are refused](../one-path-in-eval-mode.md#four-kinds-that-the-second-author-left).
 
-**What is left.**
+**What that left.**
 
 - A model may learn its precision from rounding, as `torch.ones(()) + 1e-10 == 1` does, or from a weight as a NumPy array, and only then compare a size. No watched call really runs in float32.
 - Code for an `adj_t` may clamp as the code for an `edge_index` does, but at another scale: `(d / 1000).clamp(min=1)` against `(d / 2000).clamp(min=1)`.
   By reading, it may also differ by a test for equality or a cast to integers, as in `degree == 1000` or `(degree / 1000).long()`.
 
-**Test.** `tests/pyg/test_large_graphs.py`, with a strict expected failure for each.
+**Second fix.** A call in the real dtype, and one with an `adj_t`, must [take the path that was translated](../one-path-in-eval-mode.md#one-path-in-every-form).
+That also refuses a factor that tests rounding, which was served wrongly on every graph. Code that is [written to deceive export](../one-path-in-eval-mode.md#what-it-does-not-do) still can.
+
+**Test.** `tests/pyg/test_large_graphs.py`.

@@ -194,3 +194,24 @@ def test_nor_is_a_sum_capped_behind_one():
     with pytest.raises(graphtide.InvalidInput, match=r"export model\.double"):
         translate(model_with(forward), graph())
     translate(model_with(forward).double(), graph())
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        lambda m, e: utils.is_sparse(e),
+        lambda m, e: e.dtype != torch.int64,
+        lambda m, e: m.head.bias.detach().numpy().itemsize == 4,
+        lambda m, e: torch.ones(()) + 1e-10 == 1,
+    ],
+)
+def test_an_answer_does_not_choose_without_a_branch(answer):
+    model = model_with(lambda m, x, e: [h := m.conv(x, e), h.clamp(max=1e9)][answer(m, e)])
+    with pytest.raises(graphtide.InvalidInput, match="its own code does something else"):
+        translate(model, with_a_matrix())
+
+
+def test_a_factor_that_tests_rounding_does_not_pass_for_the_models_own_noise():
+    model = model_with(lambda m, x, e: m.conv(x, e) * (1 + (torch.ones(()) + 1e-10 == 1)))
+    with pytest.raises(graphtide.InvalidInput, match=r"something else in torch\.float32"):
+        translate(model, graph())

@@ -2,7 +2,8 @@
 
 The call that is translated is in float64 and has an edge_index. The user's may have another dtype,
 or an adj_t. No trial can show that code which only one of them runs is right on every graph, so
-there may be none: both must run the same instructions, and give torch the same numbers.
+there may be none: both must run the same instructions, give torch the same numbers, and get the
+same answers.
 """
 
 import math
@@ -21,6 +22,7 @@ class Move(NamedTuple):
     line: int
     what: object
     numbers: tuple[float, ...] = ()
+    answer: object = None  # unless it depends on the graph
 
 
 class Path:
@@ -49,6 +51,9 @@ class Path:
         if numbers:
             self.moves.append(self.moves[-1]._replace(what=name, numbers=numbers))
 
+    def learn(self, name: str, answer: object) -> None:
+        self.moves.append(self.moves[-1]._replace(what=name, numbers=(), answer=answer))
+
     def leave(self, frame: FrameType) -> None:
         if self._sending and self._sending[0] is frame:
             code, start, self._sending = frame.f_code, self._sending[1], None
@@ -68,6 +73,8 @@ class Path:
 
 
 def _are_alike(one: Move, other: Move, rounding: float) -> bool:
+    if None not in (one.answer, other.answer) and one.answer != other.answer:
+        return False
     return (one.what, len(one.numbers)) == (other.what, len(other.numbers)) and all(
         math.isclose(x, y, rel_tol=rounding) or (math.isnan(x) and math.isnan(y))
         for x, y in zip(one.numbers, other.numbers, strict=True)

@@ -76,6 +76,7 @@ _OF_PRECISION: dict[str, Callable[[Tensor, torch.dtype], object]] = {
     "nbytes": lambda tensor, dtype: tensor.numel() * dtype.itemsize,
     "type": lambda _, dtype: torch.tensor([], dtype=dtype).type(),
 }
+_OF_FORM = {"layout", "is_sparse", "is_sparse_csr", "is_torch_sparse_tensor", "is_floating_point"}
 _SHARED = "it changes a tensor in place that another shares; do that out of place"
 _ROUNDED = (
     "it rounds to fewer bits than float32 has, by a cast or by autocast, and rounding is not "
@@ -290,19 +291,43 @@ class Tracer(TorchFunctionMode):
             if (through := called_by_the_model()) is not None:
                 is_own = not (through or _is_harmless(name))
                 self.path.call(through or name, _numbers_in([args, kwargs]) if is_own else ())
-            if (answer := self._answer(name, args, kwargs)) is not None:
-                return answer
-            if not _is_harmless(name):
-                self._gate.require_uncaught()
-            step = self.sizes.before(name, function, args, kwargs)
-            if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
-                self.sizes.counts.forbid(_PRINTS)
-                return "tensor(...)"
-            if name in sizes.ASKING and counts_in(step.shapes):
-                return self.sizes.answer(name, *args, **kwargs)
-            return self._follow_sizes(step, function, handler)
+            result = self._result_of(name, handler, function, args, kwargs)
+            if through == "" or through in _OF_FORM:
+                self._note_what_it_learns(name, [args, kwargs], result)
+            return result
         finally:
             self._is_inside = False
+
+    def _note_what_it_learns(self, name: str, arguments: object, result: Any) -> None:
+        """An answer can choose without a branch, as an index or a factor."""
+        floats = [each for each in leaves(arguments) if _is_float(each)]
+        is_discrete = isinstance(result, Tensor | bool) and not _is_float(result)
+        if name in _OF_FORM:
+            self.path.learn(name, result)
+        elif isinstance(result, torch.dtype):  # whose width is traced both ways
+            self.path.learn(name, result.is_floating_point)
+        elif isinstance(result, np.ndarray):
+            self.path.learn(name, result.dtype.name)
+        elif floats and is_discrete and not (_is_harmless(name) or name in sizes.SHAPE_ONLY):
+            notes = filter(None, map(self.note_of, leaves(arguments)))
+            is_known = not any(_is_of_graph(each.symbol) for each in notes)
+            is_known &= (tensor := torch.as_tensor(result)).layout == torch.strided
+            self.path.learn(name, hash(tensor.cpu().numpy().tobytes()) if is_known else None)
+
+    def _result_of(
+        self, name: str, handler: Any, function: Function, args: Any, kwargs: dict[str, Any]
+    ) -> Any:
+        if (answer := self._answer(name, args, kwargs)) is not None:
+            return answer
+        if not _is_harmless(name):
+            self._gate.require_uncaught()
+        step = self.sizes.before(name, function, args, kwargs)
+        if name in ("repr", "format") and (step.is_of_constants or self.note_of(args[0])):
+            self.sizes.counts.forbid(_PRINTS)
+            return "tensor(...)"
+        if name in sizes.ASKING and counts_in(step.shapes):
+            return self.sizes.answer(name, *args, **kwargs)
+        return self._follow_sizes(step, function, handler)
 
     def _answer(self, name: str, args: Any, kwargs: dict[str, Any]) -> object:
         """What the setting tells the model of its device or its dtype, if not the truth."""
