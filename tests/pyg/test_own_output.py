@@ -138,9 +138,12 @@ def by_dtype(m, x, edge_index):
 
 
 def by_size_of_numbers(m, x, e):
-    """It does not ask torch for its dtype, so only the run of the model itself tells."""
-    number = m.head.bias.abs().sum() + 1
-    return m.conv(x, e) * (1 + (number + 1e-10 == number))
+    return m.conv(x, e) * m.head.bias.detach().numpy().itemsize
+
+
+def by_what_a_copy_loses(m, x, e):
+    """Only the run of the model itself tells."""
+    return m.conv(x, e) * getattr(m.head.bias, "factor", 1)
 
 
 def by_dtype_then_scores(m, x, edge_index):
@@ -156,15 +159,18 @@ NOT_THE_SAME = [
     (lambda m, x, e: m.conv((x + 1).float(), e), {"x": torch.ones(COUNT, 4).long()}, "Cast it"),
     (by_dtype, {}, "asks for its dtype"),
     (by_dtype_then_scores, {}, "asks for its dtype"),
-    (by_size_of_numbers, {}, "from its own output"),
-    (lambda m, x, e: by_size_of_numbers(m, x, e)[e].prod(0).sum(1), {}, "from its own output"),
+    (by_size_of_numbers, {}, "something else in torch.float32"),
+    (by_what_a_copy_loses, {}, "from its own output"),
+    (lambda m, x, e: by_what_a_copy_loses(m, x, e)[e].prod(0).sum(1), {}, "from its own output"),
 ]
 
 
 @pytest.mark.parametrize(("forward", "more", "reason"), NOT_THE_SAME)
 def test_what_would_be_served_as_something_else_is_refused(forward, more, reason, size):
+    model = model_with(forward)
+    model.head.bias.factor = 2
     with pytest.raises(graphtide.InvalidInput, match=reason):
-        graphtide.export(model_with(forward), "model", graph(**more))
+        graphtide.export(model, "model", graph(**more))
 
 
 def test_the_model_itself_is_run_on_no_more_than_memory_allows(monkeypatch):
