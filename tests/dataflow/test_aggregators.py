@@ -9,11 +9,10 @@ import pytest
 
 from graphtide import InvalidInput
 from graphtide.dataflow.operators import aggregators
-from graphtide.dataflow.operators.aggregators import TotalsTable
-from graphtide.dataflow.operators.aggregators.extrema import LOST
+from graphtide.dataflow.operators.aggregators import TotalsTable, runners_up
 from graphtide.dataflow.operators.aggregators.messages import RUN, Inbox, Message
 from graphtide.graph.entries import COPY_BITS
-from graphtide.kernels.lanes import aligned_zeros
+from graphtide.kernels.lanes import LANES, aligned_zeros
 from graphtide.model.aggregation import LIMB, AggregationPlan, fit_together
 from graphtide.model.program import Aggregate, Attend, Features, Program, Relation, Select, Source
 from graphtide.pyg import reference
@@ -37,7 +36,14 @@ def scan(aggregation, totals, row, own, inbox, count):
 
 @compiled
 def change(aggregation, totals, own, old, new, copies):
-    return aggregators.change(aggregation, totals, OTHER, own, old, new, copies)
+    return aggregators.change(aggregation, totals, OTHER, 0, own, old, new, copies)
+
+
+@compiled
+def rank(aggregation, rankings, gates, old, new, copies):
+    if runners_up.passes_a_gate(aggregation, gates, OTHER, 0, old, new):
+        runners_up.change(aggregation, rankings, OTHER, 0, old, new, copies)
+        runners_up.raise_gates(aggregation, rankings, gates, OTHER, 0)
 
 
 @compiled
@@ -176,9 +182,24 @@ def test_merged_parts_have_the_bits_of_one_scan(messages):
         assert messages.state(OTHER) == messages.state(SCANNED)
 
 
+def ranked_afresh(messages, held):
+    """The rankings and gates of these (sender, arc, copies), in row `OTHER`."""
+    messages.scan(PART, np.arange(0))
+    maxima = messages.totals.maxima
+    maxima[OTHER] = maxima[PART]
+    strips = maxima.reshape(3, maxima.shape[1] // LANES, LANES)
+    others = strips.repeat(runners_up.OTHERS, axis=1).reshape(3, -1)
+    rankings, gates = runners_up.Rankings(maxima, others), maxima.copy()
+    for sender, arc, copies in held:
+        delta = messages.message(None, arc), messages.message(sender, arc), copies
+        rank(messages.aggregation, rankings, gates, *delta)
+    return rankings, gates
+
+
 def test_deltas_have_the_bits_of_a_scan_or_say_that_they_lost_them(messages):
     random, totals, held, losses = messages.random, messages.totals, [], 0
     messages.scan(OTHER, np.arange(0))
+    rankings, gates = ranked_afresh(messages, held)
     for step in range(2 * MESSAGES):
         takes = held and random.random() < (0.3 if step < MESSAGES else 1)
         old, arc, copies = (
@@ -189,16 +210,35 @@ def test_deltas_have_the_bits_of_a_scan_or_say_that_they_lost_them(messages):
         says_lost = messages.change(arc, old, new, copies)
         senders, arcs, repeats = np.array(held, np.int64).reshape(-1, 3).T
         messages.scan(SCANNED, senders.repeat(repeats), arcs.repeat(repeats))
-        lost = totals.maxima[OTHER] == LOST
-        assert says_lost == lost.any() or messages.aggregation.attends
-        assert says_lost or not lost.any()
-        assert old is not None or not says_lost
-        totals.maxima[OTHER, lost], losses = totals.maxima[SCANNED, lost], losses + says_lost
-        if says_lost and messages.aggregation.attends:
+        delta = messages.message(old, arc), messages.message(new, arc), copies
+        rank(messages.aggregation, rankings, gates, *delta)
+        lost = gates[OTHER] > totals.maxima[OTHER]
+        assert (totals.maxima[OTHER] == totals.maxima[SCANNED])[~lost].all()
+        assert old is not None or not (says_lost or lost.any())
+        if lost.any():
+            (rankings, gates), losses = ranked_afresh(messages, held), losses + 1
+        if says_lost:
+            assert messages.aggregation.attends
             assert messages.state(OTHER) != messages.state(SCANNED)
             totals.digits[OTHER] = totals.digits[SCANNED]
         assert messages.state(OTHER) == messages.state(SCANNED)
     assert losses > 0 or not messages.aggregation.extremes
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_sum_carries_beyond_its_low_word_and_back(sign):
+    messages, copies = plain("sum", limbs=1, finest=2.0**36)(), 2**32 - 2
+    messages.rows[1] = sign * LIMIT
+    messages.scan(OTHER, [0])
+    before = messages.state(OTHER)
+    messages.change(1, None, 1, copies)
+    for column in messages.totals:
+        column[SCANNED] = column[OTHER]
+    finish(messages.aggregation, messages.totals, messages.own, staged := np.zeros((1, 32)))
+    expected = sign * LIMIT * copies + np.float64(messages.rows[0, COLUMNS[VALUE] :][:20])
+    assert staged[0, :20] == pytest.approx(expected, rel=1e-15)
+    messages.change(1, 1, None, copies)
+    assert messages.state(OTHER) == before
 
 
 def test_ordinary_logits_never_cost_a_hub_a_scan():

@@ -135,19 +135,25 @@ def leave_the_last_row_in_the_undo_log(settle, rows):
 
 
 def never_raise_a_bound(apply, hubs, *arguments):
-    before = hubs.bounds.array.copy()
+    before = hubs.state.bounds.copy()
     apply(hubs, *arguments)
-    np.minimum(before, hubs.bounds.array, out=hubs.bounds.array)
+    np.minimum(before, hubs.state.bounds, out=hubs.state.bounds)
 
 
 def bound_a_segment_without_its_second_leaf(rescan, hubs, inputs, slots):
     rescan(hubs, inputs, slots)
     lists, rows, identity = inputs.lists, inputs.versions.rows, inputs.weights.aggregation.identity
-    for head in lists.heads[hubs.graph.hubs.vertices.array[slots]].tolist():
+    for head in lists.heads[hubs.state.vertices[slots]].tolist():
         leaves = layout.blocks_of(lists, head)[: uncompiled(count_segments)(head)]
         for row, leaf in enumerate(leaves, (head >> 34 & 2**29 - 1) * 4):
             offered = rows[layout.entries_of(lists, leaf) >> NUMBER_SHIFT]
-            hubs.bounds.array[row] = offered.max(axis=0, initial=identity)
+            hubs.state.bounds[row] = offered.max(axis=0, initial=identity)
+    return slots
+
+
+def set_the_gates_at_the_maxima(rescan, hubs, inputs, slots):
+    rescan(hubs, inputs, slots)
+    hubs.state.gates[slots] = hubs.totals.maxima[slots]
     return slots
 
 
@@ -271,6 +277,7 @@ def test_the_trials_pass_without_a_bug(setup):
         (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
         (HubAggregates, "apply", never_raise_a_bound, DELTAS),
         (HubAggregates, "rescan", bound_a_segment_without_its_second_leaf, CROWDED),
+        (HubAggregates, "rescan", set_the_gates_at_the_maxima, DELTAS),
         (Reader, "publish", keep_the_memo_of_the_last_edition, DELTAS),
         (Reader, "publish", keep_the_memo_when_editions_wrap_around, DELTAS),
         (Partition, "_cut", leave_a_split_vertex_its_edges, SPLIT),

@@ -9,7 +9,6 @@ from graphtide import Op, Updates
 from graphtide.dataflow import worker as worker_module
 from graphtide.dataflow.exchange import multicast
 from graphtide.dataflow.exchange.packing import pack
-from graphtide.dataflow.operators.hubs import HubAggregates
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.recovery import Trust, introduce_to_newcomers
 from graphtide.dataflow.worker import Tuning, Worker
@@ -146,22 +145,13 @@ def test_rows_that_were_streamed_to_a_peer_that_was_cut_off_are_sent_again(monke
 
 
 def trust_the_aggregators(monkeypatch):
-    join, apply = Worker.join, HubAggregates.apply
-
-    def apply_within_bounds(hubs, inputs, state, *arcs):
-        """Only a scan makes room for a hub. The bug is to give wrong answers, not to overrun."""
-        hubs._table.extend_to(len(hubs.graph.hubs.vertices.array))
-        hubs.bounds.extend_to(len(inputs.lists.directories))
-        return apply(
-            hubs, inputs, state._replace(totals=hubs.totals, bounds=hubs.bounds.array), *arcs
-        )
+    join = Worker.join
 
     def trusting_join(worker, feed):
         yield from join(worker, feed)
         worker._trust = Trust.EVERYTHING
 
     monkeypatch.setattr(Worker, "join", trusting_join)
-    monkeypatch.setattr(HubAggregates, "apply", apply_within_bounds)
 
 
 def take_the_last_window_as_delivered(monkeypatch):

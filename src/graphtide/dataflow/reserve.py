@@ -20,7 +20,6 @@ from graphtide.dataflow.worker import Worker
 from graphtide.graph.columns import unreserved_bytes
 from graphtide.graph.footprint import Doublings, Footprint, HubPrices
 from graphtide.graph.snapshots import image_bytes
-from graphtide.model.update import GROUP
 from graphtide.protocol.arrays import Int64s
 
 _ARC_BYTES = 24  # without its attributes
@@ -45,8 +44,8 @@ class Reserve(NamedTuple):
 
 def reserve_for(worker: Worker) -> Reserve:
     """For the dearest window that adds nothing, while a snapshot and a dump are held."""
-    graph, (totals_bytes, bounds_bytes) = worker.graph, _hub_bytes(worker)
-    prices = HubPrices(_COPIES_OF_A_HUB * totals_bytes, bounds_bytes + totals_bytes / GROUP)
+    graph, (hub_bytes, segment_bytes) = worker.graph, _hub_bytes(worker)
+    prices = HubPrices(_COPIES_OF_A_HUB * hub_bytes, segment_bytes)
     stored = Footprint(graph, prices)
     return Reserve(
         _undo_bytes(worker) + stored.copy_on_write_bytes() + unreserved_bytes(),
@@ -81,9 +80,7 @@ def _working_bytes(worker: Worker, hub_lengths: Int64s) -> int:
     return of_hubs + of_vertices + _CHANGED_BYTES * graph.vertex_count + of_exchange
 
 
-def _hub_bytes(worker: Worker) -> tuple[int, int]:
+def _hub_bytes(worker: Worker) -> tuple[int, float]:
     """What the layers keep for a hub, and for each segment of its list."""
-    totals = [column for layer in worker.layers for column in layer.hubs.totals]
-    bounds = [layer.hubs.bounds.array for layer in worker.layers]
-    of_hub = sum(column.shape[1] * column.itemsize for column in totals)
-    return of_hub, sum(column.shape[1] * column.itemsize for column in bounds)
+    kept = [layer.hubs for layer in worker.layers]
+    return sum(each.hub_bytes for each in kept), sum(each.segment_bytes for each in kept)

@@ -100,10 +100,16 @@ def prefetch(_: Any, array: Any, offset: Any) -> Any:
 @inline
 def prefetch_row(rows: Any, row: int) -> None:
     """Start fetching every cache line of `rows[row]`."""
-    width = rows.shape[1]
-    prefetch(rows, row * width)
-    for column in range(64 // rows.itemsize, width, 64 // rows.itemsize):
+    prefetch_columns(rows, row, rows.shape[1])
+
+
+@inline
+def prefetch_columns(rows: Any, row: int, width: int) -> None:
+    """The same, given the rows' width. If that is a constant, there is no loop."""
+    column = 0
+    while column < width:
         prefetch(rows, row * width + column)
+        column += CACHE_LINE_BYTES // size_of(rows.dtype.type(0))
 
 
 @_intrinsic
@@ -145,6 +151,19 @@ def load_at(_: Any, address: Any, column: Any, example: Any) -> Any:
         return builder.load(builder.bitcast(builder.gep(row, [args[1]]), pointer), align=4)
 
     return _LanesType(example)(types.int64, types.int64, example), emit
+
+
+@_intrinsic
+def load_words(_: Any, words: Any, at: Any, mask: Any) -> Any:
+    """The uint32 from `words[at]` on, as int64 lanes. Only those of the mask are read."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        narrow = ir.VectorType(_INT32, LANES)
+        given = [_bytes_at(context, builder, words, args, narrow), _INT32(4), args[2], narrow(None)]
+        loaded = _call(builder, f"llvm.masked.load.v{LANES}i32.p0", narrow, given)
+        return builder.zext(loaded, context.get_value_type(signature.return_type))
+
+    return _LanesType(types.int64)(words, types.int64, mask), emit
 
 
 @_intrinsic
@@ -556,5 +575,6 @@ _define(operator.xor, _arithmetic("xor"))
 _define(operator.lshift, _arithmetic("shl"))
 _define(operator.rshift, _arithmetic("ashr"))
 _define(operator.gt, _comparison(">"), _LanesType(types.boolean))
+_define(operator.ge, _comparison(">="), _LanesType(types.boolean))
 _define(operator.eq, _comparison("=="), _LanesType(types.boolean))
 _define(operator.ne, _comparison("!="), _LanesType(types.boolean))

@@ -104,10 +104,14 @@ class Aggregation(NamedTuple):
     relation_of: Int32s  # [tags], or -1 where such arcs carry no message
     offset_of: Int32s  # [tags]: in bytes, where in the sender's row a message's columns begin
     has_offsets: bool  # or else they are all 0
+    has_least_shape: bool  # one relation, limb and set of lanes, with no offsets and no minima
+    plain_tags: int  # all tags below this belong to the only relation
     relations: int
     width: int  # of a message; 0 for a layer that only counts, or attends
     row_width: int  # how many of the sender's columns are read from there on; 0 if none are sent
+    limbs: int
     scales: Float64s  # [limbs]: a limb counts multiples of 1 / scale, a power of two
+    top_scale: float  # the last of them, which a kernel can keep in a register
     has_sum: bool
     has_mean: bool
     extremes: int
@@ -239,14 +243,20 @@ class AggregationPlan:
         if self.needs_float64:
             formats = self._formats(scales[0], max(1.0, largest_message), attribute_limit)
             functions = self._functions(source_of, offsets, formats)
+        scales = scales if "sum" in results or "mean" in results else scales[:0]
+        shape = (self._relations, len(scales), self.width, self._row_width(offsets))
         return Aggregation(
             relation_of,
             offset_of,
             bool(offset_of.any()),
+            shape == (1, 1, LANES, LANES) and not offset_of.any() and "min" not in results,
+            int(np.cumprod(relation_of == 0).sum()) if self._relations == 1 else 0,
             self._relations,
             self.width,
             self._row_width(offsets),
-            scales if "sum" in results or "mean" in results else scales[:0],
+            len(scales),
+            scales,
+            float(scales[-1]) if len(scales) else 0.0,
             "sum" in results,
             "mean" in results,
             ("max" in results) + ("min" in results),

@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.operators import aggregators
-from graphtide.dataflow.operators.aggregators import DEGREE, Totals, relation_of
-from graphtide.dataflow.operators.aggregators.bounds import bound_of, raise_bound
-from graphtide.dataflow.operators.aggregators.messages import absent, bytes_read, message_from
+from graphtide.dataflow.operators import hub_state
+from graphtide.dataflow.operators.aggregators import relation_of
+from graphtide.dataflow.operators.aggregators.messages import bytes_read, message_from
+from graphtide.dataflow.operators.hub_aggregates import apply_delta, finish_delta, prefetch_state
 from graphtide.dataflow.operators.scan import Inputs
 from graphtide.graph.arcs import Arcs, Filter, arc_of, is_wanted
 from graphtide.graph.cells import (
@@ -21,7 +21,6 @@ from graphtide.graph.cells import (
     block_at,
     count_blocks,
     entry_at,
-    is_hashed,
     length_of,
     prefetch_list,
 )
@@ -47,19 +46,16 @@ from graphtide.kernels.lanes import (
 )
 from graphtide.kernels.threads import PICKED_AT_ONCE, Shard, Work, claims, fetch_add, pick
 from graphtide.model.aggregation import Aggregation
-from graphtide.protocol.arrays import Bools, Floats, Int64s
+from graphtide.protocol.arrays import Bools, Int64s
 
 _AHEAD = 12
 _OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
 
 
 class HubState(NamedTuple):
-    """One layer's state. All but `bounds` are by slot."""
+    """One layer's state. By slot."""
 
-    totals: Totals
-    bounds: Floats
-    vertices: Int64s
-    heads: Int64s
+    kept: hub_state.HubState
     takes_deltas: Bools  # in this window
     lost: Bools
 
@@ -158,31 +154,20 @@ def _prefetch_delta(inputs: Inputs, state: HubState, slot: int, arc: Arc) -> Non
     old = message_from(aggregation, sender, 0, arc.key & TAG_MASK)
     for line in range(0, bytes_read(aggregation), CACHE_LINE_BYTES):
         prefetch_at(old.row + line)
-    aggregators.prefetch_totals(aggregation, state.totals, slot)
-    prefetch_row(state.bounds, bound_of(inputs.lists, state.heads[slot], arc))
+    prefetch_state(aggregation, state.kept, slot)
 
 
 @inline
 def _apply(inputs: Inputs, state: HubState, arcs: Arcs, i: int, is_push: bool) -> None:
     aggregation, lists, versions = inputs.weights.aggregation, inputs.lists, inputs.versions
     slot, copies = arcs.vertices[i], arcs.copies[i]
-    sender, tag = arcs.keys[i] >> TAG_BITS, arcs.keys[i] & TAG_MASK
-    attributes = address_of(arcs.attributes, i)
-    old = message_from(aggregation, published_address(versions, sender), attributes, tag)
-    new = absent(old)
-    if is_push:
-        new = message_from(aggregation, address_of(versions.rows, sender), attributes, tag)
-    else:
-        state.totals.counts[slot, DEGREE] += copies
-        old, new, copies = (new, old, copies) if copies > 0 else (old, new, -copies)
-    if aggregation.relation_of[tag] < 0:
-        return
-    own = address_of(versions.rows, state.vertices[slot])
-    if aggregators.change(aggregation, state.totals, slot, own, old, new, copies):
-        state.lost[slot] = True
-    if new.row and aggregation.extremes and is_hashed(state.heads[slot]):
-        bound = bound_of(lists, state.heads[slot], arc_of(arcs, i))
-        raise_bound(aggregation, state.bounds, bound, new)
+    sender, arc = arcs.keys[i] >> TAG_BITS, arc_of(arcs, i)
+    old, new = published_address(versions, sender), address_of(versions.rows, sender)
+    if not is_push:
+        old, new, copies = (0, old, copies) if copies > 0 else (old, 0, -copies)
+    own, kept = address_of(versions.rows, state.kept.vertices[slot]), state.kept
+    if apply_delta(aggregation, lists, kept, slot, own, arc, old, new, copies):
+        state.lost[slot] |= finish_delta(aggregation, lists, kept, slot, own, arc, old, new, copies)
 
 
 @kernel

@@ -16,14 +16,11 @@ from typing import Any
 import numpy as np
 
 from graphtide.dataflow.counters import Counters
-from graphtide.dataflow.operators import deltas, segments
-from graphtide.dataflow.operators.aggregators import Totals, TotalsTable, extrema
-from graphtide.dataflow.operators.aggregators.bounds import Senders, repair
+from graphtide.dataflow.operators import deltas, hub_aggregates
 from graphtide.dataflow.operators.scan import Inputs
 from graphtide.graph.arcs import NO_ARCS, Arcs, Filter
-from graphtide.graph.cells import is_hashed, length_of
+from graphtide.graph.cells import length_of
 from graphtide.graph.changes import Changes
-from graphtide.graph.columns import Column
 from graphtide.graph.partition import Partition
 from graphtide.kernels.compiling import uncompiled
 from graphtide.kernels.threads import PerThread, Task
@@ -40,14 +37,12 @@ _SOURCES_SAMPLED = 1 << 16
 _DELTAS_FOR_THREADS = 1 << 12
 _DELTAS_FOR_SMALL_SHARDS = 1 << 16
 _DELTAS_COUNTED_AT_ONCE = 1 << 17
-_PIECES_AT_ONCE = 8
-_REPAIRS_AT_ONCE = 32
 # A scan's cost is all in fetching rows, while much of a delta's is the same at any width.
 _WIDTH_EXPONENT, _MOST_LINES = 0.8, 10
 _ONE_HUB_ALLOWANCE = 2  # its deltas have been found already, so it takes more of them than all do
 
 
-class HubAggregates:
+class HubAggregates(hub_aggregates.HubAggregates):
     """With narrow rows, deltas on `dense_fraction` of the arcs cost as much as a scan of all."""
 
     def __init__(
@@ -60,34 +55,14 @@ class HubAggregates:
     ) -> None:
         self.is_dense = False  # whether the last update scanned all of its hubs
         self.last_cost = 0.0  # of all that update's deltas, in scans, as a sample foretold it
-        self.graph, self._scratch, self._counters = graph, scratch, counters
+        super().__init__(aggregation, graph, scratch, counters)
+        self.graph = graph
         lines = min(max(1, aggregation.cache_lines), _MOST_LINES)
         self.dense_fraction = dense_fraction * lines**_WIDTH_EXPONENT
         # Of one hub's entries. Attention's delta costs about ten arcs of a scan, at any width.
         self.hub_fraction = _ONE_HUB_ALLOWANCE * (
             dense_fraction if aggregation.attends else self.dense_fraction
         )
-        self._table = TotalsTable(aggregation)
-        self.bounds = Column(aggregation.row_type, extrema.state_width(aggregation))
-
-    @property
-    def totals(self) -> Totals:
-        """By slot."""
-        return self._table.totals
-
-    def rescan(self, inputs: Inputs, slots: Int64s) -> Int64s:
-        """Set these hubs' totals and bounds from their lists, whatever they were."""
-        if len(slots):
-            graph, spare = self.graph, len(self.graph.hub_slots.vertices)
-            vertices = graph.hub_slots.vertices[slots]
-            pieces = segments.cut_into_pieces(inputs.lists, vertices, slots, spare)
-            self._table.extend_to(spare + len(pieces.into) - len(slots))
-            self.bounds.extend_to(len(inputs.lists.directories) // 2 + 1)
-            arguments = (inputs, pieces, self._scratch, self.totals, self.bounds.array)
-            graph.pool.share(len(pieces.into), _PIECES_AT_ONCE, segments.scan_pieces, *arguments)
-            segments.join_pieces(inputs.weights.aggregation, pieces, self.totals)
-            self._counters.arcs_scanned += int(graph.lengths(vertices).sum())
-        return slots
 
     def apply(self, inputs: Inputs, state: deltas.HubState, changed: Arcs, pushes: Arcs) -> None:
         """Apply the deltas of arcs that came or went, and then those of changed rows."""
@@ -99,14 +74,6 @@ class HubAggregates:
                     count, _DELTAS_FOR_THREADS, *arguments, per_core=per_core
                 )
                 self._counters.deltas += sum(applied)
-
-    def repair(self, inputs: Inputs, slots: Int64s, heads: Int64s) -> None:
-        """Find the lost maxima of these hubs, whose lists are hashed."""
-        senders = Senders(inputs.weights.aggregation, inputs.lists, inputs.versions.rows)
-        repairing = (senders, heads, slots, self.totals.maxima, self.bounds.array)
-        for read in self.graph.pool.share(len(slots), _REPAIRS_AT_ONCE, repair, *repairing):
-            self._counters.segments_repaired += read[0]
-            self._counters.cells_searched += read[1]
 
 
 class HubUpdate:
@@ -163,11 +130,7 @@ class HubUpdate:
         if hubs.is_dense:
             return hubs.rescan(inputs, slots)
         is_scanned = self._counts > self._limits
-        losers = np.flatnonzero(self._lost & ~is_scanned)
-        has_segments = np.asarray(uncompiled(is_hashed)(self._heads[losers]))
-        has_segments &= inputs.weights.aggregation.extremes > 0
-        is_scanned[losers[~has_segments]] = True
-        hubs.repair(inputs, losers[has_segments], self._heads[losers[has_segments]])
+        hubs.repair(inputs, np.flatnonzero(self._lost & ~is_scanned))
         hubs.rescan(inputs, slots[is_scanned[slots]])
         return slots.compress((is_scanned | (self._counts > 0))[slots])
 
@@ -227,6 +190,6 @@ class HubUpdate:
                 counting = (deltas.count_deltas, arcs, self._counts)
                 self._graph.pool.shard(count, _DELTAS_COUNTED_AT_ONCE, *counting)
         takers = self._counts <= self._limits
-        by_slot = (self._graph.hub_slots.vertices, self._heads, takers, self._lost)
-        state = deltas.HubState(hubs.totals, hubs.bounds.array, *by_slot)
+        hubs.extend_to(len(takers))
+        state = deltas.HubState(hubs.state, takers, self._lost)
         hubs.apply(self._inputs, state, changed, pushes)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.operators import aggregators
-from graphtide.dataflow.operators.aggregators import Totals, TotalsTable, relation_of
+from graphtide.dataflow.operators.aggregators import Totals, TotalsTable, extrema, relation_of
 from graphtide.dataflow.operators.aggregators.messages import (
     RUN,
     Inbox,
@@ -22,14 +22,19 @@ from graphtide.dataflow.operators.aggregators.messages import (
     prefetch_rows,
     tag_of,
 )
+from graphtide.dataflow.operators.aggregators.shapes import as_one_line, is_one_line
 from graphtide.graph.cells import (
+    NARROW_TAG_BITS,
+    NARROW_TAG_MASK,
     Adjacency,
     attributes_at,
     entry_at,
     length_of,
     prefetch_block,
+    start_of,
+    stride_of,
 )
-from graphtide.graph.entries import MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.rows import Versions, has_undo, published_address, write_row
 from graphtide.graph.views import OWNED
 from graphtide.kernels.compiling import inline, kernel
@@ -38,18 +43,24 @@ from graphtide.kernels.lanes import (
     address_of,
     aligned_zeros,
     convert,
+    copy_row,
+    first_lanes,
     load_at,
+    load_words,
     prefetch,
     prefetch_row,
+    splat,
     store,
+    store_at,
 )
 from graphtide.kernels.threads import Work, claims, fence
 from graphtide.model.aggregation import Aggregation
-from graphtide.model.update import GROUP, Group, empty_group, run_update, type_of
+from graphtide.model.update import GROUP, Group, Update, empty_group, run_update, type_of
 from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Floats, Int64s
 
 _AHEAD = 32
+_WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
 
 class Inputs(NamedTuple):
@@ -89,6 +100,18 @@ def empty_scratch(
 
 
 @inline
+def _copy_narrow_cells(lists: Adjacency, block: int, cells: range, target: int) -> None:
+    """As entries, `LANES` at a time, to an address. They must have no payload."""
+    cell = cells.start
+    while cell < cells.stop:
+        words = load_words(lists.words, start_of(block) + cell, first_lanes(cells.stop - cell))
+        numbers = words >> splat(NARROW_TAG_BITS) << splat(NUMBER_SHIFT)
+        tags = (words & splat(NARROW_TAG_MASK)) << splat(COPY_BITS)
+        store_at(target, cell - cells.start, numbers | tags | splat(1))
+        cell += LANES
+
+
+@inline
 def collect(
     aggregation: Aggregation,
     lists: Adjacency,
@@ -98,7 +121,13 @@ def collect(
     member: int,
 ) -> int:
     """Append some cells of a block to the buffer, relation by relation. Returns their copies."""
-    inbox, degree = scratch.inbox, 0
+    inbox, degree = scratch.inbox, cells.stop - cells.start
+    if aggregation.plain_tags > NARROW_TAG_MASK and stride_of(lists, block) == 1:
+        filled = scratch.ends[np.uint64(member)]
+        _copy_narrow_cells(lists, block, cells, address_of(inbox.entries, filled))
+        scratch.ends[np.uint64(member + 1)] = filled + degree
+        scratch.copies[np.uint64(member)] = degree
+        return degree
     for relation in range(aggregation.relations):
         span = member * aggregation.relations + relation
         filled, count, degree = scratch.ends[span], 0, 0
@@ -123,19 +152,21 @@ def entries_of(aggregation: Aggregation, scratch: Scratch, members: range) -> ra
 
 @inline
 def locate(aggregation: Aggregation, rows: Floats, scratch: Scratch, span: range) -> None:
-    """Set the addresses of these entries' current rows, and start fetching the first ones."""
-    for i in span:
-        number = scratch.inbox.entries[np.uint64(i)] >> NUMBER_SHIFT
-        scratch.inbox.rows[np.uint64(i)] = address_of(rows, number)
+    """Set the addresses of these entries' current rows."""
+    entries, addresses = address_of(scratch.inbox.entries, 0), address_of(scratch.inbox.rows, 0)
+    first, stride = splat(address_of(rows, 0)), splat(rows.strides[0] & _WORD_MASK)
+    for i in range(span.start, span.stop, LANES):
+        numbers = load_at(entries, i, np.int64(0)) >> splat(NUMBER_SHIFT) & splat(_WORD_MASK)
+        store_at(addresses, i, first + numbers * stride)
     if aggregation.has_offsets:  # looking them up would slow a plain scan by up to a tenth
         for i in span:
             tag = tag_of(scratch.inbox.entries[np.uint64(i)])
             scratch.inbox.rows[np.uint64(i)] += aggregation.offset_of[tag]
-    _prefetch_first(aggregation, scratch, span)
 
 
 @inline
-def _prefetch_first(aggregation: Aggregation, scratch: Scratch, span: range) -> None:
+def prefetch_first(aggregation: Aggregation, scratch: Scratch, span: range) -> None:
+    """Start fetching the rows that `reduce` begins with."""
     first = range(span.start, min(span.stop, span.start + RUN))
     prefetch_rows(scratch.inbox, first, bytes_read(aggregation))
 
@@ -164,28 +195,35 @@ def _locate_published(
 
 
 @inline
-def reduce(aggregation: Aggregation, scratch: Scratch, member: int, own: int) -> None:
-    """Set `scratch.totals` from one member's entries, given the address of the receiver's row."""
-    totals, inbox = scratch.totals, scratch.inbox
-    aggregators.clear(aggregation, totals, 0)
+def reduce(
+    aggregation: Aggregation, scratch: Scratch, member: int, own: int, totals: Totals, row: int
+) -> None:
+    """Add one member's entries to a row of totals, given the address of the receiver's row."""
+    inbox = scratch.inbox
     for relation in range(aggregation.relations):
         at = member * aggregation.relations + relation
-        span = range(scratch.ends[at], scratch.ends[at + 1])
-        aggregators.add(aggregation, totals, 0, relation, own, inbox, span)
-        if scratch.copies[at] > len(span):
+        span = range(scratch.ends[np.uint64(at)], scratch.ends[np.uint64(at + 1)])
+        aggregators.add(aggregation, totals, row, relation, own, inbox, span)
+        if scratch.copies[np.uint64(at)] > span.stop - span.start:
             for i in span:
                 more = (inbox.entries[i] & MAX_COPIES) - 1
                 if more:
-                    new = message_at(inbox, i)
-                    aggregators.change(aggregation, totals, 0, own, absent(new), new, more)
+                    old, new = absent(message_at(inbox, i)), message_at(inbox, i)
+                    aggregators.change(aggregation, totals, row, relation, own, old, new, more)
 
 
 @inline
-def stage(
-    weights: Weights, totals: Totals, row: int, own: int, scratch: Scratch, into: int
+def _stage(
+    aggregation: Aggregation,
+    update: Update,
+    totals: Totals,
+    row: int,
+    own: int,
+    group: Group,
+    into: int,
 ) -> None:
     """Ready a member for its update, from a row of totals and the address of its own row."""
-    aggregation, update, (staged, types, _) = weights.aggregation, weights.update, scratch.group
+    staged, types, _ = group
     aggregators.finish(aggregation, totals, row, own, types[into], staged, into)
     for column in range(0, update.input_width, LANES):
         lanes = load_at(own, column, aggregation.identity)
@@ -205,8 +243,19 @@ def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bo
     Their types are in `scratch.group`.
     With `as_published`, other threads may be writing the rows: see `graphtide.graph.rows`.
     """
-    weights, lists, versions = inputs
-    aggregation, vertices = weights.aggregation, scratch.vertices[:count]
+    aggregation = inputs.weights.aggregation
+    if is_one_line(aggregation):
+        _stage_lists(as_one_line(aggregation), inputs, count, scratch, as_published)
+    else:
+        _stage_lists(aggregation, inputs, count, scratch, as_published)
+    run_update(inputs.weights.update, scratch.group, count, scratch.outputs)
+
+
+@inline
+def _stage_lists(
+    aggregation: Aggregation, inputs: Inputs, count: int, scratch: Scratch, as_published: bool
+) -> None:
+    (weights, lists, versions), vertices = inputs, scratch.vertices[:count]
     for vertex in vertices:
         prefetch(lists.heads, vertex)
         prefetch_row(versions.rows, vertex)
@@ -218,17 +267,18 @@ def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bo
     span = entries_of(aggregation, scratch, range(count))
     if as_published and has_undo(versions):
         _locate_published(aggregation, versions, scratch, span)
-        _prefetch_first(aggregation, scratch, span)
     else:
         locate(aggregation, versions.rows, scratch, span)
+    prefetch_first(aggregation, scratch, span)
     for member in range(count):
         own = address_of(versions.rows, vertices[member])
         if as_published and has_undo(versions):
             own = published_address(versions, vertices[member])
         while True:
             fence()
-            reduce(aggregation, scratch, member, own)
-            stage(weights, scratch.totals, 0, own, scratch, member)
+            aggregators.clear(aggregation, scratch.totals, 0)
+            reduce(aggregation, scratch, member, own, scratch.totals, 0)
+            _stage(aggregation, weights.update, scratch.totals, 0, own, scratch.group, member)
             fence()
             if not (as_published and has_undo(versions)):
                 break
@@ -236,7 +286,6 @@ def compute_group(inputs: Inputs, count: int, scratch: Scratch, as_published: bo
             span = entries_of(aggregation, scratch, range(member, member + 1))
             if not _locate_published(aggregation, versions, scratch, span) and own == read:
                 break
-    run_update(weights.update, scratch.group, count, scratch.outputs)
 
 
 @kernel
@@ -273,6 +322,46 @@ def recompute(
     return computed, scanned
 
 
+@inline
+def _stage_totals(
+    aggregation: Aggregation,
+    update: Update,
+    own_rows: Floats,
+    totals: Totals,
+    rows: Int64s,
+    vertices: Int64s,
+    group: Group,
+) -> None:
+    for i in range(len(rows)):
+        prefetch_row(own_rows, vertices[i])
+        prefetch(totals.counts, rows[i] * (aggregation.relations + 1))
+        aggregators.prefetch_sums(aggregation, totals, rows[i])
+        extrema.prefetch_state(aggregation, totals.maxima, rows[i])
+    for i in range(len(rows)):
+        _stage(aggregation, update, totals, rows[i], address_of(own_rows, vertices[i]), group, i)
+
+
+@kernel
+def compute_hubs(
+    weights: Weights,
+    own_rows: Floats,
+    ids: Int64s,
+    totals: Totals,
+    rows: Int64s,
+    vertices: Int64s,
+    scratch: Scratch,
+) -> None:
+    """Set `scratch.outputs` for up to `GROUP` vertices, from these rows of `totals`."""
+    aggregation, update, group = weights.aggregation, weights.update, scratch.group
+    for i in range(len(rows)):
+        group.types[i] = _type_at(weights, ids, vertices[i])
+    if is_one_line(aggregation):
+        _stage_totals(as_one_line(aggregation), update, own_rows, totals, rows, vertices, group)
+    else:
+        _stage_totals(aggregation, update, own_rows, totals, rows, vertices, group)
+    run_update(update, group, len(rows), scratch.outputs)
+
+
 @kernel
 def compute_from_totals(
     work: Work,
@@ -288,11 +377,8 @@ def compute_from_totals(
     """Set `outputs[i]` for `vertices[i]`, whose aggregates are in row `rows[i]` of `totals`."""
     for some in claims(work):
         for first in range(some.start, some.stop, GROUP):
-            count = min(GROUP, some.stop - first)
-            for i in range(first, first + count):
-                prefetch_row(own_rows, vertices[i])
-                scratch.group.types[i - first] = _type_at(weights, ids, vertices[i])
-            for i in range(first, first + count):
-                own = address_of(own_rows, vertices[i])
-                stage(weights, totals, rows[i], own, scratch, i - first)
-            run_update(weights.update, scratch.group, count, outputs[first:])
+            stop = min(first + GROUP, some.stop)
+            group = rows[first:stop], vertices[first:stop]
+            compute_hubs(weights, own_rows, ids, totals, group[0], group[1], scratch)
+            for i in range(first, stop):
+                copy_row(scratch.outputs, i - first, outputs, i)

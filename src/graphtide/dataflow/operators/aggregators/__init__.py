@@ -1,11 +1,11 @@
 """Aggregators: what a layer makes of the messages that arrive at a vertex.
 
 This module joins the kinds, and counts messages. Kernels call only its functions, on a row of
-`Totals`, and those of `bounds`, with which a hub finds its lost maxima again.
+`Totals`, and those of `runners_up`, through which a hub's maxima take deltas.
 
     clear    the state of no messages
     add      take in many messages, as a scan does
-    change   take in, replace or retract one message, as a delta does
+    change   take in, replace or retract one message, as a delta does, in all but the extrema
     merge    take in the state of another set of messages
     finish   write the aggregates, for the update step
 
@@ -16,7 +16,7 @@ workers divide a vertex's messages as they like, and lets deltas and scans stand
 |-------------|-----------------|------------------------------------------------------------------|
 | `sums`      | sum, mean       | no more: it is linear, so a retraction cancels exactly           |
 | `moments`   | var, std        | the same                                                         |
-| `extrema`   | max, min        | a repair, if the message that held one has gone                  |
+| `extrema`   | max, min        | a repair, if the holder of one and its runners-up have gone      |
 | `attention` | GAT, GATv2, dot | a scan, if the receiver's row changed or its top logits went     |
 
 A function that is given `functions` apart begins by asking whether that is None. Numba then does
@@ -33,14 +33,25 @@ from graphtide.dataflow.operators.aggregators.messages import (
     Inbox,
     Message,
     bytes_read,
+    lanes_of,
     message_at,
+    prefetch_next,
     prefetch_rows,
     tag_of,
 )
 from graphtide.graph.columns import Column
 from graphtide.graph.entries import COPY_BITS
 from graphtide.kernels.compiling import inline
-from graphtide.kernels.lanes import LANES, address_of, on_stack, prefetch_row, splat, store
+from graphtide.kernels.lanes import (
+    BIAS,
+    LANES,
+    address_of,
+    maximum,
+    on_stack,
+    prefetch_row,
+    splat,
+    store,
+)
 from graphtide.model.aggregation import Aggregation, Functions
 from graphtide.protocol.arrays import Float64s, Floats, Int64s
 
@@ -51,6 +62,7 @@ class Totals(NamedTuple):
     """The state of all aggregators, with a row for each vertex or set of messages."""
 
     sums: Int64s
+    carries: Int64s  # of the sums
     maxima: Floats
     digits: Int64s  # of `moments` or of `attention`
     counts: Int64s  # the messages of each relation, and then `DEGREE`
@@ -64,6 +76,7 @@ class TotalsTable:
         if functions := aggregation.functions:
             digits = (attention if functions.heads else moments).state_width(aggregation, functions)
         self._columns = (
+            Column(np.int64, sums.state_width(aggregation)),
             Column(np.int64, sums.state_width(aggregation)),
             Column(aggregation.row_type, extrema.state_width(aggregation)),
             Column(np.int64, digits),
@@ -85,10 +98,14 @@ def relation_of(aggregation: Aggregation, entry: int) -> int:
 
 
 @inline
-def prefetch_totals(aggregation: Aggregation, totals: Totals, row: int) -> None:
-    """Start fetching a row."""
-    prefetch_row(totals.sums, row)
-    prefetch_row(totals.maxima, row)
+def _sums_of(totals: Totals) -> sums.Sums:
+    return sums.Sums(totals.sums, totals.carries)
+
+
+@inline
+def prefetch_sums(aggregation: Aggregation, totals: Totals, row: int) -> None:
+    """Start fetching what `change` needs to replace a message."""
+    sums.prefetch_state(aggregation, _sums_of(totals), row)
     if aggregation.functions is not None:
         prefetch_row(totals.digits, row)
 
@@ -96,10 +113,11 @@ def prefetch_totals(aggregation: Aggregation, totals: Totals, row: int) -> None:
 @inline
 def clear(aggregation: Aggregation, totals: Totals, row: int) -> None:
     """Set a row to the state of no messages."""
-    sums.clear(totals.sums, row)
+    sums.clear(aggregation, _sums_of(totals), row)
     extrema.clear(aggregation, totals.maxima, row)
     if aggregation.functions is not None:
-        sums.clear(totals.digits, row)
+        for cell in range(0, totals.digits.shape[1], LANES):
+            store(totals.digits, row, cell, splat(0))
     for relation in range(aggregation.relations + 1):
         totals.counts[row, relation] = 0
 
@@ -118,14 +136,37 @@ def add(
 
     `own` is the address of the row that the receiver itself sends.
     """
-    totals.counts[row, relation] += len(span)
-    for first in range(span.start, span.stop, RUN):
+    totals.counts[row, relation] += span.stop - span.start
+    first = span.start
+    while first < span.stop:
         run = range(first, min(first + RUN, span.stop))
-        if len(aggregation.scales) == 0 and aggregation.width:
+        if aggregation.limbs or aggregation.extremes:
+            _add_tops_and_maxima(aggregation, totals, row, relation, inbox, run)
+        elif aggregation.width:
             prefetch_rows(inbox, range(run.start + RUN, run.stop + RUN), bytes_read(aggregation))
-        sums.add_run(aggregation, totals.sums, row, relation, inbox, run)
-        extrema.add_run(aggregation, totals.maxima, row, relation, inbox, run)
+        sums.add_below_top(aggregation, _sums_of(totals), row, relation, inbox, run)
+        extrema.add_minima(aggregation, totals.maxima, row, relation, inbox, run)
         _add_digits(aggregation.functions, aggregation, totals, row, relation, own, inbox, run)
+        first += RUN
+
+
+@inline
+def _add_tops_and_maxima(
+    aggregation: Aggregation, totals: Totals, row: int, relation: int, inbox: Inbox, run: range
+) -> None:
+    """In one walk for every `LANES` columns, since the end of each is a mispredicted branch."""
+    ahead, offset = run.start + RUN, 0
+    for column in range(0, aggregation.width, LANES):
+        total, largest = splat(BIAS * (run.start - run.stop)), extrema.identity_of(aggregation, 0)
+        for i in range(run.start, run.stop):
+            ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
+            lanes = lanes_of(aggregation, message_at(inbox, i), column)
+            total, largest = total + sums.top_term(aggregation, lanes), maximum(lanes, largest)
+        if aggregation.limbs:
+            sums.add_to_top(aggregation, _sums_of(totals), row, relation, column, total)
+        if aggregation.extremes:
+            cell = extrema.cell_of(aggregation, relation, 0, column)
+            extrema.raise_to(totals.maxima, row, cell, largest)
 
 
 @inline
@@ -155,6 +196,7 @@ def change(
     aggregation: Aggregation,
     totals: Totals,
     row: int,
+    relation: int,
     own: int,
     old: Message,
     new: Message,
@@ -164,10 +206,10 @@ def change(
 
     Says whether the state is now incomplete, and must be repaired from the vertex's list.
     """
-    relation, functions = aggregation.relation_of[new.tag], aggregation.functions
-    totals.counts[row, relation] += copies * (np.int64(new.row != 0) - np.int64(old.row != 0))
-    sums.change(aggregation, totals.sums, row, relation, old, new, copies)
-    is_lost = extrema.change(aggregation, totals.maxima, row, relation, old, new)
+    functions, is_lost = aggregation.functions, False
+    if old.row == 0 or new.row == 0:
+        totals.counts[row, relation] += copies if new.row else -copies
+    sums.change(aggregation, _sums_of(totals), row, relation, old, new, copies)
     for message, signed in ((new, copies), (old, -copies)):  # so a top bin is not emptied between
         is_lost |= _change_digits(functions, aggregation, totals, row, own, message, signed)
     return is_lost
@@ -201,7 +243,7 @@ def merge(
     aggregation: Aggregation, totals: Totals, row: int, other: Totals, other_row: int
 ) -> None:
     """Take in the state of other messages to the same vertex."""
-    sums.merge(totals.sums, row, other.sums, other_row)
+    sums.merge(_sums_of(totals), row, _sums_of(other), other_row)
     extrema.merge(totals.maxima, row, other.maxima, other_row)
     _merge_digits(aggregation.functions, totals, row, other, other_row)
     for relation in range(totals.counts.shape[1]):
@@ -235,7 +277,7 @@ def finish(
     functions, at = aggregation.functions, 0
     for relation in range(aggregation.relations):
         count = totals.counts[row, relation]
-        at = sums.finish(aggregation, totals.sums, row, relation, count, staged, into, at)
+        at = sums.finish(aggregation, _sums_of(totals), row, relation, count, staged, into, at)
         at = extrema.finish(aggregation, totals.maxima, row, relation, count, staged, into, at)
         target = address_of(staged, into) + at * staged.itemsize
         at += _finish_digits(

@@ -2,9 +2,8 @@
 
     state   as the rows [relations, extremes, width]
 
-A maximum cannot retract a message. When the one that holds it falls or leaves, that lane becomes
-`LOST`, which absorbs all later deltas. It is found again once, at the end of the window, by
-`bounds`.
+Each `LANES` columns of it are a *strip*. A maximum cannot retract a message, so deltas need
+`runners_up`.
 """
 
 import numpy as np
@@ -14,19 +13,16 @@ from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
     LANES,
     Lanes,
-    any_lane,
     convert,
     load,
     maximum,
+    prefetch_columns,
     splat,
     splat_like,
     store,
-    where,
 )
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Float64s, Floats
-
-LOST = np.inf
 
 
 def state_width(aggregation: Aggregation) -> int:
@@ -66,45 +62,42 @@ def clear(aggregation: Aggregation, state: Floats, row: int) -> None:
 
 
 @inline
-def add_run(
-    aggregation: Aggregation, state: Floats, row: int, relation: int, inbox: Inbox, run: range
-) -> None:
-    for extreme in range(aggregation.extremes):
-        for column in range(0, aggregation.width, LANES):
-            cell = cell_of(aggregation, relation, extreme, column)
-            largest = load(state, row, cell)
-            for i in run:
-                largest = maximum(
-                    candidate(aggregation, message_at(inbox, i), extreme, column), largest
-                )
-            store(state, row, cell, largest)
+def prefetch_state(aggregation: Aggregation, state: Floats, row: int) -> None:
+    prefetch_columns(state, row, cell_of(aggregation, aggregation.relations, 0, 0))
 
 
 @inline
-def change(
-    aggregation: Aggregation, state: Floats, row: int, relation: int, old: Message, new: Message
-) -> bool:
-    """Says whether a lane was lost."""
-    is_lost = False
+def add_minima(
+    aggregation: Aggregation, state: Floats, row: int, relation: int, inbox: Inbox, run: range
+) -> None:
+    """A scan finds the maxima in the same walk as the sums."""
+    for column in range(0, aggregation.width if aggregation.extremes > 1 else 0, LANES):
+        cell = cell_of(aggregation, relation, 1, column)
+        largest = load(state, row, cell)
+        for i in run:
+            largest = maximum(candidate(aggregation, message_at(inbox, i), 1, column), largest)
+        store(state, row, cell, largest)
+
+
+@inline
+def add(aggregation: Aggregation, state: Floats, row: int, relation: int, message: Message) -> None:
+    """Take in one message."""
     for extreme in range(aggregation.extremes):
-        identity = identity_of(aggregation, extreme)
         for column in range(0, aggregation.width, LANES):
-            before = candidate(aggregation, old, extreme, column) if old.row else identity
-            after = candidate(aggregation, new, extreme, column) if new.row else identity
             cell = cell_of(aggregation, relation, extreme, column)
-            largest = load(state, row, cell)
-            falls = (before == largest) & (before > after)
-            store(
-                state, row, cell, where(falls, splat_like(largest, LOST), maximum(after, largest))
-            )
-            is_lost |= any_lane(falls)
-    return is_lost
+            raise_to(state, row, cell, candidate(aggregation, message, extreme, column))
+
+
+@inline
+def raise_to(state: Floats, row: int, cell: int, lanes: Lanes) -> None:
+    """Make one strip at least so high."""
+    store(state, row, cell, maximum(lanes, load(state, row, cell)))
 
 
 @inline
 def merge(state: Floats, row: int, other: Floats, other_row: int) -> None:
     for cell in range(0, state.shape[1], LANES):
-        store(state, row, cell, maximum(load(other, other_row, cell), load(state, row, cell)))
+        raise_to(state, row, cell, load(other, other_row, cell))
 
 
 @inline

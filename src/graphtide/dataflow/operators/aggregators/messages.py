@@ -8,14 +8,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from graphtide.graph.cells import Adjacency, attributes_at, entry_at
-from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT
+from graphtide.graph.entries import COPY_BITS
 from graphtide.graph.records import TAG_MASK
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
+    LANES,
     Lanes,
-    address_of,
     load,
     load_at,
     maximum,
@@ -26,7 +25,7 @@ from graphtide.kernels.lanes import (
     splat,
 )
 from graphtide.model.aggregation import Aggregation, Function, Functions
-from graphtide.protocol.arrays import Float64s, Floats, Int64s
+from graphtide.protocol.arrays import Float64s, Int64s
 
 RUN = 64  # messages that are added in registers, and how far ahead rows are prefetched
 ATTRIBUTE = np.float32(0)  # as an example of their type
@@ -61,16 +60,6 @@ def message_from(aggregation: Aggregation, sender: int, attributes: int, tag: in
 
 
 @inline
-def message_in(
-    aggregation: Aggregation, lists: Adjacency, rows: Floats, block: int, cell: int
-) -> Message:
-    """That of a cell of a block."""
-    entry, attributes = entry_at(lists, block, cell), attributes_at(lists, block, cell)
-    sender = address_of(rows, entry >> NUMBER_SHIFT)
-    return message_from(aggregation, sender, attributes, entry >> COPY_BITS & TAG_MASK)
-
-
-@inline
 def absent(message: Message) -> Message:
     """What the same arc has before it comes, and after it has gone."""
     return Message(0, message.attributes, message.tag)
@@ -95,6 +84,22 @@ def prefetch_rows(inbox: Inbox, span: range, row_bytes: int) -> None:
     for i in span:
         for line in range(0, row_bytes, CACHE_LINE_BYTES):
             prefetch_at(inbox.rows[np.uint64(i)] + line)
+
+
+@inline
+def prefetch_next(
+    aggregation: Aggregation, inbox: Inbox, ahead: int, offset: int
+) -> tuple[int, int]:
+    """Fetch `LANES` columns of the row of message `ahead`, and say which come after them.
+
+    It goes whole row by whole row: memory delivers consecutive lines much faster than others.
+    """
+    step = LANES * size_of(aggregation.identity)
+    if aggregation.functions is None or aggregation.row_width:
+        for line in range(0, step, CACHE_LINE_BYTES):
+            prefetch_at(inbox.rows[np.uint64(ahead)] + offset + line)
+    offset = offset + step if offset + step < bytes_read(aggregation) else 0
+    return ahead + (offset == 0), offset
 
 
 @inline

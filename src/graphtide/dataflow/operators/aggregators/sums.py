@@ -3,10 +3,14 @@
 Each message is rounded to fixed point, so a retraction cancels exactly and order does not matter.
 A term is under 2^51 and a vertex can have 2^32 of them, so a sum takes two words:
 
-    state   int64 [relations, limbs, width / LANES, 2, LANES]      sum = high * 2^32 + low
+    low, carries   int64 [relations, limbs, width]      sum = carries * 2^62 + low
 
-The low word is always from 0 to 2^32 - 1, so equal sums have equal bits.
+The low word is always from -2^61 to 2^61 - 1, so equal sums have equal bits. Ordinary sums never
+carry. So the carries lie apart, where a delta does not fetch them, and are not written while they
+are zero, so that their pages take no memory.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,23 +18,23 @@ from graphtide.dataflow.operators.aggregators.messages import (
     RUN,
     Inbox,
     Message,
-    bytes_read,
     lanes_of,
     message_at,
+    prefetch_next,
 )
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.lanes import (
     BIAS,
-    CACHE_LINE_BYTES,
     LANES,
     Lanes,
+    any_lane,
     biased_fixed_point,
     convert,
     fixed_point,
     floating_point,
     load,
     multiply_add,
-    prefetch_at,
+    prefetch_columns,
     rounded,
     size_of,
     splat,
@@ -40,76 +44,93 @@ from graphtide.model.aggregation import LIMB, Aggregation
 from graphtide.protocol.arrays import Float64s, Int64s
 
 _LIMBS_AT_ONCE = 4
-_LOW_BITS = 32
-_LOW_MASK = (1 << _LOW_BITS) - 1
+_LOW_BITS = 62
+_HALF_BITS = 32
+_HALF_MASK = (1 << _HALF_BITS) - 1
+_UPPER_BITS = _LOW_BITS - _HALF_BITS
+_FEWEST_THAT_CARRY = (1 << _LOW_BITS - 1) // BIAS  # terms
+
+
+class Sums(NamedTuple):
+    """Both words, with a row for each vertex."""
+
+    low: Int64s
+    carries: Int64s
 
 
 def state_width(aggregation: Aggregation) -> int:
     """The length of one vertex's state."""
-    return 2 * aggregation.relations * len(aggregation.scales) * aggregation.width
+    return aggregation.relations * aggregation.limbs * aggregation.width
 
 
 @inline
 def _cell(aggregation: Aggregation, relation: int, limb: int, column: int) -> int:
-    return 2 * ((relation * len(aggregation.scales) + limb) * aggregation.width + column)
+    return (relation * aggregation.limbs + limb) * aggregation.width + column
 
 
 @inline
 def _term(aggregation: Aggregation, message: Message, limb: int, column: int) -> Lanes:
     """What some lanes add to one limb of a sum, plus `BIAS`. Below the top it is ±`LIMB` / 2."""
-    value = convert(lanes_of(aggregation, message, column), np.float64)
-    scale = aggregation.scales[np.uint64(limb)]
-    if limb < len(aggregation.scales) - 1:
-        carried = rounded(value * splat(scale / LIMB))
-        value = multiply_add(carried, splat(-LIMB / scale), value)
-    return biased_fixed_point(value, scale)
+    lanes = lanes_of(aggregation, message, column)
+    if limb == aggregation.limbs - 1:
+        return top_term(aggregation, lanes)
+    value, scale = convert(lanes, np.float64), aggregation.scales[np.uint64(limb)]
+    carried = rounded(value * splat(scale / LIMB))
+    return biased_fixed_point(multiply_add(carried, splat(-LIMB / scale), value), scale)
 
 
 @inline
-def _add(state: Int64s, row: int, cell: int, low: Lanes, high: Lanes) -> None:
-    low = load(state, row, cell) + low
-    store(state, row, cell, low & splat(_LOW_MASK))
-    high = high + (low >> splat(_LOW_BITS))
-    store(state, row, cell + LANES, load(state, row, cell + LANES) + high)
+def _add(state: Sums, row: int, cell: int, low: Lanes, carries: Lanes) -> None:
+    low = load(state.low, row, cell) + low
+    carry = (low + splat(1 << _LOW_BITS - 1)) >> splat(_LOW_BITS)
+    if any_lane((carry | carries) != splat(0)):
+        store(state.carries, row, cell, load(state.carries, row, cell) + carries + carry)
+        low = low - (carry << splat(_LOW_BITS))
+    store(state.low, row, cell, low)
 
 
 @inline
-def clear(state: Int64s, row: int) -> None:
-    for cell in range(0, state.shape[1], LANES):
-        store(state, row, cell, splat(0))
+def clear(aggregation: Aggregation, state: Sums, row: int) -> None:
+    for cell in range(0, _cell(aggregation, aggregation.relations, 0, 0), LANES):
+        store(state.low, row, cell, splat(0))
+        if any_lane(load(state.carries, row, cell) != splat(0)):
+            store(state.carries, row, cell, splat(0))
 
 
 @inline
-def _prefetch_next(
-    aggregation: Aggregation, inbox: Inbox, ahead: int, offset: int
-) -> tuple[int, int]:
-    """Fetch `LANES` columns of the row of message `ahead`, and say which come after them.
-
-    It goes whole row by whole row: memory delivers consecutive lines much faster than others.
-    """
-    step = LANES * size_of(aggregation.identity)
-    if aggregation.functions is None or aggregation.row_width:
-        for line in range(0, step, CACHE_LINE_BYTES):
-            prefetch_at(inbox.rows[np.uint64(ahead)] + offset + line)
-    offset = offset + step if offset + step < bytes_read(aggregation) else 0
-    return ahead + (offset == 0), offset
+def prefetch_state(aggregation: Aggregation, state: Sums, row: int) -> None:
+    prefetch_columns(state.low, row, _cell(aggregation, aggregation.relations, 0, 0))
 
 
 @inline
-def add_run(
-    aggregation: Aggregation, state: Int64s, row: int, relation: int, inbox: Inbox, run: range
+def top_term(aggregation: Aggregation, lanes: Lanes) -> Lanes:
+    """What a message's lanes add to the top limb, plus `BIAS`."""
+    return biased_fixed_point(convert(lanes, np.float64), aggregation.top_scale)
+
+
+@inline
+def add_to_top(
+    aggregation: Aggregation, state: Sums, row: int, relation: int, column: int, total: Lanes
+) -> None:
+    """Take in the sum of a run's terms."""
+    _add(state, row, _cell(aggregation, relation, aggregation.limbs - 1, column), total, splat(0))
+
+
+@inline
+def add_below_top(
+    aggregation: Aggregation, state: Sums, row: int, relation: int, inbox: Inbox, run: range
 ) -> None:
     """It walks the run for every `LANES` columns, and meanwhile prefetches the next run."""
-    done, limbs = 0, len(aggregation.scales)
+    done, limbs = 0, aggregation.limbs
     while size_of(aggregation.identity) == 8 and limbs - done > 2:  # float32 seldom has so many
         _add_lower_limbs(aggregation, state, row, relation, inbox, run, done)
         done = min(done + _LIMBS_AT_ONCE, limbs - 1)
-    for limb in range(done, limbs):
+    for limb in range(done, limbs - 1):
         ahead, offset = run.start + RUN, 0
         for column in range(0, aggregation.width, LANES):
             total = splat(-BIAS * len(run))
             for i in run:
-                ahead, offset = _prefetch_next(aggregation, inbox, ahead, offset)
+                ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
                 total = total + _term(aggregation, message_at(inbox, i), limb, column)
             _add(state, row, _cell(aggregation, relation, limb, column), total, splat(0))
 
@@ -117,7 +138,7 @@ def add_run(
 @inline
 def _add_lower_limbs(
     aggregation: Aggregation,
-    state: Int64s,
+    state: Sums,
     row: int,
     relation: int,
     inbox: Inbox,
@@ -129,7 +150,7 @@ def _add_lower_limbs(
     for column in range(0, aggregation.width, LANES):
         a = b = c = d = splat(0.0)
         for i in run:
-            ahead, offset = _prefetch_next(aggregation, inbox, ahead, offset)
+            ahead, offset = prefetch_next(aggregation, inbox, ahead, offset)
             value = convert(lanes_of(aggregation, message_at(inbox, i), column), np.float64)
             value = value * splat(aggregation.scales[np.uint64(first)])
             low, second = rounded(value), rounded(value * splat(LIMB**-1))
@@ -138,7 +159,7 @@ def _add_lower_limbs(
             c = c + multiply_add(fourth, down, third)
             d = d + multiply_add(rounded(value * splat(LIMB**-4)), down, fourth)
         for limb, total in enumerate((a, b, c, d), first):
-            if limb < len(aggregation.scales) - 1:
+            if limb < aggregation.limbs - 1:
                 cell = _cell(aggregation, relation, limb, column)
                 _add(state, row, cell, fixed_point(total, 1.0), splat(0))
 
@@ -146,34 +167,44 @@ def _add_lower_limbs(
 @inline
 def change(
     aggregation: Aggregation,
-    state: Int64s,
+    state: Sums,
     row: int,
     relation: int,
     old: Message,
     new: Message,
     copies: int,
 ) -> None:
-    for limb in range(len(aggregation.scales)):
+    for limb in range(aggregation.limbs):
         for column in range(0, aggregation.width, LANES):
             before = _term(aggregation, old, limb, column) if old.row else splat(BIAS)
             after = _term(aggregation, new, limb, column) if new.row else splat(BIAS)
-            low, high = after - before, splat(0)
+            low, carries = after - before, splat(0)
             if copies != 1:  # seldom, and multiplying int64 lanes is slow
-                high = (low >> splat(_LOW_BITS)) * splat(copies)
-                low = (low & splat(_LOW_MASK)) * splat(copies)
-            _add(state, row, _cell(aggregation, relation, limb, column), low, high)
+                low, carries = _times(low, copies)
+            _add(state, row, _cell(aggregation, relation, limb, column), low, carries)
 
 
 @inline
-def merge(state: Int64s, row: int, other: Int64s, other_row: int) -> None:
-    for cell in range(0, state.shape[1], 2 * LANES):
-        _add(state, row, cell, load(other, other_row, cell), load(other, other_row, cell + LANES))
+def _times(term: Lanes, copies: int) -> tuple[Lanes, Lanes]:
+    """The product's two words. The low one is from 0 to 2^62 - 1."""
+    lower = (term & splat(_HALF_MASK)) * splat(copies)
+    upper = (term >> splat(_HALF_BITS)) * splat(copies)
+    upper = upper + (lower >> splat(_HALF_BITS) & splat(_HALF_MASK))
+    low = (upper & splat((1 << _UPPER_BITS) - 1)) << splat(_HALF_BITS) | lower & splat(_HALF_MASK)
+    return low, upper >> splat(_UPPER_BITS)
+
+
+@inline
+def merge(state: Sums, row: int, other: Sums, other_row: int) -> None:
+    for cell in range(0, state.low.shape[1], LANES):
+        low, carries = load(other.low, other_row, cell), load(other.carries, other_row, cell)
+        _add(state, row, cell, low, carries)
 
 
 @inline
 def finish(
     aggregation: Aggregation,
-    state: Int64s,
+    state: Sums,
     row: int,
     relation: int,
     count: int,
@@ -183,12 +214,15 @@ def finish(
 ) -> int:
     """Write the sum and then the mean, as far as they are wanted, from column `at` on."""
     width = aggregation.width
-    for column in range(0, width if len(aggregation.scales) else 0, LANES):
+    for column in range(0, width if aggregation.limbs else 0, LANES):
         total, scale = splat(0.0), aggregation.scales[0]
-        for limb in range(len(aggregation.scales) - 1, -1, -1):
+        for limb in range(aggregation.limbs - 1, -1, -1):
             cell = _cell(aggregation, relation, limb, column)
-            low, high = load(state, row, cell), load(state, row, cell + LANES)
-            value = multiply_add(floating_point(high), splat(2.0**_LOW_BITS), floating_point(low))
+            low = load(state.low, row, cell)
+            upper, lower = low >> splat(_HALF_BITS), floating_point(low & splat(_HALF_MASK))
+            if count >= _FEWEST_THAT_CARRY:
+                upper = upper + (load(state.carries, row, cell) << splat(_UPPER_BITS))
+            value = multiply_add(floating_point(upper), splat(2.0**_HALF_BITS), lower)
             total = multiply_add(total, splat(LIMB), value)
         if aggregation.has_sum:
             store(staged, into, at + column, total * splat(1 / scale))
