@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from graphtide.cli import options as shared
+from graphtide.cli.bulk import PLAIN_PROGRESS_S
 from graphtide.protocol.access import Access
 from graphtide.protocol.tokens import Role
 
@@ -35,7 +36,9 @@ def verify(
 
 
 async def _verify(cluster: Access, timeout_s: float) -> "Verification":
+    from graphtide.cli.display import progress_bar
     from graphtide.node import verify as audit
 
     async with shared.connected(cluster, Role.ADMIN) as log:
-        return await audit.verify(log, timeout_s)
+        with progress_bar("verifying", PLAIN_PROGRESS_S) as report:
+            return await audit.verify(log, timeout_s, lambda done: report("verifying", done))

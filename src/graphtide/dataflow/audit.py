@@ -11,20 +11,22 @@ window, before which nothing changes.
 from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.routing import owner_of
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.ports import Audit, AuditReport
-from graphtide.graph.columns import distinct
+from graphtide.graph.columns import distinct, room_for
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import degrees_of
 from graphtide.graph.views import HUB, OWNED, SPLIT
-from graphtide.kernels.compiling import kernel
+from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.threads import Work, claims, fetch_add
 from graphtide.protocol.arrays import Bytes, Float32s, Floats, Int64s
 
 _VERTICES_AT_ONCE = 1 << 18
+_DIGESTED_AT_ONCE = 1 << 13
 _FLAGS_SKIPPED = 512  # at once
 _HUBS_COMPARED = 32  # at once, since the reserve has only one copy of their totals
 
@@ -44,7 +46,7 @@ class StripeAudit:
         is_owned = graph.flags[stripe] & OWNED != 0
         self._vertices = vertices = stripe[is_owned]
         self._parts = np.sort(hubs.slots[stripe[~is_owned]]).astype(np.int64)
-        digest = _digest(graph, vertices[graph.are_live(vertices)], read)
+        digest = _digest(graph, vertices, read)
         owned = np.append(vertices[graph.flags[vertices] & HUB != 0], graph.split_owned)
         owned = distinct(hubs.slots[owned].astype(np.int64))
         graph.encode_again(vertices)
@@ -70,7 +72,7 @@ class StripeAudit:
 
 def _stripe(graph: Partition, mark: Audit) -> Int64s:
     """The vertices of the mark's stripe that are owned here, or split."""
-    found = np.empty(graph.owned_count + len(graph.hub_slots.vertices), np.int64)  # or split
+    found = room_for(len(graph.ids), graph.ids)
     count = np.zeros(1, np.int64)
     arguments = (graph.ids, graph.flags, graph.partitioner.multipliers, mark, found, count)
     graph.pool.share(len(graph.ids), _VERTICES_AT_ONCE, _list_stripe, *arguments)
@@ -94,11 +96,23 @@ def _list_stripe(
             stop, kinds = min(first + _FLAGS_SKIPPED, some.stop), np.uint8(0)
             for i in range(first, stop):
                 kinds = np.uint8(kinds | flags[np.uint64(i)])
-            for i in range(first, stop if kinds & (OWNED | SPLIT) else first):
-                if flags[np.uint64(i)] & (OWNED | SPLIT):
-                    hashed = np.uint32(owner_of(ids[i], multipliers, 1 << 32))
-                    if hashed % np.uint32(mark.stripes) == mark.stripe:
-                        found[min(fetch_add(count, 0, 1), len(found) - 1)] = i
+            for run in range(first, stop if kinds & (OWNED | SPLIT) else first, 64):
+                members = np.uint64(0)  # found without a branch, in vectors
+                for i in range(run, min(run + 64, stop)):
+                    hashed = np.uint64(owner_of(ids[np.uint64(i)], multipliers, 1 << 32))
+                    is_in = _stripe_of(hashed, mark.stripes) == mark.stripe
+                    is_in &= flags[np.uint64(i)] & (OWNED | SPLIT) != 0
+                    members |= np.uint64(is_in) << np.uint64(i - run)
+                while members:
+                    vertex = run + np.int64(trailing_zeros(members))
+                    found[min(fetch_add(count, 0, 1), len(found) - 1)] = vertex
+                    members &= members - np.uint64(1)
+
+
+@inline
+def _stripe_of(hashed: np.uint64, stripes: int) -> np.int64:
+    """By the low bits, since the high ones choose the owner."""
+    return np.int64(hashed & np.uint64(0xFFFF)) * stripes >> 16
 
 
 def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s) -> int:
@@ -126,9 +140,21 @@ def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s)
 
 
 def _digest(graph: Partition, vertices: Int64s, read: Callable[[Int64s], Float32s]) -> int:
-    ids, scramble = graph.ids[vertices], graph.partitioner.scramble
-    features = graph.features.array.view(np.float32)[vertices]  # or the halves of encoded rows
-    rows = np.hstack([features[:, : graph.width], read(ids)])
-    summary = np.einsum("vw,w->v", rows.view(np.int32), np.arange(1, 2 * rows.shape[1], 2))
-    summary ^= scramble(degrees_of(graph, vertices)).view(np.int64)
-    return int(scramble(summary ^ scramble(ids).view(np.int64)).sum()) % 2**63
+    """Of those that are live."""
+
+    def select(some: slice) -> tuple[Int64s, Int64s]:
+        live = vertices[some].compress(graph.are_live(vertices[some]))
+        return live, graph.ids.take(live)
+
+    def add_up(some: slice) -> int:
+        features = graph.features.array.view(np.float32).take(live[some], axis=0)
+        rows = np.hstack([features[:, : graph.width], embeddings[some]])  # or halves, if encoded
+        summary = np.einsum("vw,w->v", rows.view(np.int32), np.arange(1, 2 * rows.shape[1], 2))
+        summary ^= scramble(degrees[some]).view(np.int64)
+        return int(scramble(summary ^ scramble(ids[some]).view(np.int64)).sum())
+
+    if len(vertices) == 0:
+        return 0
+    live, ids = np.hstack(graph.pool.map(len(vertices), _DIGESTED_AT_ONCE, select))
+    embeddings, degrees, scramble = read(ids), degrees_of(graph, live), graph.partitioner.scramble
+    return sum(graph.pool.map(len(live), _DIGESTED_AT_ONCE, add_up)) % 2**63

@@ -2,20 +2,38 @@
 
 import numpy as np
 
+from graphtide.graph.cells import Adjacency, entry_at, length_of
 from graphtide.graph.entries import MAX_COPIES
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import HUB
+from graphtide.kernels.compiling import kernel
+from graphtide.kernels.lanes import prefetch
+from graphtide.kernels.threads import Work, claims
 from graphtide.protocol.arrays import Int64s
+
+_LISTS_AT_ONCE = 256
 
 
 def degrees_of(graph: Partition, vertices: Int64s) -> Int64s:
     """Of owned vertices, with every copy of an edge. A hub's is as it was last noted."""
-    is_hub = graph.flags[vertices] & HUB != 0
-    lengths, entries, _ = graph.lists.gather(vertices * ~is_hub)
-    totals = np.append(0, (entries & MAX_COPIES).cumsum())[np.append(0, lengths.cumsum())]
-    of_hubs = graph.hubs.degrees.array[graph.hubs.slots.array[vertices]]
-    degrees: Int64s = np.where(is_hub, of_hubs, np.diff(totals))
+    degrees = np.empty_like(vertices)
+    graph.pool.share(len(vertices), _LISTS_AT_ONCE, _add_up, graph.adjacency, vertices, degrees)
+    hubs = np.flatnonzero(graph.flags.take(vertices) & HUB)
+    degrees[hubs] = graph.hubs.degrees.array[graph.hubs.slots.array[vertices[hubs]]]
     return degrees
+
+
+@kernel
+def _add_up(work: Work, lists: Adjacency, vertices: Int64s, degrees: Int64s) -> None:
+    """The copies in short lists."""
+    for some in claims(work):
+        for i in some:
+            prefetch(lists.heads, vertices[i])
+        for i in some:
+            block, degree = max(0, lists.heads[vertices[i]]), 0
+            for cell in range(length_of(block)):
+                degree += entry_at(lists, block, cell) & MAX_COPIES
+            degrees[i] = degree
 
 
 def mirrored_by(graph: Partition, peer: int) -> Int64s:

@@ -1,7 +1,8 @@
 """The little that sequencers know of the graph: its size, and its largest vertices.
 
 Workers publish it every few seconds. Standbys listen too, so one that takes over knows it at once.
-It decides only when a batch is accepted, so an old or lost report does no harm to any answer.
+It decides only when batches are accepted and how large audits are,
+so an old or lost report does no harm to any answer.
 """
 
 from array import array
@@ -16,6 +17,7 @@ from graphtide.protocol.updates import vertices_set_or_removed
 
 MOST_LISTED = 16_384  # vertices, by all workers of a replica together
 
+_ARCS_IN_A_STRIPE = 1 << 22
 _SUBJECT = "log.outline"
 
 
@@ -39,6 +41,7 @@ class GraphOutline:
 
     def __init__(self) -> None:
         self.arcs = 0  # roughly
+        self._arcs_of_a_worker = 0
         self._degrees: dict[int, int] = {}
         self._listed: dict[tuple[int, int], bytes] = {}  # replicas of one size share an entry
 
@@ -49,6 +52,13 @@ class GraphOutline:
                 self._degrees.pop(vertex, None)
         self._degrees.update(zip(array("q", report.ids), array("q", report.degrees), strict=True))
         self._listed[key], self.arcs = report.ids, report.arcs * report.workers
+        self._arcs_of_a_worker = max(self._arcs_of_a_worker, report.arcs)  # so it does not flap
+
+    def audit_stripes(self, least: int) -> int:
+        """Into how many the routine audits divide the vertices, so that one's cost is bounded."""
+        return min(
+            least << (self._arcs_of_a_worker // (least * _ARCS_IN_A_STRIPE)).bit_length(), 1 << 16
+        )
 
     def reach(self, batch: bytes) -> int:
         """The arcs of the listed vertices that an encoded batch removes, or gives new features."""

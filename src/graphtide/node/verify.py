@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
+from collections.abc import Callable
 from typing import NamedTuple, Self
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES, AuditReport
@@ -57,7 +58,9 @@ class Verification(NamedTuple):
         return self._replace(position=later.position, reports=reports)
 
 
-async def verify(log: Log, timeout_s: float) -> Verification:
+async def verify(
+    log: Log, timeout_s: float, report: Callable[[float], None] = lambda _: None
+) -> Verification:
     """Audit every stripe in turn. Raises `Unavailable` if a report is missing for `timeout_s`.
 
     Each worker's reports are added up, and so are those of several positions.
@@ -67,6 +70,7 @@ async def verify(log: Log, timeout_s: float) -> Verification:
     stripes = min(1 + int(most / VERTICES_IN_A_STRIPE), ROUTINE_STRIPES - 1)
     whole = await _audit_patiently(log, Mark(0, stripes), timeout_s)
     for stripe in range(1, stripes):
+        report(stripe / stripes)
         whole = whole.followed_by(await _audit_patiently(log, Mark(stripe, stripes), timeout_s))
     return whole
 

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from graphtide.dataflow.ports import ROUTINE_STRIPES
+from graphtide.log.graph_outline import GraphOutline, PartitionOutline
 from graphtide.log.messages import (
     HEARTBEAT_S,
     MAX_BATCHES_PER_RECORD,
@@ -203,6 +204,14 @@ def test_the_logs_clock_does_not_run_fast_however_quickly_cuts_are_appended():
         now_s = max(leader.due_s(), now_s + 0.0002)
         clock_ms = step(leader, now_s).cut.clock_ms
     assert clock_ms - began_ms <= 102
+
+
+def test_a_large_graph_is_audited_in_more_stripes():
+    outline, found = GraphOutline(), []
+    for arcs in (0, 10**9, 12 * 10**9, 10**9, 10**13):
+        outline.note(PartitionOutline.of(0, 1, arcs, {}))
+        found.append(outline.audit_stripes(ROUTINE_STRIPES))
+    assert found == [256, 256, 4096, 4096, 65536]
 
 
 def test_audit_marks_go_through_as_many_stripes_as_are_configured():

@@ -72,7 +72,7 @@ class Admission:
         self.reason = ""  # why `is_open` last said no, or else what limited `room`
         self._max_log_bytes = max_log_bytes
         self._health = health or LogHealth()
-        self._outline = outline or GraphOutline()
+        self.outline = outline or GraphOutline()
         self._cuts: list[_Step] = []
         self._size_bytes = 0
         self._additions = 0
@@ -256,7 +256,7 @@ class Admission:
     def _backlog_exceeds(self, by_bytes_per_core: int = 0) -> bool:
         """What is allowed in an outage."""
         cores = max(self.workers.values(), default=0) * self._cores
-        most_bytes = max(OUTAGE_BYTES_PER_CORE * cores, OUTAGE_BYTES_PER_ARC * self._outline.arcs)
+        most_bytes = max(OUTAGE_BYTES_PER_CORE * cores, OUTAGE_BYTES_PER_ARC * self.outline.arcs)
         return cores > 0 and self.backlog_bytes > most_bytes + by_bytes_per_core * cores
 
     def _first_after(self, position: int) -> int:

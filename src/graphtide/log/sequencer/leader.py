@@ -352,7 +352,8 @@ class Leader:
             return self._marks.popleft()
         if self._has_commits and now_s - self._audited_s >= self._audit_interval_s:
             self._audited_s = now_s
-            return None, Mark(self._state.marks % self._audit_stripes, self._audit_stripes)
+            stripes = self._admission.outline.audit_stripes(self._audit_stripes)
+            return None, Mark(self._state.marks % stripes, stripes)
         return None, None
 
     def _decide_queued(self, draft: _Draft, now_s: float) -> list[_Decision]:
