@@ -31,6 +31,7 @@ from graphtide_lab.workloads.requests import Request, probe_requests, shopper_re
 from graphtide_lab.workloads.scenario import Scenario
 
 _LEAD_S = 0.2
+_OBJECTS_PER_COLLECTION = 20_000  # more than the calls in flight have, which are no garbage
 _SWITCH_INTERVAL_S = 0.0003  # the longest that the thread making traffic keeps the loop waiting
 
 
@@ -68,6 +69,7 @@ class _Part(NamedTuple):
     async def await_start(self) -> None:
         gc.collect()
         gc.freeze()  # so that later collections are short
+        gc.set_threshold(_OBJECTS_PER_COLLECTION)
         self.pipe.send("ready")
         await asyncio.to_thread(self.pipe.recv)
         self.began_cpu_s.append(time.process_time())

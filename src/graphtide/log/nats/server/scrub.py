@@ -29,10 +29,11 @@ from graphtide.log.nats.streams import REGISTRY
 
 _BYTES_PER_S = 8 << 20
 _FOLLOW_INTERVAL_S = 0.2
+_BLOCKS_PER_INTERVAL = 100  # a longer log is looked at less often, since each look lists all of it
 _ENTRIES_INTERVAL_S = 5.0
 _LOOKS_TO_PROVE_A_GAP = 3  # one can miss a file that is being replaced
 _CHUNK_BYTES = 1 << 20
-_NEW_BYTES = 64 << 20  # for each call: after a start, all of the log is new
+_NEW_BYTES = 64 << 20  # for each interval: after a start, all of the log is new
 
 # Whether any of a stream's records, given as the last sequence of each subject, still counts.
 AreNeeded = Callable[[str, Mapping[bytes, int]], Awaitable[bool]]
@@ -85,6 +86,7 @@ class Scrubber:
         self._blocks: dict[Path, _Block] = {}
         self._vanished: dict[Path, dict[bytes, int]] = {}  # with their last sequences
         self._due = deque[Path]()
+        self._intervals = 1  # from one `follow` to the next
         self._most_blocks = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
 
     async def until_rot_is_found(self, are_needed: AreNeeded, applied: Applied) -> str:
@@ -102,7 +104,8 @@ class Scrubber:
         """Hash what has been appended. Raises `OSError` if the disk fails."""
         paths = self._stream_blocks()
         self._let_go(self._blocks.keys() - paths)
-        budget = _NEW_BYTES
+        budget = _NEW_BYTES * self._intervals
+        self._intervals = 1 + len(paths) // _BLOCKS_PER_INTERVAL
         for path in paths:
             if path in self._blocks or len(self._blocks) < self._most_blocks:
                 with contextlib.suppress(FileNotFoundError):  # it has just been trimmed
@@ -143,11 +146,12 @@ class Scrubber:
                         return f"entries of {group} are gone"
                     entries_due_s = loop.time() + _ENTRIES_INTERVAL_S
                 if loop.time() >= due_s:
-                    rotten, read = await loop.run_in_executor(thread, self.find_rot, _BYTES_PER_S)
+                    budget = int(_BYTES_PER_S * max(1, _FOLLOW_INTERVAL_S * self._intervals))
+                    rotten, read = await loop.run_in_executor(thread, self.find_rot, budget)
                     if rotten:
                         return f"{rotten} has changed"
                     due_s = loop.time() + max(1.0, read / _BYTES_PER_S)
-            await asyncio.sleep(_FOLLOW_INTERVAL_S)
+            await asyncio.sleep(_FOLLOW_INTERVAL_S * self._intervals)
 
     async def _find_gap(self, thread: ThreadPoolExecutor, applied: Applied) -> Path | None:
         """The folder of a Raft group that has lost a block or its snapshot, if any has."""

@@ -37,7 +37,7 @@ def server_binary() -> Path:
 
 def server_environment() -> dict[str, str]:
     """Settings of the Go runtime, which `journal/log-cpu.md` measures."""
-    return {"GOMAXPROCS": "2"}
+    return {"GOMAXPROCS": "2", "GOGC": "40"}  # it caches what it has written in the last 10 s
 
 
 def server_settings(config: ServerConfig, route_user: str, tls_files: TlsFiles | None) -> bytes:
