@@ -49,7 +49,6 @@ def two_cores() -> Iterator[None]:
 
 @pytest.mark.alone
 @pytest.mark.usefixtures("two_cores")
-@pytest.mark.xfail(reason="journal/bugs/many_writes_in_flight_slow_the_log.md")
 def test_nearly_as_much_is_saved_and_the_rest_is_soon_refused(tmp_path: Path) -> None:
     with open_rig(tmp_path) as rig:
         usual, _ = asyncio.run(offer(rig.folder, 4, 4))

@@ -64,6 +64,7 @@ _GIANTS_AHEAD = (
     f"batches that reach over {GIANT_ARCS:,} arcs are accepted one at a time, as the workers "
     "finish them, and this one's turn did not come within its timeout"
 )
+_HELD = (Verdict.WAIT, Verdict.PACED)
 _ENQUIRY_INTERVAL_S = 0.05
 _WITHDRAWAL_S = 0.4  # kept back from a write's timeout
 
@@ -88,6 +89,7 @@ class _Gate:
         self._open = asyncio.Event()
         self._told_to_wait = False
         self._is_enquiring = False
+        self._silences = 0
         self._patience = Patience(PATIENCE_S)
 
     @property
@@ -112,6 +114,7 @@ class _Gate:
         except NoAnswer as error:
             logger.debug("the sequencer is silent: %s", error)
             self._patience.note_silence(asked_s)
+            self._silences += 1
             self._window.note_sequencer(loop.time() - asked_s)
             self._told_to_wait = False
             self._open.clear()
@@ -182,6 +185,7 @@ class _Gate:
         loop = asyncio.get_running_loop()
         if not self.knows_the_time:
             self._open.clear()
+        silences, end_s = self._silences, loop.time() + wait.left_s
         while not self._open.is_set() or self._lacks_room(write):
             since_s = loop.time()
             if not self._is_enquiring:
@@ -195,6 +199,8 @@ class _Gate:
                 write.hold_back(loop.time(), self._why_held(write))
                 if loop.time() >= write.refuse_at_s or wait.left_s <= 0:
                     return False
+        if self._silences == silences:  # an outage must refuse nothing, but a slow answer may
+            wait.left_s = max(end_s - loop.time(), min(wait.left_s, MAX_HELD_S))
         return True
 
     def holds_back(self, write: "_Write") -> bool:
@@ -370,6 +376,7 @@ class LogWriter:
 
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
+        now = asyncio.get_running_loop().time
         wait = Wait(is_held=lambda: self._gate.holds_back(write))
         while await self._gate.lets_through(write, wait):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
@@ -386,12 +393,14 @@ class LogWriter:
                 continue
             location, slot = stored
             claim = self._claim(write, slot)
+            asked_s = now()
             outcome = await self._gate.commit(location, claim, write.is_streamed)
+            wait.left_s -= now() - asked_s if outcome and outcome.verdict in _HELD else 0
             write.has_place = outcome is not None and outcome.pause_ms > 0
             if outcome is None:
                 write.may_be_applied = True
             elif outcome.verdict is Verdict.PACED:
-                write.reason, wait.left_s = BEHIND, wait.left_s - outcome.pause_ms / 1000
+                write.reason = BEHIND
             elif outcome.verdict is Verdict.GIANT:
                 await self._pause_as_giant(write, wait, outcome.pause_ms / 1000)
             elif outcome.verdict is Verdict.MISSING:

@@ -164,7 +164,7 @@ class Admission:
             return False
         if waiting is None:
             self.reason = _OUTAGE
-            self.pacer.end()
+            self.pacer.note_outage()
             return not self._backlog_exceeds(REMOVAL_BYTES_PER_CORE)
         self.reason = BEHIND
         self.pacer.note_workers(self._applied_bytes, self.backlog_bytes, now_s)

@@ -16,12 +16,12 @@ WINDOW_S = 1.2  # shorter ones would spend more of their time on what every wind
 QUEUE_S = 0.5  # of the workers' time, that all writers together may have stored and waiting
 LEAST_BYTES_PER_S = 1e6  # with less than this, it is not the bytes that the workers are slow for
 
-_SAMPLE_S = 0.5  # at least
-_SAMPLES = 3  # of which the best counts, since workers may have had little to do, or a giant
+_SPAN_S = 4.0  # over which their rate is averaged
+_LEAST_GAIN, _MOST_GAIN = 0.5, 2.0  # the pace, over their rate
 _CREDIT_S = 0.1  # that builds up while nobody waits
-_CALM_S = 3.0  # without a wait, after which pacing ends
-_LEAST_YIELD = 0.6  # of the best rate since pacing began
-_RETRY_S = 60.0  # after pacing has been given up for yielding less
+_CALM_S = 8.0  # without a wait, after which pacing ends
+_LONG_WINDOW_S = 1.0
+_RETRY_S = 30.0  # after pacing has been given up, since it did not shorten the windows
 
 
 class Pacer:
@@ -29,9 +29,8 @@ class Pacer:
 
     def __init__(self) -> None:
         self.bytes_per_s = 0.0  # 0 while writes are not paced
-        self._rates: deque[float] = deque(maxlen=_SAMPLES)
-        self._best_rate = 0.0
-        self._sample: tuple[float, int] | None = None  # when it began, and the bytes applied then
+        self._steps: deque[tuple[float, int]] = deque()  # when workers reached so many bytes
+        self._long_windows: deque[tuple[float, int]] = deque(maxlen=16)  # in a row: time and bytes
         self._issued_bytes = 0
         self._served_bytes = 0.0
         self._flowed_s = 0.0
@@ -51,22 +50,27 @@ class Pacer:
         return max(0.0, ticket - self._served_bytes) / self.bytes_per_s if self.bytes_per_s else 0.0
 
     def note_workers(self, applied_bytes: int, backlog_bytes: int, now_s: float) -> None:
-        began_s, began_bytes = self._sample = self._sample or (now_s, applied_bytes)
-        span_s = now_s - began_s
-        if applied_bytes > began_bytes and span_s >= _SAMPLE_S:
-            self._rates.append((applied_bytes - began_bytes) / span_s)
-            self._sample = now_s, applied_bytes
+        steps = self._steps
+        if not steps or applied_bytes < steps[-1][1]:  # the best replica has fallen silent
+            self._steps = deque([(now_s, applied_bytes)])
+        elif applied_bytes > steps[-1][1] and now_s > steps[-1][0]:
+            self._note_window(now_s - steps[-1][0], applied_bytes - steps[-1][1], now_s)
+            steps.append((now_s, applied_bytes))
+            while steps[1][0] <= now_s - _SPAN_S:
+                steps.popleft()
             if now_s - self._waited_s < _CALM_S and now_s - self._given_up_s > _RETRY_S:
-                self._set_rate(backlog_bytes, span_s, now_s)
-        if not backlog_bytes:  # nobody waits for workers that are idle
-            self._sample, self._served_bytes = None, max(self._served_bytes, self._issued_bytes)
+                self._follow((applied_bytes - steps[0][1]) / (now_s - steps[0][0]), backlog_bytes)
+        elif not backlog_bytes:  # an idle time says nothing of their rate
+            steps.clear()
+        if not backlog_bytes:  # nobody waits for workers that have nothing to do
+            self._served_bytes = max(self._served_bytes, self._issued_bytes)
 
     def flow(self, is_stopped: bool, now_s: float) -> None:
         """`is_stopped` if the workers are so far behind that nothing is accepted."""
         if is_stopped or self.queue_s:
             self._waited_s = now_s
         elif now_s - self._waited_s >= _CALM_S:
-            self.end()
+            self._end()
         if not is_stopped:
             served_bytes = self._served_bytes + self.bytes_per_s * (now_s - self._flowed_s)
             self._served_bytes = min(
@@ -74,19 +78,31 @@ class Pacer:
             )
         self._flowed_s = now_s
 
-    def end(self) -> None:
-        """Pace no more, until writes have been stopped again."""
-        self.bytes_per_s, self._best_rate, self._waited_s = 0.0, 0.0, -math.inf
+    def note_outage(self) -> None:
+        """No replica is whole."""
+        self._steps.clear()
+        self._end()
 
-    def _set_rate(self, backlog_bytes: int, window_s: float, now_s: float) -> None:
+    def _end(self) -> None:
+        """Pace no more, until writes have been stopped again."""
+        self.bytes_per_s, self._waited_s = 0.0, -math.inf
+
+    def _note_window(self, window_s: float, size_bytes: int, now_s: float) -> None:
         """Some windows are long however little they hold, and the rate would fall without end."""
-        rate = max(self._rates)
-        self._best_rate = max(self._best_rate, rate)
-        if window_s > WINDOW_S and rate < _LEAST_YIELD * self._best_rate:
-            self._given_up_s = now_s
-            self.end()
+        if window_s < _LONG_WINDOW_S or not self.bytes_per_s:
+            self._long_windows.clear()
             return
+        earlier = list(self._long_windows)[:-1]
+        self._long_windows.append((window_s, size_bytes))
+        last_two = list(self._long_windows)[-2:]
+        for then_s, then_bytes in earlier:
+            if all(2 * size < then_bytes and took_s > 0.8 * then_s for took_s, size in last_two):
+                self._given_up_s = now_s
+                self._end()
+
+    def _follow(self, rate: float, backlog_bytes: int) -> None:
         if not self.bytes_per_s:
             self._served_bytes = self._issued_bytes
-        gain = min(max(0.5, rate * WINDOW_S / max(1, backlog_bytes)), 2)
-        self.bytes_per_s = max(rate * gain, LEAST_BYTES_PER_S)
+        gain = min(max(_LEAST_GAIN, rate * WINDOW_S / max(1, backlog_bytes)), _MOST_GAIN)
+        kept = self.bytes_per_s if gain == _MOST_GAIN else 0.0  # they had too little to do
+        self.bytes_per_s = max(rate * gain, kept, LEAST_BYTES_PER_S)
