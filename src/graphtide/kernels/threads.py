@@ -16,7 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
 from operator import is_not
-from queue import Empty, SimpleQueue
+from queue import SimpleQueue
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -102,6 +102,7 @@ class Pool:
         self._crew = Crew(cores) if cores > 1 else None
         self._sharing = threading.Lock()
         self._is_dismissing = False
+        self._starting: deque[None] = deque()  # one for each helper that has yet to take a number
         self._absent: SimpleQueue[int] = SimpleQueue()  # the numbers that no helper has
         for thread in range(1, cores):
             self._absent.put(thread)
@@ -222,13 +223,15 @@ class Pool:
 
     def _muster(self, helpers: int) -> None:
         """Start so many more, as far as any are absent."""
-        with suppress(Empty):  # another thread has just started the last
-            for _ in range(0 if self._is_dismissing else min(helpers, self._absent.qsize())):
-                self._start(partial(self._help, self._absent.get_nowait()))
+        absent = 0 if self._is_dismissing else self._absent.qsize() - len(self._starting)
+        for _ in range(min(helpers, absent)):
+            self._starting.append(None)
+            self._start(self._help)
 
-    def _help(self, number: int) -> None:
+    def _help(self) -> None:
         assert self._crew is not None
-        self._helper.number = number
+        number = self._helper.number = self._absent.get()
+        self._starting.pop()
         while self._crew.wait_for_a_ticket(number):
             self.run_next()
         del self._helper.number
