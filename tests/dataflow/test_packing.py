@@ -179,9 +179,10 @@ def test_trials_in_which_many_ids_share_their_hash(seed):
 def test_a_short_id_for_a_vertex_that_shares_it_is_caught(monkeypatch):
     add_missing = Index.add_missing
 
-    def note_nothing(index, ids):
-        numbers = add_missing(index, ids)
-        index.hashes[1 : len(index.ids)] = uncompiled(hash_of)(index.table, index.ids[1:])
+    def note_nothing(index, ids, **options):
+        numbers = add_missing(index, ids, **options)
+        if index._has_hashes:
+            index.hashes[1 : len(index.ids)] = uncompiled(hash_of)(index.table, index.ids[1:])
         return numbers
 
     monkeypatch.setattr(Index, "add_missing", note_nothing)
