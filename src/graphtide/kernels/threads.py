@@ -120,7 +120,6 @@ class Pool:
 
         Threads that are busy take no part, and while one call is shared, others run alone.
         """
-        assert hasattr(kernel, "py_func"), "only a kernel has an entrance"
         if count <= 0:
             return []
         threads = min(self.cores, -(-count // min(per_thread or grain, self._largest_grain)))
@@ -130,6 +129,7 @@ class Pool:
         if not (crew and threads > 1 and self._sharing.acquire(blocking=False)):
             return [kernel(Work(*work), *own)]
         try:
+            assert hasattr(kernel, "py_func"), "only a kernel has an entrance"
             self._muster(threads - 1)
             tables = [each.table() if isinstance(each, PerThread) else 0 for each in arguments]
             crew.prepare(threads - 1, tables)
