@@ -1,6 +1,7 @@
 """Backups of a graph with split vertices, from snapshots that lag the log by different amounts."""
 
 import asyncio
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -14,7 +15,7 @@ from graphtide.cluster.inventory import discrepancy, read_list, take_inventory
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import take_image
+from graphtide.graph.snapshots import Streamed
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.named_writers import current_state
 from graphtide.log.registry import Registry
@@ -67,7 +68,7 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
             for index, routed in enumerate(parts):
                 graphs[index].apply(*routed)
                 if count == SAVED_AFTER[index]:
-                    await snapshots.save_first(index, take_image(graphs[index], position))
+                    await snapshots.save_first(index, partial(Streamed, graphs[index], position))
         manifest = await back_up(log, cluster.token, tmp_path / "backup", 60, lambda _: None)
         assert manifest.position >= position
         assert manifest.tokens == (token_fingerprint(cluster.token),)
@@ -103,7 +104,7 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
         for index, (graph, routed) in enumerate(zip(graphs, parts, strict=True)):
             graph.apply(*routed)
             snapshots = Snapshots(registry, layout, storage, PARTITIONER)
-            await snapshots.save_first(index, take_image(graph, 0))
+            await snapshots.save_first(index, partial(Streamed, graph, 0))
 
     async def shrink():
         async with cluster.connected() as log:
@@ -143,7 +144,7 @@ async def found_with_an_empty_snapshot(log, stores, token):
     await registry.put("models.no-model", stand_in())
     storage = open_storage(registry, stores.storage, token)
     snapshots = Snapshots(registry, Layout(0, 1), storage, PARTITIONER)
-    await snapshots.save_first(0, take_image(Partition(schema, 1, 0, PARTITIONER), 0))
+    await snapshots.save_first(0, partial(Streamed, Partition(schema, 1, 0, PARTITIONER), 0))
 
 
 def test_a_backup_has_the_model_that_served_at_its_position(tmp_path, monkeypatch):

@@ -23,6 +23,7 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
 from graphtide.cluster.table_rollout import NewTables, TableRows
 from graphtide.dataflow.exchange.routing import route
+from graphtide.graph.contents import contents_of
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.widths import Widths
@@ -169,9 +170,19 @@ def test_only_the_tables_columns_of_the_types_that_have_one_are_replaced(tmp_pat
     [given] = rows.batches()
     for batch in (setting("user", [5], [[6, 6]]), setting("item", [4, 5], [[8, 0, 0], [5, 6, 6]])):
         graph.apply(*routed(batch))
-    merged = rows.merged(take_image(graph, 0), routed(given))
-    assert merged.records[:, 0].tolist() == [1 << TYPE_SHIFT | 7, 1 << TYPE_SHIFT | 5]
-    assert merged.features.ravel().tolist() == [0, 1, 2, 5, 3, 4]
+
+    def replaced():
+        held = contents_of(take_image(graph, 0), graph)
+        return [
+            (part.ids.tolist(), part.features.ravel().tolist())
+            for part in rows.replacing(held, routed(given))
+        ]
+
+    item = 1 << TYPE_SHIFT
+    assert replaced() == [
+        ([5, item | 4, item | 5], [6, 6, 8, 0, 0, 5, 3, 4]),
+        ([item | 7], [0, 1, 2]),
+    ]
 
     assert rows.written_by(setting("user", [4], [[1, 1]])) is None
     assert rows.written_by(setting("item", [4], [[1, 0, 0]])) is None
@@ -179,7 +190,7 @@ def test_only_the_tables_columns_of_the_types_that_have_one_are_replaced(tmp_pat
     assert rows.written_by(batch) == "item 4"
     graph.apply(*routed(batch))
     with pytest.raises(InvalidInput, match="item 4 has a row of the old table"):
-        rows.merged(take_image(graph, 0), routed(given))
+        replaced()
 
 
 class History:

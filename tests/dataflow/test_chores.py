@@ -1,6 +1,5 @@
 """Snapshots, dumps and audits, which go on while windows run."""
 
-from collections import Counter
 from itertools import islice
 
 import numpy as np
@@ -10,24 +9,12 @@ from graphtide import Op
 from graphtide.dataflow.serving import dump as dump_module
 from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
-from graphtide.graph import snapshots
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.old_rows import OldRows
-from graphtide.graph.records import TAG_MASK
+from graphtide_lab.runners.simulator.replica import ImageInSteps
 from tests.dataflow.test_state import ALWAYS_DELTAS, audit, marketplace, write
 from tests.dataflow.test_vertex_cuts import IDS, split
-
-
-def contents(image):
-    arcs, entries = Counter(), image.entries
-    vertices = image.vertex_ids.repeat(image.lengths)
-    neighbours, tags = image.neighbour_ids[entries >> NUMBER_SHIFT], entries >> COPY_BITS & TAG_MASK
-    for *arc, copies in np.column_stack(
-        [vertices, neighbours, tags, entries & MAX_COPIES]
-    ).tolist():
-        arcs[tuple(arc)] += copies
-    features = dict(zip(image.vertex_ids.tolist(), image.features.tolist(), strict=True))
-    return image.position, features, arcs, image.split_ids.tolist()
+from tests.graph.images import restored
+from tests.graph.test_snapshots import held
 
 
 def upheavals(replica):
@@ -40,17 +27,17 @@ def upheavals(replica):
     yield write(replica, Op.ADD_EDGE, 10**6 + IDS, 2)
 
 
-def test_an_image_in_slices_is_of_the_position_at_which_it_was_begun(monkeypatch):
-    monkeypatch.setattr(snapshots, "_CELLS_IN_A_SLICE", 500)
+def test_an_image_in_steps_is_of_the_position_at_which_it_ends():
     replica = marketplace()
     split(replica, [5])
-    whole = [contents(worker.image()) for worker in replica.workers]
-    copies = [worker.begin_image() for worker in replica.workers]
+    copies = [ImageInSteps(worker, 4000) for worker in replica.workers]
     for _ in upheavals(replica):
         assert not any(copy.advance() for copy in copies)
-    images = [next(filter(None, iter(copy.advance, 0))) for copy in copies]
-    assert list(map(contents, images)) == whole
-    assert not any(worker.graph.watchers for worker in replica.workers)
+    for worker, copy in zip(replica.workers, copies, strict=True):
+        image = next(filter(None, iter(copy.advance, 0)))
+        assert image.position == worker.position
+        assert held(restored(image, worker.graph)) == held(worker.graph)
+        assert not worker.graph.recorders
 
 
 def by_id(position, ids, embeddings):

@@ -2,13 +2,16 @@
 
 import random
 import tracemalloc
+from contextlib import nullcontext
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from graphtide.dataflow import repartition
 from graphtide.dataflow.exchange.routing import route
-from graphtide.dataflow.repartition import Repartition, patch_of
+from graphtide.dataflow.repartition import Patchwork, Repartition
+from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.snapshots import take_image
 from graphtide.protocol.partition import UNKEYED, Partitioner, overlapping
@@ -28,15 +31,12 @@ class Resized(Trial):
         empty = take_image(Partition(self.replica._model.schema), 0)
         for index, starts in enumerate(self._images):
             partitions = overlapping(index, setup.workers, len(old._images))
-            images = [self._chance.choice(old._images[each]) or empty for each in partitions]
-            patches = [patch_of(image, index, setup.workers, setup.partitioner) for image in images]
+            images = {each: self._chance.choice(old._images[each]) or empty for each in partitions}
             if setup.unsplits:  # as a node does
-                patches = [patch.under(old._split_list) for patch in patches]
-            starts[:] = [
-                Repartition.combine(patches, partitions, len(old._images), setup.partitioner)
-            ]
+                images = {each: image.under(old._split_list) for each, image in images.items()}
+            starts[:] = [Repartition.of(images, len(old._images), setup.partitioner)]
             self.replica.replace(index, starts[0])
-            while len(self.replica.log.batches) < starts[0].whole_at:
+            while len(self.replica.log.batches) < starts[0].patchwork.whole_at:
                 self._append()
 
 
@@ -76,14 +76,16 @@ def test_the_trials_need_removals_to_search_lists_that_are_not_symmetric(monkeyp
         test_any_size_can_be_cut_from_any_other()
 
 
-@pytest.mark.parametrize("flaw", ["reconcile", "_undo"])
+@pytest.mark.parametrize(
+    "flaw",
+    [
+        (Patchwork, "_due", lambda *given: given[-1]),
+        (repartition, "sparing", lambda *_: nullcontext()),
+    ],
+    ids=lambda flaw: flaw[1],
+)
 def test_the_trials_need_both_kinds_of_mending(monkeypatch, flaw):
-    undo = Repartition._undo
-    flawed = {
-        "reconcile": lambda _, routed: [routed],
-        "_undo": lambda self, removed, removed_at: undo(self, removed, removed_at + 10**6),
-    }
-    monkeypatch.setattr(Repartition, flaw, flawed[flaw])
+    monkeypatch.setattr(*flaw)
     with pytest.raises(Violation):
         test_any_size_can_be_cut_from_any_other()
 
@@ -91,11 +93,12 @@ def test_the_trials_need_both_kinds_of_mending(monkeypatch, flaw):
 def test_putting_an_edge_back_takes_no_memory_for_each_of_its_copies():
     graph, copies = Partition(4), np.ones(1_000_000, np.int64)
     graph.apply(*route(check(Updates(Op.ADD_EDGE, copies, 2 * copies), Schema(4)), 1)[0])
-    start = Repartition.combine([take_image(graph, 2)], range(1), 1, UNKEYED)
+    patchwork = Patchwork(np.array([2]), UNKEYED)
     earlier_removal = route(check(Updates(Op.REMOVE_VERTEX, [1]), Schema(4)), 1, positions=1)[0]
+    patchwork.apply(graph, earlier_removal, Changes())  # compiles
     tracemalloc.start()
-    records = sum(len(part.records) for part in start.reconcile(earlier_removal))
+    patchwork.apply(graph, earlier_removal, Changes())
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
-    assert records == 2 + 2 * len(copies)  # with the removal, and the features
+    assert graph.arc_count == 2 * len(copies)
     assert peak_bytes < 10 * len(copies)

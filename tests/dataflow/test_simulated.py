@@ -100,8 +100,7 @@ def shrink_pieces(monkeypatch, slice_bytes=500):
     monkeypatch.setattr(tables, "MAX_CHUNK_BYTES", 2 * slice_bytes)
     monkeypatch.setattr(routing, "_UPDATES_AT_ONCE", 50)
     monkeypatch.setattr(lists, "ARCS_IN_A_SLICE", 7)
-    monkeypatch.setattr(snapshots, "_ENTRIES_AT_ONCE", 40)
-    monkeypatch.setattr(snapshots, "_CELLS_IN_A_SLICE", 100)
+    monkeypatch.setattr(snapshots, "_CHANGES_IN_A_PIECE", 40)
     monkeypatch.setattr(index_module, "_LEAST_CELLS_COPIED", 1)
     monkeypatch.setattr(reader, "_IDS_AT_ONCE", 7)
 

@@ -5,13 +5,13 @@ import pytest
 
 from graphtide import Op, Updates
 from graphtide.dataflow.ports import Offer
-from graphtide.dataflow.repartition import Repartition, patch_of
+from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.worker import Budget, Tuning
 from graphtide.graph import partition
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.updates import check
 from graphtide_lab.runners.simulator import replica as simulated
-from graphtide_lab.runners.simulator.replica import Replica
+from graphtide_lab.runners.simulator.replica import ImageInSteps, Replica
 from graphtide_lab.runners.simulator.trial import run_trial
 from tests.dataflow.test_repartition import resize
 from tests.dataflow.test_state import MODEL, read, write
@@ -81,10 +81,10 @@ def test_nor_does_a_survivor_that_replays_while_it_is_read():
 
 def test_nor_does_a_resize_from_snapshots_that_are_far_apart():
     old, (first, _) = churned(2)
-    patches = [patch_of(image, 0, 1, UNKEYED) for image in (first, old.workers[1].image())]
+    patches = {0: first, 1: old.workers[1].image()}
     replica = Replica(MODEL, 1, 0, ONE_BATCH)
     replica.log.batches += old.log.batches
-    replica.replace(0, Repartition.combine(patches, range(2), 2, UNKEYED))
+    replica.replace(0, Repartition.of(patches, 2, UNKEYED))
     replica.run_until_quiet()
     assert most_numbers(replica) <= 3 * most_numbers(old)
     assert np.array_equal(read(replica, IDS), read(old, IDS))
@@ -109,7 +109,8 @@ def test_a_sweep_that_a_snapshot_has_held_up_needs_no_further_write():
     replica, ids = Replica(MODEL, 1, 0), np.arange(2000)
     write(replica, Op.ADD_EDGE, ids[::2], ids[1::2])
     (worker,) = replica.workers
-    copy = worker.begin_image()
+    copy = ImageInSteps(worker)
+    copy.advance()
     write(replica, Op.REMOVE_VERTEX, ids)
     while copy.advance() is None:
         assert worker.graph.owned_count == len(ids)

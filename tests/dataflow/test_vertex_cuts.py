@@ -140,8 +140,9 @@ def test_no_snapshot_is_saved_that_is_whole_only_if_a_vertex_does_leave():
     """Its worker missed that vertex 0 left, and was listed again behind vertex 1."""
     replica = marketplace()
     split(replica, [0])
-    image, again = owner_of(replica, 0).image(), SplitList(np.array([1, 0]), edits=2)
-    assert image.may_be_saved(again._replace(ids=np.array([0, 1])))
+    image, listed = owner_of(replica, 0).image(), SplitList(np.array([0])).with_vertices(IDS[1:2])
+    assert image.may_be_saved(listed.with_leaving(IDS[:1]).with_vertices(IDS[:1]))
+    again = listed.with_leaving(IDS[:1]).without_leaving().with_vertices(IDS[:1])
     assert not image.may_be_saved(again.with_leaving(np.array([1])))
 
 

@@ -10,7 +10,8 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import features
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import restore, take_image
+from graphtide.graph.restoring import restore
+from graphtide.graph.snapshots import take_image
 from graphtide.graph.widths import Widths
 from graphtide.kernels.lanes import LANES
 from graphtide.model.program import Program
@@ -19,11 +20,12 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.schema import TYPE_SHIFT, EdgeType, Schema, VertexType
 from graphtide.protocol.updates import Op, Updates, check, require_little_padding
-from graphtide.snapshots import codec
+from graphtide.snapshots.migration import upgrade
 from graphtide_lab.checkers.program_oracle import Multigraph
 from graphtide_lab.runners.simulator.schemas import fit_to_schema
 from graphtide_lab.runners.simulator.trial import churn
 from tests.graph import layout
+from tests.graph.images import flat
 
 VERTEX_TYPES = (VertexType("user", 2, 1), VertexType("film", 40, 1), VertexType("tag", 0, 1))
 EDGE_TYPES = (
@@ -94,7 +96,7 @@ def expected(graph):
 
 
 def through_a_snapshot(graph, schema):
-    image = codec.decode(memoryview(bytearray().join(codec.encode(take_image(graph, 0)))))
+    image = take_image(graph, 0)
     restore(restored := partition(schema, graph.workers, graph.worker), image)
     return restored
 
@@ -109,7 +111,9 @@ def test_both_ends_keep_exactly_the_copies_and_features_that_are_left(monkeypatc
         for graph, routed in zip(graphs, route(batch, 3, widths=graphs[0].widths), strict=True):
             graph.apply(*routed)
             publish(graph)
-        assert contents([take_image(graph, 0) for graph in graphs], schema) == expected(oracle)
+        assert contents(
+            [flat(through_a_snapshot(graph, schema)) for graph in graphs], schema
+        ) == expected(oracle)
         graphs[position % 3] = through_a_snapshot(graphs[position % 3], schema)
     for graph in graphs if schema.is_typed else ():
         for number in graph.owned():
@@ -128,8 +132,8 @@ def test_a_loaded_image_has_them_too(schema):
         oracle.apply(batch := check(updates, schema))
         segments += route(batch, 1, widths=widths)
     image = assemble([lambda: segments, list], widths, np.zeros(0, np.int64), UNKEYED)
-    restore(graph := partition(schema), image)
-    assert contents([take_image(graph, 0)], schema) == expected(oracle)
+    restore(graph := partition(schema), upgrade(image))
+    assert contents([flat(through_a_snapshot(graph, schema))], schema) == expected(oracle)
 
 
 def test_copies_of_one_edge_with_distinct_attributes_spread_over_the_leaves():
@@ -195,7 +199,7 @@ def test_a_narrow_type_pays_nothing_for_a_wide_one_and_a_mirror_for_none():
     ):
         routed = route(check(updates, TYPED), 2, widths=graph.widths)[0]
         graph.apply(*routed)
-    assert take_image(graph, 0).features.size == 2 * graph.owned_count < 1200
+    assert flat(graph).features.size == 2 * graph.owned_count < 1200
     assert sum(table.rows.array[1:].size for table in graph.raw_features._tables) < 1200
 
 
@@ -216,7 +220,7 @@ def test_an_image_with_other_widths_or_impossible_numbers_is_refused(damage):
     graph = partition(TYPED)
     write(graph, TYPED, Op.ADD_EDGE, [1], [2], 0, attributes=[[1, 2, 3]])
     with pytest.raises(UnknownFormat):
-        restore(partition(TYPED), damage(take_image(graph, 0)))
+        restore(partition(TYPED), upgrade(damage(flat(graph))))
 
 
 def test_a_small_batch_that_padding_would_make_huge_is_refused():

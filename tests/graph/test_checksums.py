@@ -1,22 +1,28 @@
 """A graph whose memory has failed gives no image."""
 
+from itertools import count
+
 import numpy as np
 import pytest
 
 from graphtide.dataflow.exchange.routing import route
-from graphtide.graph import snapshots
+from graphtide.graph import pieces, snapshots
 from graphtide.graph.buckets import HEADER
 from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
 from graphtide.graph.partition import Partition
+from graphtide.graph.pieces import Kind
 from graphtide.graph.records import LOOP_SHIFT, with_attributes
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.views import OWNED
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
+from graphtide.snapshots.migration import upgrade
 from tests.graph import layout
+from tests.graph.images import flat, restored
 from tests.graph.test_attributes import (
     TIMED,
     batches_for,
+    contents,
     each_schema,
     partition,
     through_a_snapshot,
@@ -85,8 +91,7 @@ def test_one_flipped_bit_is_found(schema, is_restored, fault):
         take_image(graph, 0)
 
 
-def test_a_fault_is_found_in_any_run_though_it_is_overwritten_once_it_has_been_copied(monkeypatch):
-    monkeypatch.setattr(snapshots, "_CELLS_IN_A_SLICE", 1 << 12)
+def test_a_fault_is_found_in_any_run_though_it_is_overwritten_during_the_save():
     ids = np.arange(2 * NUMBERS_IN_A_RUN + 5)
     updates = Updates(0 * ids + Op.SET_FEATURES, ids, features=np.ones((len(ids), 4), np.float32))
     [routed] = route(check(updates, Schema(4)), 1)
@@ -94,30 +99,43 @@ def test_a_fault_is_found_in_any_run_though_it_is_overwritten_once_it_has_been_c
         graph = Partition(4)
         graph.apply(*routed)
         graph.features.array[number, 3] = 2
-        copy = snapshots.ImageCopy(graph, 0)
+        save = snapshots.Save(graph, bool, 1 << 12)
         graph.apply(*routed)
         with pytest.raises(Spoiled):
-            next(filter(None, iter(copy.advance, 0)))
+            any(map(save.advance, count()))
 
 
 def test_a_negative_zero_in_a_loaded_graph_is_no_fault():
     graph = partition(TIMED)
     write(graph, TIMED, [Op.SET_FEATURES], [1], features=np.float32([[1, 0, 0]]))
-    image = take_image(graph, 0)
+    image = flat(graph)
     image.features[0, 1] = -0.0
-    snapshots.restore(graph := partition(TIMED), image)
+    graph = restored(upgrade(image), graph)
     write(graph, TIMED, [Op.SET_FEATURES], [1], features=np.float32([[1, 0, 0]]))
-    assert take_image(graph, 0).features.tolist() == [[1, 0, 0]]
+    assert flat(through_a_snapshot(graph, TIMED)).features.tolist() == [[1, 0, 0]]
 
 
 @each_schema
-@pytest.mark.parametrize(
-    "array", range(6), ids=["ids", "features", "lengths", "neighbours", "entries", "attributes"]
-)
+@pytest.mark.parametrize("kind", [Kind.NAMES, Kind.FEATURES, Kind.EDGES])
 @pytest.mark.parametrize("bit", [0, 30])
-def test_a_fault_in_the_copy_alone_is_found(schema, array, bit):
-    copy = snapshots.ImageCopy(churned(schema), 0)
-    copy.advance()
-    copy.arrays[array].view(np.int32).reshape(-1)[0] ^= 1 << bit
-    with pytest.raises(Spoiled):
-        next(filter(None, iter(copy.advance, 0)))
+def test_a_fault_in_a_piece_before_its_checksum_is_taken_is_found(monkeypatch, schema, kind, bit):
+    """Unless it is in bits that stand for nothing."""
+    graph, checksum, found = churned(schema), pieces._checksum, 0
+    right, [place] = contents([flat(graph)], schema), take_image(graph, 0).find(kind)
+
+    def faulty(piece):
+        if pieces.kind_of(piece) is kind:
+            np.frombuffer(piece, np.int32)[word] ^= 1 << bit
+        return checksum(piece)
+
+    words = range(pieces.HEADER.size // 4, place.size_bytes // 4)
+    for word in (tried := {*words[:20], *words[:: 1 + len(words) // 20]}):  # noqa: B007
+        try:
+            with monkeypatch.context() as patches:
+                patches.setattr(pieces, "_checksum", faulty)
+                image = take_image(graph, 0)
+        except Spoiled:
+            found += 1
+        else:
+            assert contents([flat(restored(image, graph))], schema) == right
+    assert found > 0.8 * len(tried)

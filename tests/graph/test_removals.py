@@ -7,7 +7,7 @@ from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.changes import Changes
 from graphtide.graph.snapshots import take_image
 from graphtide.protocol.updates import Op, Updates, check
-from graphtide.snapshots import codec
+from tests.graph.images import flat, restored
 from tests.graph.test_attributes import TIMED, contents, partition
 
 FRIENDS, FOLLOWS = 0, 1
@@ -39,7 +39,9 @@ class Replica:
 
     def edges(self):
         """A split vertex's edges are listed by only one end."""
-        _, at_targets, at_sources = contents(self.images(), SOCIAL)
+        _, at_targets, at_sources = contents(
+            map(flat, map(restored, self.images(), self.graphs)), SOCIAL
+        )
         return sorted(edge[:3] for edge in (at_targets | at_sources).elements())
 
     def missed(self):
@@ -86,20 +88,13 @@ def test_a_removal_that_finds_nothing_counts_once_whoever_knows_its_ends(workers
     assert replica.missed() == 7
 
 
-still_listed = pytest.mark.xfail(
-    reason="journal/bugs/removed_vertex_stays_in_snapshots.md", strict=True
-)
-
-
-@pytest.mark.parametrize(
-    ("workers", "is_split"), [(1, False), (3, False), pytest.param(3, True, marks=still_listed)]
-)
+@pytest.mark.parametrize(("workers", "is_split"), [(1, False), (3, False), (3, True)])
 def test_no_later_image_has_the_id_of_a_removed_vertex(workers, is_split):
     removed, kept = 0x00ABCDEF12345678, 0x00FEDCBA87654321
     replica = Replica(workers, [removed] * is_split)
 
     def saved_ids():
-        files = [b"".join(codec.encode(image)) for image in replica.images()]
+        files = [b"".join(image.pieces()) for image in replica.images()]
         return {
             vertex
             for vertex in (removed, kept)

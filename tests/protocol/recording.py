@@ -24,7 +24,7 @@ from graphtide.connectors import ingest
 from graphtide.connectors.postgres.memo import SlotMemo
 from graphtide.connectors.streams import OffsetBookmark
 from graphtide.graph import entries
-from graphtide.graph.image import Image
+from graphtide.graph.pieces import Summary
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.log import cuts, health, messages, registry
 from graphtide.log.nats import streams
@@ -54,8 +54,10 @@ from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
 from graphtide.snapshots import catalogue, codec, copies, holds, manifest, ownership
+from graphtide.snapshots.migration import FlatImage, decode_flat
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import Blob
+from tests.graph.images import encode_flat
 
 RECORDED = Path(__file__).with_name("recorded")
 STORED, SENT = "stored", "sent"
@@ -264,15 +266,21 @@ def _folder() -> Format:
 
 def _snapshots() -> Format:
     features = np.array([[0.5, -2.0]], np.float32)
-    image = Image(9, _IDS[2:3], features, np.array([2]), _IDS[:3], np.array([5, 6]), _packed_list())
-    content = b"".join(codec.encode(image))
+    image = FlatImage(
+        9, _IDS[2:3], features, np.array([2]), _IDS[:3], np.array([5, 6]), _packed_list()
+    )
     typed = image._replace(features=features.T, attributes=features.T, type_widths=(2, 7))
+    content, of_typed = (  # as they are understood now
+        bytes(encode_flat(decode_flat(memoryview(encode_flat(each))))) for each in (image, typed)
+    )
     stored = {
         "sample": [content[:6] + content[8:]],  # all but the format's number
-        "typed-sample": [b"".join(codec.encode(typed))[8:]],
+        "typed-sample": [of_typed[8:]],
+        # Other pieces take kernels to make. `tests/snapshots/test_codec.py` has a sample.
+        "summary": [bytes(Summary(9, 4, typed.widths, 3, _IDS[1:3]).piece())],
         "entry": [f"{entries.TAG_BITS} bits of tag, {entries.COPY_BITS} of copies"],
     }
-    return Format("snapshot", codec.SNAPSHOT_FORMAT, codec._OLDEST_FORMAT, stored, {})
+    return Format("snapshot", codec.SNAPSHOT_FORMAT, codec.OLDEST_SNAPSHOT_FORMAT, stored, {})
 
 
 def _reads() -> Format:

@@ -6,8 +6,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import restore, take_image
+from graphtide.graph.pieces import names_piece
+from graphtide.graph.restoring import restore
+from graphtide.graph.snapshots import take_image
 from graphtide.protocol.partition import HALF, UNKEYED, Partitioner
 
 KEYS = [Partitioner.seeded(seed) for seed in range(200)]
@@ -81,7 +84,8 @@ def test_no_difference_in_the_top_bits_keeps_two_ids_together():
 def test_a_worker_numbers_its_mirrors_in_the_order_of_their_owners():
     """Rows arrive in that order, and are then found without hashing."""
     graph = Partition(1, WORKERS, partitioner=KEYS[0])
-    restore(graph, take_image(graph, 0)._replace(neighbour_ids=STEPS))
+    summary = take_image(graph, 0).summary._replace(numbers=COUNT)
+    restore(graph, Image.of([names_piece(np.arange(COUNT), STEPS), summary.piece()]))
     assert len(graph.index) == COUNT
     assert (np.diff(KEYS[0].owners(graph.ids[1:], WORKERS)) >= 0).all()
 

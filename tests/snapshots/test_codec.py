@@ -1,53 +1,74 @@
-import numpy as np
+"""Snapshots of every format open as the graph that was saved."""
+
 import pytest
 
-from graphtide.graph.image import Image
+from graphtide.graph.changes import Changes
+from graphtide.graph.checksums import Spoiled
+from graphtide.graph.image import InMemory
+from graphtide.graph.snapshots import take_image
+from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.protocol.formats import UnknownFormat
-from graphtide.snapshots.codec import SNAPSHOT_FORMAT, decode, encode
+from graphtide.snapshots.codec import SNAPSHOT_FORMAT, decode
+from tests.graph.images import encode_flat, flat, restored
+from tests.graph.test_attributes import TIMED, contents, each_schema
+from tests.graph.test_checksums import churned
+from tests.graph.test_snapshots import held, random_graph
 
 
-def random_image(position: int, entries: int = 700_000) -> Image:
-    """Not a valid graph, but the same for the same position."""
-    random = np.random.default_rng(position)
-    ids, lengths, neighbours, packed = (random.integers(2**63, size=n) for n in (7, 7, 11, entries))
-    return Image(
-        position, ids, random.random((7, 3), np.float32), lengths, neighbours, packed, ids[:3]
-    )
+def opened(content, listed=None):
+    return decode(InMemory(memoryview(content)), listed or SplitList())
 
 
-def same(one: Image, other: Image) -> bool:
-    return all(np.array_equal(*fields) for fields in zip(one, other, strict=True))
+def saved(graph):
+    return bytearray().join(take_image(graph, 7).pieces())
 
 
-NONE = np.zeros(0, np.int64)
+@each_schema
+@pytest.mark.parametrize("split", [0, 5])
+def test_format_5_opens(schema, split):
+    graph = churned(schema)
+    graph.split(graph.ids[1:][:split].copy(), Changes())
+    content = encode_flat(flat(graph, 2**40))
+    image = opened(content, graph.split_list)
+    assert (content[6], image.position) == (5, 2**40)
+    again = restored(image, graph)
+    assert contents([flat(again)], schema) == contents([flat(graph)], schema)
+    assert again.arc_count == graph.arc_count
 
 
-@pytest.mark.parametrize(
-    "image", [random_image(2**40), Image(0, NONE, np.zeros((0, 5), np.float32), NONE, NONE, NONE)]
-)
-def test_an_image_comes_back_the_same_and_fit_for_kernels(image):
-    back = decode(memoryview(bytearray().join(encode(image))))
-    assert same(back, image)
-    assert all(array.flags.carray for array in back[1:-1])
+@pytest.mark.parametrize("version", [3, 4])
+def test_the_plain_formats_open(version):
+    content = encode_flat(flat(graph := random_graph(300, 3000)))
+    content[6] = version
+    assert held(restored(opened(content), graph)) == held(graph)
 
 
-def test_encoding_copies_nothing():
-    image = random_image(1)
-    pieces = encode(image)
-    for array in image[1:-2]:
-        assert any(np.shares_memory(np.asarray(piece), array) for piece in pieces)
+@pytest.mark.parametrize("encode", [saved, lambda graph: encode_flat(flat(graph))])
+def test_it_opens_under_a_later_split_list_unless_its_own_vertex_has_left(encode):
+    graph = churned(TIMED)
+    own, other = graph.ids[graph.owned()[:2]].reshape(2, 1)
+    graph.split(own, Changes())
+    content, later = encode(graph), graph.split_list.with_vertices(other)
+    assert opened(content, later.with_leaving(other).without_leaving()).listed.ids == own
+    gone = later.with_leaving(own).without_leaving()
+    for listed in (SplitList(), gone, gone.with_vertices(own)):
+        with pytest.raises(Outdated):
+            opened(content, SplitList.unpack(listed.pack()))
 
 
-def test_the_format_of_earlier_releases_is_read_but_no_longer_written():
-    image = random_image(1)
-    content = bytearray().join(encode(image))
-    assert content[6] > 3
-    content[6] = 3
-    assert same(decode(memoryview(content)), image)
-
-
-def test_another_version_is_refused():
-    content = bytearray().join(encode(random_image(1)))
-    content[6] = SNAPSHOT_FORMAT + 1
+def test_a_later_format_or_a_stream_without_its_end_is_refused():
+    content = saved(random_graph(30, 100))
     with pytest.raises(UnknownFormat):
-        decode(memoryview(content))
+        opened(content[: opened(content).places[-1].offset])
+    content[6] = SNAPSHOT_FORMAT + 1
+    with pytest.raises(UnknownFormat, match="formats 3 to"):
+        opened(content)
+
+
+def test_a_changed_bit_in_any_piece_is_found():
+    content = saved(graph := random_graph(30, 100))
+    for place in opened(content).places:
+        damaged = content.copy()
+        damaged[place.offset + place.size_bytes - 1] ^= 1
+        with pytest.raises(Spoiled):
+            restored(opened(damaged), graph)

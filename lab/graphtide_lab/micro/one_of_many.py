@@ -32,11 +32,10 @@ from graphtide.dataflow.worker import Worker
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
 from graphtide.graph.entries import NUMBER_SHIFT
-from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import OP_SHIFT
+from graphtide.graph.restoring import restore
 from graphtide.graph.rows import Versions
-from graphtide.graph.snapshots import restore
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.graph.views import OWNED, SPLIT
 from graphtide.kernels.threads import Pool
@@ -44,6 +43,7 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
 from graphtide.node.memory import resident_heap_bytes
 from graphtide.protocol.partition import UNKEYED
+from graphtide.snapshots.migration import FlatImage, upgrade
 from graphtide_lab.workloads.marketplace import (
     SHARE_EDGES,
     SHARE_VERTICES,
@@ -67,7 +67,9 @@ def owned_ids(count: int, workers: int) -> Array:
     return np.concatenate(found)[:count]
 
 
-def draw_image(workers: int, width: int, density: float, shares: int = 1) -> tuple[Image, Array]:
+def draw_image(
+    workers: int, width: int, density: float, shares: int = 1
+) -> tuple[FlatImage, Array]:
     """The image, and the degree of each of its neighbours."""
     market, buyers = Marketplace(workers * shares, 1), BUYERS * shares
     edges = int(SHARE_EDGES * shares * density)
@@ -84,7 +86,7 @@ def draw_image(workers: int, width: int, density: float, shares: int = 1) -> tup
     split = split[UNKEYED.owners(split, workers) != 0]
     features = RANDOM.standard_normal((len(lengths), width), np.float32)
     entries = entries << NUMBER_SHIFT | 1
-    image = Image(0, owned_ids(len(lengths), workers), features, lengths, ids, entries, split)
+    image = FlatImage(0, owned_ids(len(lengths), workers), features, lengths, ids, entries, split)
     return image, np.append(degrees, edges // buyers)[numbers.clip(0, len(degrees))].astype(
         np.float32
     )
@@ -238,11 +240,11 @@ def say_reserve(worker: Worker) -> None:
     print(f"the heap has {freed} of the last two already")
 
 
-def measure(options: argparse.Namespace, image: Image, degrees: Array) -> None:
+def measure(options: argparse.Namespace, image: FlatImage, degrees: Array) -> None:
     ids, width = image.neighbour_ids, options.width
     worker = Worker(load_model(stand_in(width)), 0, options.workers, None, pool=Pool(options.cores))
     say(f"{len(ids):,} mirrors, {len(image.split_ids)} split")
-    restore(worker.graph, image)
+    restore(worker.graph, upgrade(image))
     del image
     tuning.return_freed_memory()
     worker.claim_memory()

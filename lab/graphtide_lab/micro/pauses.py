@@ -26,16 +26,17 @@ from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.changes import Changes
-from graphtide.graph.image import Image
 from graphtide.graph.lists import Lists
 from graphtide.graph.partition import HUB_ORDER
-from graphtide.graph.snapshots import restore
+from graphtide.graph.restoring import restore
+from graphtide.graph.snapshots import Save
 from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
 from graphtide.graph.views import SPLIT
 from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
 from graphtide.protocol.partition import UNKEYED
+from graphtide.snapshots.migration import FlatImage, upgrade
 from graphtide_lab.micro import one_of_many
 from graphtide_lab.micro.one_of_many import (
     EDGE_CHANGES,
@@ -70,11 +71,11 @@ def report() -> None:
 class Rig:
     """A worker, and windows for it. Two sets of rows take turns, as drawing them is slow."""
 
-    def __init__(self, options: argparse.Namespace, image: Image, degrees: Array) -> None:
+    def __init__(self, options: argparse.Namespace, image: FlatImage, degrees: Array) -> None:
         ids, self.shares = image.neighbour_ids, options.shares
         model, pool = load_model(stand_in()), Pool(options.cores)
         self.worker = worker = Worker(model, 0, options.workers, None, pool=pool)
-        restore(worker.graph, image)
+        restore(worker.graph, upgrade(image))
         del image
         tuning.return_freed_memory()
         worker.claim_memory()
@@ -133,15 +134,13 @@ def audits(rig: Rig) -> None:
 
 def snapshots(rig: Rig) -> None:
     for _ in range(2):
-        with timed("beginning a copy"):
-            copy = rig.worker.begin_image()
+        with timed("beginning a save"):
+            save = Save(rig.worker.graph, lambda _: None)
         rig.window("the window after that")
         while True:
-            with timed("a slice"):
-                if copy.advance():
+            with timed("a step"):
+                if save.advance(0):
                     break
-        with timed("freeing the copy"):
-            del copy
 
 
 def dumps(rig: Rig) -> None:

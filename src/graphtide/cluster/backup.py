@@ -1,6 +1,6 @@
 """A backup: the whole graph at one position, as the Parquet files that a cluster is loaded from.
 
-One partition is in memory at a time. The folder gets its name only once it is whole and synced.
+One file is in memory at a time. The folder gets its name only once it is whole and synced.
 """
 
 import asyncio
@@ -17,8 +17,8 @@ from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
 from graphtide.cluster.graph_files import TABLES, write_batch
 from graphtide.cluster.inventory import BACKUP_LIST, FileList, list_files, new_list_id, read_list
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
-from graphtide.graph.image import Image
+from graphtide.graph.contents import Edges, Features
+from graphtide.graph.image import in_groups
 from graphtide.graph.vertex_cut import Ranks, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
@@ -32,6 +32,7 @@ from graphtide.metadata.topology import (
     read_topology,
 )
 from graphtide.model.files import stand_in, stored_conventions
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.conventions import Conventions, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
@@ -42,6 +43,7 @@ from graphtide.protocol.updates import Batch, Op
 MANIFEST, MODEL = BACKUP_LIST, "model.safetensors"
 
 _ATTEMPTS = 5
+_BYTES_IN_A_FILE = 1 << 26  # roughly
 _COPYING_FRACTION = 0.2  # of the progress bar
 
 logger = logging.getLogger(__name__)
@@ -142,6 +144,7 @@ async def _attempt_patiently(
             description = await read_description(Registry(log))
             (draft / MODEL).write_bytes(await read_model(Registry(log), replica.model))
         schema = await asyncio.to_thread(_schema_of_files, description.schema, draft)
+        write = partial(write_batch, draft, schema=schema, list_id=list_id)
         with capturing(log, description, replica.layout, draft, patience_s) as capture:
             try:
                 position, listed = await capture.copy(
@@ -151,11 +154,7 @@ async def _attempt_patiently(
                 )
                 await _require_same_model(log, replica, patience_s)
                 for partition in range(replica.workers):
-                    await asyncio.to_thread(
-                        _convert, capture, partition, position, listed, schema, draft, list_id
-                    )
-                    done = (partition + 1) / replica.workers
-                    progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * done)
+                    await asyncio.to_thread(_convert, capture, partition, listed, write, progress)
             except OVERTAKEN as error:
                 logger.warning("beginning again: %s", error)
                 continue
@@ -198,43 +197,58 @@ def _schema_of_files(schema: Schema, draft: Path) -> Schema:
 def _convert(
     capture: Capture,
     partition: int,
-    position: int,
     listed: SplitList,
-    schema: Schema,
-    draft: Path,
-    list_id: str,
+    write: Callable[[str, Batch], None],
+    progress: Callable[[float], None],
 ) -> None:
-    image = capture.image(partition, position, listed)
-    for batch in (_vertices(image), _edges(image, Ranks(listed.ids), Widths.of(schema))):
-        write_batch(draft, f"{partition:05}", batch, schema, list_id)
+    widths, ranks, workers = (
+        Widths.of(capture.description.schema),
+        Ranks(listed.ids),
+        capture.layout.workers,
+    )
+
+    def is_owned(ids: Int64s) -> Bools:
+        return np.equal(capture.description.partitioner.owners(ids, workers), partition)
+
+    def note(done: float) -> None:
+        progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * (partition + done) / workers)
+
+    batches = (
+        _edges(part, ranks, is_owned, widths)
+        if isinstance(part, Edges)
+        else _vertices(part, widths)
+        for part in capture.open(partition, listed).contents(note)
+    )
+    groups = in_groups(batches, lambda batch: sum(each.nbytes for each in batch), _BYTES_IN_A_FILE)
+    for number, group in enumerate(groups):
+        write(
+            f"{partition:05}" + f"-{number:05}" * (number > 0),
+            Batch(*map(np.concatenate, zip(*group, strict=True))),
+        )
+    note(1)
 
 
-def _vertices(image: Image) -> Batch:
+def _vertices(part: Features, widths: Widths) -> Batch:
     """Updates that set all features other than zeros."""
-    widths, ids = image.widths, image.vertex_ids
+    ids = part.ids
     is_featured = np.zeros(len(ids), np.bool_)
     for vertex_type, places in widths.group(ids):
-        rows = widths.by_start(image.features, vertex_type)
+        rows = widths.by_start(part.features, vertex_type)
         is_featured[places] = rows[widths.starts(ids)[places]].any(axis=1)
-    features, ids = widths.select(ids, image.features, is_featured), ids[is_featured]
+    features, ids = widths.select(ids, part.features, is_featured), ids[is_featured]
     ops, kinds = np.full(len(ids), Op.SET_FEATURES, np.uint8), np.zeros(len(ids), np.uint8)
     return Batch(ops, ids, np.zeros_like(ids), kinds, features)
 
 
-def _edges(image: Image, split_ranks: Ranks, widths: Widths) -> Batch:
+def _edges(
+    part: Edges, split_ranks: Ranks, is_owned: Callable[[Int64s], Bools], widths: Widths
+) -> Batch:
     """Each edge is written by one partition: that of its outranked end, or else of its source."""
-    vertices = np.repeat(image.vertex_ids, image.lengths)
-    neighbours, tags = (
-        image.neighbour_ids[image.entries >> NUMBER_SHIFT],
-        image.entries >> COPY_BITS,
-    )
+    vertices, neighbours, tags, copies, attributes = part
     is_source = tags & 1 == 1
-    is_ours = np.where(
-        is_source,
-        ~split_ranks.outranks(vertices, neighbours),
-        split_ranks.outranks(neighbours, vertices),
-    )
-    rows = np.repeat(np.flatnonzero(is_ours), image.entries[is_ours] & MAX_COPIES)
+    lead = split_ranks.ranks(vertices) - split_ranks.ranks(neighbours) if len(split_ranks) else 0
+    is_ours = is_owned(np.where(2 * lead + is_source > 0, vertices, neighbours))
+    rows = np.repeat(np.flatnonzero(is_ours), copies[is_ours])
     vertices, neighbours, is_source = vertices[rows], neighbours[rows], is_source[rows]
     src, dst = np.where(is_source, vertices, neighbours), np.where(is_source, neighbours, vertices)
     ops, kinds = np.full(len(rows), Op.ADD_EDGE, np.uint8), (tags[rows] >> 1).astype(np.uint8)
@@ -242,4 +256,4 @@ def _edges(image: Image, split_ranks: Ranks, widths: Widths) -> Batch:
     if not widths.attributes:
         return edges
     are_given = np.arange(widths.attributes) < widths.count_attributes(ops, kinds)[:, np.newaxis]
-    return edges._replace(attributes=image.attributes[rows][are_given])
+    return edges._replace(attributes=attributes[rows][are_given])

@@ -6,11 +6,14 @@ to the position that the log has reached.
 
 import asyncio
 import logging
+import os
 import secrets
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+import weakref
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,11 +21,12 @@ import numpy as np
 
 from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.exchange.routing import Routed
+from graphtide.graph.contents import Edges, Features, contents_of
 from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import restore, take_image
 from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.graph.widths import Widths
+from graphtide.kernels.threads import Pool
 from graphtide.log.connection import Log
 from graphtide.log.cuts import Trimmed
 from graphtide.log.feed import LogFeed
@@ -36,8 +40,13 @@ from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
+from graphtide.snapshots.stores.blobs import StorageError
+from graphtide.snapshots.stores.patience import run_in_thread
 
 _POLL_S = 0.02
+_RETRY_PAUSE_S = 0.2
+_COPIED_AT_ONCE = 8 << 20  # bytes
+_MOST_THREADS = 8
 
 logger = logging.getLogger(__name__)
 
@@ -49,15 +58,41 @@ class Replaced(Exception):
 OVERTAKEN = (Trimmed, Outdated, Replaced)  # after which a new capture may succeed
 
 
+class _InFile:
+    """A `Content` that outlives its file's name. Unlike a mapping, it keeps nothing resident."""
+
+    def __init__(self, path: Path) -> None:
+        self.size_bytes, self._descriptor = path.stat().st_size, os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+
+    def read(self, offset: int, count: int) -> memoryview:
+        buffer, filled = np.empty(count, np.uint8).data, 0
+        while more := os.preadv(self._descriptor, [buffer[filled:]], offset + filled):
+            filled += more
+        return buffer[:filled]
+
+
+class Captured(NamedTuple):
+    """One partition: its snapshot, and the records that follow."""
+
+    image: Image
+    later: Routed
+    empty: Callable[[], Partition]
+
+    def contents(self, progress: Callable[[float], None]) -> Iterator[Features | Edges]:
+        """As `contents_of`."""
+        return contents_of(self.image, self.empty(), self.later, progress)
+
+
 class Capture(NamedTuple):
-    """Made by `capturing`. Call `copy`, and then `image` once for each partition."""
+    """Made by `capturing`. Call `copy`, and then `open` once for each partition."""
 
     log: Log
     description: Description
     layout: Layout
     spill: Spill  # of the log since the oldest snapshot
     folder: Path  # for the copies of the snapshots
-    patience_s: float  # for the log, or for any one snapshot
+    patience_s: float  # in which the log or a store gives nothing
 
     async def copy(
         self,
@@ -103,22 +138,13 @@ class Capture(NamedTuple):
         await asyncio.to_thread(keep_writers, end)
         return position, copying.result()
 
-    def image(self, partition: int, position: int, listed: SplitList) -> Image:
+    def open(self, partition: int, listed: SplitList) -> "Captured":
         """A partition at what `copy` returned. Raises `Outdated`."""
-        image = codec.decode(np.fromfile(self._copy_of(partition), np.uint8).data).under(listed)
+        image = codec.decode(_InFile(self._copy_of(partition)), listed)
         self._copy_of(partition).unlink()
-        later = self.spill.read_in_order(partition, after=image.position)
-        return self.apply(partition, image, later)._replace(position=position)
-
-    def apply(self, partition: int, image: Image, routed: Routed) -> Image:
-        """The image after these records."""
-        if not len(routed.records):
-            return image
-        schema, partitioner = self.description.schema, self.description.partitioner
-        graph = Partition(schema, self.layout.workers, partition, partitioner)
-        restore(graph, image)
-        graph.apply(*routed)
-        return take_image(graph, image.position)
+        shape = (self.layout.workers, partition, self.description.partitioner)
+        empty = partial(Partition, self.description.schema, *shape, pool=Pool(_threads()))
+        return Captured(image, self.spill.read_in_order(partition, after=image.position), empty)
 
     async def _watch_layout(self) -> None:
         async for topology in watch_topology(Registry(self.log)):
@@ -133,20 +159,44 @@ class Capture(NamedTuple):
         storage = open_storage(registry, self.description.storage, token)
         snapshots = Snapshots(registry, self.layout, storage, self.description.partitioner)
         for partition in range(self.layout.workers):
-            async with asyncio.timeout(self.patience_s):
-                while (image := await snapshots.load(partition)).position < oldest:
-                    logger.info("a server that lags has named an old snapshot")
-            await asyncio.to_thread(self._keep, partition, image)
-            progress((partition + 1) / self.layout.workers)
+            async for done in self._copy_snapshot(snapshots, partition, oldest):
+                progress((partition + done) / self.layout.workers)
         async with asyncio.timeout(self.patience_s):
             return await read_split_list(registry)
 
-    def _keep(self, partition: int, image: Image) -> None:
-        with self._copy_of(partition).open("wb") as file:
-            file.writelines(codec.encode(image))
+    async def _copy_snapshot(
+        self, snapshots: Snapshots, partition: int, oldest: int
+    ) -> AsyncIterator[float]:
+        """Tells how much it has copied. Its patience is renewed whenever it gets further."""
+        furthest, deadline_s = 0, time.monotonic() + self.patience_s
+        while True:
+            try:
+                async with asyncio.timeout(deadline_s - time.monotonic()):
+                    snapshot, content = await snapshots.open(partition)
+                if snapshot.position < oldest:
+                    raise StorageError("a server that lags has named an old snapshot")
+                with self._copy_of(partition).open("wb") as file:
+                    for offset in range(0, content.size_bytes, _COPIED_AT_ONCE):
+                        async with asyncio.timeout(deadline_s - time.monotonic()):
+                            part = await run_in_thread(
+                                partial(content.read, offset, _COPIED_AT_ONCE)
+                            )
+                        await asyncio.to_thread(file.write, part)
+                        if offset > furthest:
+                            furthest, deadline_s = offset, time.monotonic() + self.patience_s
+                        yield (offset + len(part)) / content.size_bytes
+            except StorageError as error:
+                logger.warning("cannot copy partition %d yet: %s", partition, error)
+                await asyncio.sleep(_RETRY_PAUSE_S)
+            else:
+                return
 
     def _copy_of(self, partition: int) -> Path:
         return self.folder / f"{partition}.snapshot"
+
+
+def _threads() -> int:
+    return min(_MOST_THREADS, len(os.sched_getaffinity(0)))
 
 
 @contextmanager

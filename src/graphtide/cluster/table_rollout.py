@@ -13,7 +13,9 @@ See journal/rolling-out-tables.md.
 import asyncio
 import secrets
 import tempfile
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -21,16 +23,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from graphtide.cluster import backup
-from graphtide.cluster.capture import OVERTAKEN, Capture, capturing
+from graphtide.cluster.capture import OVERTAKEN, Capture, Captured, capturing
 from graphtide.cluster.graph_files import FilePiece, find_pieces, read_piece
 from graphtide.cluster.inventory import discrepancy, take_inventory
 from graphtide.cluster.loading.spill import Spill
 from graphtide.cluster.table_files import feature_width, require_own_rows, tables_by_type
 from graphtide.dataflow.exchange.routing import Routed
-from graphtide.graph.columns import places_in
-from graphtide.graph.image import Image
+from graphtide.graph.columns import last_places, places_in
+from graphtide.graph.contents import Edges, Features, pieces_of
+from graphtide.graph.image import has_all_for
+from graphtide.graph.pieces import Summary
 from graphtide.graph.records import featured_ids
-from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
+from graphtide.graph.vertex_cut import Outdated
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import Log
 from graphtide.log.feed import LogFeed
@@ -48,8 +52,10 @@ from graphtide.protocol.updates import Batch, Op
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 
-_PATIENCE_S = 300.0  # for the log, or for any one snapshot
+_PATIENCE_S = 300.0  # in which the log or a store gives nothing
 _POLL_S = 0.02
+_QUIET_S = 5.0
+_NUMBERS_AT_ONCE = 1 << 18
 
 
 class TableRows:
@@ -83,27 +89,42 @@ class TableRows:
         for piece in self._pieces:
             yield from read_piece(piece, self._schema)
 
-    def merged(self, image: Image, given: Routed) -> Routed:
-        """Records that give vertices these rows of tables, and keep their other features.
+    def replacing(
+        self, contents: Iterable[Features | Edges], given: Routed
+    ) -> Iterator[Features | Edges]:
+        """The same graph, in which vertices have these rows of tables, and their other features.
 
         Raises `InvalidInput` if any vertex would be left with a row of another training.
         """
-        widths, ids, features = self._widths, featured_ids(given.records), given.features.copy()
-        held = self._with_rows(image.vertex_ids, image.features)
-        if self._are_retrained and len(left := held[~are_among(held, ids)]):
-            raise InvalidInput(
-                f"{self._name(left[0])} has a row of the old table, and {self._folder} has no new "
-                "one for it. Train with every such vertex, or remove it, or set its row to zeros"
-            )
-        order, starts = image.vertex_ids.argsort(), widths.starts(ids)
-        places, are_held = places_in(image.vertex_ids[order], ids)
-        for type, some in widths.group(ids):
-            rows, others = widths.by_start(features, type), slice(self._first_columns[type])
-            rows[starts[some], others] = 0
-            if len(kept := some[are_held[some]]):
-                sources = widths.starts(image.vertex_ids)[order[places[kept]]]
-                rows[starts[kept], others] = widths.by_start(image.features, type)[sources, others]
-        return Routed(given.records, features)
+        widths, ids = self._widths, featured_ids(given.records)
+        in_order = last_places(ids)
+        new = Features(ids[in_order], widths.take(ids, given.features, in_order))
+        starts, is_held = widths.starts(new.ids), np.zeros(len(new.ids), np.bool_)
+
+        def with_new_rows(part: Features) -> Features:
+            places, are_given = places_in(new.ids, part.ids)
+            others = part.select(~are_given, widths)
+            if self._are_retrained and len(left := self._with_rows(*others)):
+                raise InvalidInput(
+                    f"{self._name(left[0])} has a row of the old table, and {self._folder} has no "
+                    "new one for it. Train with every such vertex, or remove it, or set its row to "
+                    "zeros"
+                )
+            features, own_starts = part.features.copy(), widths.starts(part.ids)
+            for type, some in widths.group(part.ids):
+                if len(due := some[are_given[some]]):
+                    table = slice(self._first_columns[type], None)
+                    rows = widths.by_start(new.features, type)[starts[places[due]], table]
+                    widths.by_start(features, type)[own_starts[due], table] = rows + np.float32(0)
+            is_held[places[are_given]] = True
+            return Features(part.ids, features)
+
+        for part in contents:
+            yield with_new_rows(part) if isinstance(part, Features) else part
+        missing, size = new.ids[~is_held], 1 + _NUMBERS_AT_ONCE // widths.widest
+        for first in range(0, len(missing), size):
+            some = missing[first : first + size]
+            yield with_new_rows(Features(some, widths.zeros(widths.rows_for(some))))
 
     def written_by(self, batch: Batch) -> str | None:
         """A vertex whose row of a table the batch sets to anything but zeros."""
@@ -135,6 +156,38 @@ def _require_all_vertices(folder: Path, pieces: list[FilePiece]) -> None:
         lists.append(replace(listed, files=files))
     if reason := discrepancy(lists, found):
         raise InvalidInput(reason)
+
+
+class _Rewritten:
+    """The `Source` of a partition's snapshot with the new tables."""
+
+    def __init__(
+        self,
+        rows: TableRows,
+        captured: Captured,
+        given: Routed,
+        summary: Summary,
+        progress: Callable[[float], None],
+    ) -> None:
+        self.began = self.position = summary.position
+        self.expected_bytes = captured.image.content.size_bytes
+        self._pieces = pieces_of(rows.replacing(captured.contents(progress), given), summary)
+
+    def __iter__(self) -> Iterator[memoryview]:
+        return self._pieces
+
+
+def _in_tenths(step: str, tell: Callable[[str], None]) -> Callable[[float], None]:
+    """Tells how far a step has got, if it takes a while."""
+    began_s, told = time.monotonic(), 0
+
+    def note(done: float) -> None:
+        nonlocal told
+        if int(10 * done) > told and time.monotonic() - began_s > _QUIET_S:
+            told = int(10 * done)
+            tell(f"{step}: {10 * told}%")
+
+    return note
 
 
 class NewTables:
@@ -187,25 +240,25 @@ class NewTables:
         storage = open_storage(registry, description.storage, self._token)
         snapshots = Snapshots(registry, new, storage, description.partitioner)
         tell("copying the graph")
-        position, listed = await capture.copy(self._token, lambda _: None)
+        position, listed = await capture.copy(self._token, _in_tenths("copying the graph", tell))
         self._position, self._following = position, asyncio.create_task(self._follow(position))
         for partition in range(new.workers):
-            tell(f"giving partition {partition} of {new.workers} the new tables")
-            image = await asyncio.to_thread(
-                self._image, capture, spill, partition, position, listed
+            step = f"giving partition {partition} of {new.workers} the new tables"
+            tell(step)
+            captured = await asyncio.to_thread(capture.open, partition, listed)
+            is_owned = description.partitioner.owners(listed.ids, new.workers) == partition
+            summary = captured.image.summary._replace(
+                position=position,
+                list_version=listed.version,
+                partial=captured.image.listed.partial(is_owned),
             )
-            if not await asyncio.to_thread(image.may_be_saved, await read_split_list(registry)):
+            if not has_all_for(summary, await read_split_list(registry)):
                 raise Outdated("a large vertex is being moved between workers")
-            await snapshots.save_first(partition, image)
+            given = await asyncio.to_thread(spill.read_in_order, partition, after=-1)
+            rewriting = (self._rows, captured, given, summary, _in_tenths(step, tell))
+            await snapshots.save_first(partition, partial(_Rewritten, *rewriting))
             if (await snapshots.newest_position(partition) or position) < position:
                 raise ClusterError("another operator is rolling out the same model")
-
-    def _image(
-        self, capture: Capture, spill: Spill, partition: int, position: int, listed: SplitList
-    ) -> Image:
-        image = capture.image(partition, position, listed)
-        given = spill.read_in_order(partition, after=-1)
-        return capture.apply(partition, image, self._rows.merged(image, given))
 
     async def _follow(self, start: int) -> NoReturn:
         feed = LogFeed(self._log, self._description.schema, index=0, log_readers=1)

@@ -4,7 +4,7 @@ Work that can be sliced is, and is not counted here. What is left grows with the
 
 - Readers keep their view until a window is published. So a window needs a second copy of each row
   and each short list that it changes, and one update to a hub may change them all.
-- A snapshot copies the graph, and a dump the embeddings. Both may be held during such a window.
+- A dump copies the embeddings, and a snapshot has a queue. Both may be held during such a window.
   Until a dump is whole, it also keeps the rows that windows change.
 - A full list moves and the index doubles, so one more edge may cost far more than its share.
 - A column that was refused its address space is copied when it grows.
@@ -19,7 +19,7 @@ from graphtide.dataflow.exchange.rounds import HELD_BYTES
 from graphtide.dataflow.worker import Worker
 from graphtide.graph.columns import unreserved_bytes
 from graphtide.graph.footprint import Doublings, Footprint, HubPrices
-from graphtide.graph.snapshots import image_bytes
+from graphtide.graph.snapshots import saving_bytes
 from graphtide.protocol.arrays import Int64s
 
 _ARC_BYTES = 24  # without its attributes
@@ -49,7 +49,7 @@ def reserve_for(worker: Worker) -> Reserve:
     stored = Footprint(graph, prices)
     return Reserve(
         _undo_bytes(worker) + stored.copy_on_write_bytes() + unreserved_bytes(),
-        image_bytes(graph),
+        saving_bytes(graph),
         _working_bytes(worker, stored.hub_lengths) + stored.longest_list_bytes(),
         stored.doublings(),
         stored.hub_bytes_per_end(),

@@ -8,8 +8,11 @@ import numpy as np
 from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
+from graphtide.graph.arcs import Arcs
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import restore
+from graphtide.graph.pieces import Kind, edges_piece
+from graphtide.graph.restoring import restore
+from graphtide.graph.snapshots import Save
 from graphtide.kernels.crew import Crew
 from graphtide.kernels.threads import PerThread, Pool, T, Work
 from graphtide.model.files import load_model, stand_in
@@ -59,6 +62,10 @@ def compile_kernels(model: Model | None = None) -> None:
     restore(
         Partition(model.schema, 2, pool=_EagerPool(), encoder=model.encoder), workers[0].image()
     )
+    nothing = Arcs.empty(1, model.schema.attribute_width)
+    nothing.copies[:] = 0
+    Save(workers[0].graph, lambda _: None).arcs_changed(nothing)
+    edges_piece(Kind.EDGES, nothing.first(0))
 
 
 def compile_for(model: Model) -> None:

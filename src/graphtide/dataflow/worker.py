@@ -12,6 +12,7 @@ ever replayed, so none can be applied twice or lost. Meanwhile the last view is 
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
+from functools import partial
 from typing import NamedTuple
 
 from graphtide.dataflow.audit import StripeAudit
@@ -35,7 +36,8 @@ from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
 from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
-from graphtide.graph.snapshots import ImageCopy, restore, take_image
+from graphtide.graph.restoring import restore
+from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
@@ -113,8 +115,7 @@ class Worker:
         pool: Pool | None = None,
     ) -> None:
         tuning, pool = tuning or Tuning(), pool or Pool()
-        self._repartition = start if isinstance(start, Repartition) else None
-        image = start.image if isinstance(start, Repartition) else start
+        self._patchwork = start.patchwork if isinstance(start, Repartition) else None
         hub_order = tuning.hub_order or hub_order_for(model)
         self.index = index
         self.grid = Grid(index, workers, tuning.most_direct)
@@ -134,8 +135,8 @@ class Worker:
             tuning.giant_length or giant_length(workers),
             tuning.quiet_windows,
         )
-        self.position = image.position if image else 0
-        self._unrestored = image
+        self.position = start.position if start else 0
+        self._unrestored = start
         self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
         self.audits: deque[AuditReport] = deque(maxlen=_AUDITS_KEPT)
@@ -181,12 +182,8 @@ class Worker:
 
     def image(self) -> Image:
         """A copy of the graph at `position`."""
-        assert not isinstance(self._unrestored, Start)
+        assert not isinstance(self._unrestored, Start | Repartition)
         return self._unrestored or take_image(self.graph, self.position)
-
-    def begin_image(self) -> ImageCopy:
-        """As `image`, a slice at a time, between which windows may run. Call `join` first."""
-        return ImageCopy(self.graph, self.position)
 
     def embeddings(self) -> tuple[int, Int64s, Float32s]:
         """The published position, and the ids and embeddings of all live vertices there.
@@ -223,7 +220,7 @@ class Worker:
         self._trust, self._due_audit, self._audit = min(self._trust, Trust.MIRRORS), None, None
         if self.counters.failed_checks > self._failed_checks:
             self._trust, self._failed_checks = Trust.REFUTED, self.counters.failed_checks
-        whole_at = self._repartition.whole_at if self._repartition else self.position
+        whole_at = self._patchwork.whole_at if self._patchwork else self.position
         graph, reads_log = self.graph, not isinstance(feed, EmptyFeed)
         own = (self.position, whole_at, reads_log, *self.budget.intake(self.graph))
         told = yield from tell_all(self.grid, *own, graph.vertex_count, *graph.hash_key)
@@ -235,13 +232,14 @@ class Worker:
         self._router = SlicingRouter(self.graph, positions, self.counters)
         feed.seek(self._agreed_to)
         # Only now, so that every worker's feed fills meanwhile.
-        if isinstance(self._unrestored, Start):
-            self._unrestored.fill(self.graph, lambda done: setattr(self, "restored", done))
+        progress = partial(setattr, self, "restored")
+        if isinstance(self._unrestored, Start | Repartition):
+            self._unrestored.fill(self.graph, progress)
         elif self._unrestored:
-            restore(self.graph, self._unrestored)
+            restore(self.graph, self._unrestored, progress)
         self._unrestored, self.restored = None, 1.0
         if self.position >= whole_at:
-            self._repartition = None
+            self._patchwork = None
 
     def claim_memory(self) -> None:
         """Before the first window: touch what it will need, so that it waits for no fresh page."""
@@ -313,7 +311,7 @@ class Worker:
         return plan
 
     def _follow_split_list(self, feed: Feed, plan: Plan) -> Generator[Round, None, Plan]:
-        is_symmetric = not self._repartition
+        is_symmetric = not self._patchwork
         yield from self.vertex_cuts.adopt(
             plan.split_versions, self._changes, is_symmetric=is_symmetric
         )
@@ -329,13 +327,15 @@ class Worker:
         for routed in self._router.release_in_parts(self.position, end):
             if not len(routed.records):
                 continue
-            for part in self._repartition.reconcile(routed) if self._repartition else [routed]:
-                self.graph.apply(*part, self._changes, is_symmetric=not self._repartition)
-                self.counters.records += len(part.records)
+            if self._patchwork:
+                self._patchwork.apply(self.graph, routed, self._changes)
+            else:
+                self.graph.apply(*routed, self._changes)
+            self.counters.records += len(routed.records)
         self.counters.missed_removals = self.graph.missed_removals
         self._agreed_to, self.position = end, max(end, self.position)
-        if self._repartition and self.position >= self._repartition.whole_at:
-            self._repartition = None
+        if self._patchwork and self.position >= self._patchwork.whole_at:
+            self._patchwork = None
 
     def _end_replay_window(self) -> None:
         """Nothing is published, but a replay must not keep every vertex that has ever lived."""
@@ -343,7 +343,7 @@ class Worker:
         for layer in self.layers:
             layer.extend()  # now, so that what is measured of the memory includes their rows
         idle = self.graph.idle_vertices()
-        self._release(self.graph.unseen_among(idle, is_symmetric=not self._repartition))
+        self._release(self.graph.unseen_among(idle, is_symmetric=not self._patchwork))
 
     def _run_layers(self, new_workers: list[int]) -> Iterator[Round]:
         if self._trust is Trust.MIRRORS:

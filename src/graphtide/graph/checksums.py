@@ -8,33 +8,22 @@ Each run of numbers has a sum of its own, so a graph can be checked a slice at a
 on changing. Each thread adds to its own row of sums, modulo 2^64.
 """
 
-import copy
-from typing import Self
-
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.graph.arcs import Entries
 from graphtide.graph.cells import (
     Adjacency,
-    arc_at,
-    block_at,
-    count_blocks,
-    entry_at,
     identity_bits,
-    length_of,
-    prefetch_list,
 )
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, Arc
+from graphtide.graph.entries import Arc
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import address_of, prefetch
+from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Float32s, Int64s
 
 NUMBERS_IN_A_RUN = 1 << 12
 
 _AHEAD = 16
-_LISTS_AT_ONCE = 256
 _ROWS_AT_ONCE = 1 << 12
 
 Sums = NDArray[np.uint64]  # [threads, runs]
@@ -56,16 +45,9 @@ class Checksums:
         if (runs := -(-count // NUMBERS_IN_A_RUN)) > self.sums.shape[1]:
             self.sums = np.pad(self.sums, ((0, 0), (0, runs)))
 
-    def copy(self) -> Self:
-        """To take what is stored away from, which must leave nothing."""
-        other = copy.copy(self)
-        other.sums = self.sums.copy()
-        return other
-
-    def are_zero(self, numbers: slice) -> bool:
-        """Whether nothing is left for these numbers, which are whole runs but for the last."""
-        runs = slice(numbers.start // NUMBERS_IN_A_RUN, -(-numbers.stop // NUMBERS_IN_A_RUN))
-        return not self.sums[:, runs].sum(axis=0).any()
+    def total(self, first: int, stop: int) -> int:
+        """The sum for these numbers, which are whole runs."""
+        return int(self.sums[:, first // NUMBERS_IN_A_RUN : stop // NUMBERS_IN_A_RUN].sum())
 
     def note_rows(self, numbers: Int64s, rows: Float32s, places: Int64s, sign: int) -> None:
         """The features of each vertex are `rows[place]`. Zeros have no term."""
@@ -73,22 +55,10 @@ class Checksums:
         arguments = (self.sums, numbers, bits, places.astype(np.int64, copy=False), sign)
         self._pool.share(len(numbers), _ROWS_AT_ONCE, _note_rows, *arguments)
 
-    def note_lists(self, lists: Adjacency, numbers: Int64s, sign: int) -> None:
-        """All arcs in these lists."""
-        arguments = (self.sums, lists, numbers, sign)
-        self._pool.share(len(numbers), _LISTS_AT_ONCE, _note_lists, *arguments)
 
-    def note_copies(self, lists: Adjacency, numbers: Int64s, copies: Entries, sign: int) -> None:
-        """The same, from copies of these lists."""
-        arguments = (
-            self.sums,
-            lists,
-            numbers,
-            np.append(0, copies.lengths.cumsum()),
-            *copies[1:],
-            sign,
-        )
-        self._pool.share(len(numbers), _LISTS_AT_ONCE, _note_copies, *arguments)
+def sum_of_rows(numbers: Int64s, rows: Float32s) -> int:
+    """What the features of these vertices, in turn, add to a `total`."""
+    return int(_sum_of_rows(numbers, np.ascontiguousarray(rows).view(np.uint32)))
 
 
 @inline
@@ -99,14 +69,19 @@ def _mix(bits: np.uint64) -> np.uint64:
 
 
 @inline
-def _add(sums: Sums, thread: int, number: int, term: np.uint64, times: int) -> None:
-    of_number = _mix(np.uint64(number)) | np.uint64(1)
-    run = np.uint64(number) // np.uint64(NUMBERS_IN_A_RUN)
-    sums[np.uint64(thread), run] += term * of_number * np.uint64(times)
+def weight_of(number: int) -> np.uint64:
+    """What the terms of a vertex are multiplied by."""
+    return _mix(np.uint64(number)) | np.uint64(1)
 
 
 @inline
-def _term_of(lists: Adjacency, arc: Arc) -> np.uint64:
+def _add(sums: Sums, thread: int, number: int, term: np.uint64, times: int) -> None:
+    run = np.uint64(number) // np.uint64(NUMBERS_IN_A_RUN)
+    sums[np.uint64(thread), run] += term * weight_of(number) * np.uint64(times)
+
+
+@inline
+def term_of(lists: Adjacency, arc: Arc) -> np.uint64:
     """Odd, so that no number of copies comes to nothing."""
     return _mix(_mix(identity_bits(lists, arc))) | np.uint64(1)
 
@@ -114,41 +89,17 @@ def _term_of(lists: Adjacency, arc: Arc) -> np.uint64:
 @inline
 def note_arc(sums: Sums, thread: int, lists: Adjacency, number: int, arc: Arc, copies: int) -> None:
     """So many copies have come to a list, or if negative have gone."""
-    _add(sums, thread, number, _term_of(lists, arc), copies)
+    _add(sums, thread, number, term_of(lists, arc), copies)
 
 
-@kernel
-def _note_lists(work: Work, sums: Sums, lists: Adjacency, numbers: Int64s, sign: int) -> None:
-    for some in claims(work):
-        for i in some:
-            prefetch_list(lists, lists.heads[numbers[min(i + _AHEAD, some.stop - 1)]], 64)
-            head, total = lists.heads[numbers[i]], np.uint64(0)
-            for index in range(count_blocks(lists, head)):
-                block = block_at(lists, head, index)
-                for cell in range(length_of(block)):
-                    copies = np.uint64(entry_at(lists, block, cell) & MAX_COPIES)
-                    total += _term_of(lists, arc_at(lists, block, cell)) * copies
-            _add(sums, work.thread, numbers[i], total, sign)
-
-
-@kernel
-def _note_copies(
-    work: Work,
-    sums: Sums,
-    lists: Adjacency,
-    numbers: Int64s,
-    starts: Int64s,
-    entries: Int64s,
-    attributes: Float32s,
-    sign: int,
-) -> None:
-    for some in claims(work):
-        for i in some:
-            total = np.uint64(0)
-            for at in range(starts[i], starts[i + 1]):
-                arc = Arc(entries[at] >> COPY_BITS, address_of(attributes, at))
-                total += _term_of(lists, arc) * np.uint64(entries[at] & MAX_COPIES)
-            _add(sums, work.thread, numbers[i], total, sign)
+@inline
+def _term_of_row(bits: NDArray[np.uint32], row: int) -> np.uint64:
+    total = np.uint64(0)
+    for column in range(bits.shape[1]):
+        value = np.uint64(bits[np.uint64(row), np.uint64(column)])
+        value *= np.uint64(value != 1 << 31)  # negative zero, which equals zero
+        total += _mix(value) * np.uint64(2 * column + 1)
+    return total
 
 
 @kernel
@@ -158,9 +109,12 @@ def _note_rows(
     for some in claims(work):
         for i in some:
             prefetch(bits, places[min(i + _AHEAD, some.stop - 1)] * bits.shape[1])
-            row, total = np.uint64(places[i]), np.uint64(0)
-            for column in range(bits.shape[1]):
-                value = np.uint64(bits[row, np.uint64(column)])
-                value *= np.uint64(value != 1 << 31)  # negative zero, which equals zero
-                total += _mix(value) * np.uint64(2 * column + 1)
-            _add(sums, work.thread, numbers[i], total, sign)
+            _add(sums, work.thread, numbers[i], _term_of_row(bits, places[i]), sign)
+
+
+@kernel
+def _sum_of_rows(numbers: Int64s, bits: NDArray[np.uint32]) -> np.uint64:
+    total = np.uint64(0)
+    for row in range(min(len(numbers), len(bits))):
+        total += _term_of_row(bits, row) * weight_of(numbers[row])
+    return total

@@ -15,12 +15,14 @@ from graphtide.graph.columns import Column, last_places
 from graphtide.graph.index import Index
 from graphtide.graph.rows import Rows
 from graphtide.graph.widths import Widths
+from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import LANES, padded
-from graphtide.kernels.threads import Pool
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Float32s, Floats, Int64s
 
 _NUMBERS_AT_ONCE = 1 << 20  # bounds temporary arrays, where a call may name every vertex
-_ROWS_AT_ONCE = 1 << 14
+_ROWS_AT_ONCE = 1 << 15
+_ROWS_FOR_A_THREAD = 1 << 10
 _ZERO = np.float32(0)  # adding it leaves no negative zero
 
 
@@ -68,15 +70,10 @@ class PlainFeatures:
         self.checksums.note_rows(changing, rows, last, 1)
         self.rows.write(numbers, rows)
 
-    def restore(self, numbers: Int64s, features: Float32s) -> bool:
-        """As `write`, for distinct vertices that nobody reads yet. Says if all are finite."""
-
-        def copy(some: slice) -> bool:
-            self.rows.array[numbers[some], : self._width] = features[some]
-            return bool(np.isfinite(features[some]).all())
-
+    def restore(self, numbers: Int64s, features: Float32s) -> None:
+        """As `write`, for distinct vertices that have none yet, and that nobody reads."""
         self.checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
-        return all(self._pool.map(len(numbers), _ROWS_AT_ONCE, copy))
+        self._pool.share(len(numbers), _ROWS_FOR_A_THREAD, _put, features, self.rows.array, numbers)
 
     def clear(self, numbers: Int64s) -> None:
         """Make them zeros."""
@@ -97,12 +94,6 @@ class PlainFeatures:
         for some in _slices(len(numbers), self._width):
             are_set[some] = self.rows.array[numbers[some]].any(axis=1)
         return are_set
-
-    def are_intact(self, numbers: slice, owned: Int64s) -> bool:
-        """Whether the `owned` among these are as they were set. See `Checksums.are_zero`."""
-        left = self.checksums.copy()
-        left.note_rows(owned, self.rows.array, owned, -1)
-        return left.are_zero(numbers)
 
     def encode_again(self, numbers: Int64s) -> None:
         """Compute their rows from their features, whatever those rows are."""
@@ -128,11 +119,8 @@ class EncodedFeatures:
             last = last_places(some)
             self._store(vertex_type, some[last], rows[starts[last]] + _ZERO)
 
-    def restore(self, numbers: Int64s, features: Float32s) -> bool:
-        parts = (features[some] for some in _slices(len(features), self._widths.unit))
-        if are_finite := all(np.isfinite(part).all() for part in parts):
-            self.write(numbers, features)
-        return are_finite
+    def restore(self, numbers: Int64s, features: Float32s) -> None:
+        self.write(numbers, features)
 
     def clear(self, numbers: Int64s) -> None:
         for vertex_type, some in self._by_type(numbers):
@@ -145,12 +133,6 @@ class EncodedFeatures:
     def are_set(self, numbers: Int64s) -> Bools:
         return self._slots.array.take(numbers).astype(np.bool_)
 
-    def are_intact(self, numbers: slice, owned: Int64s) -> bool:
-        left = self.checksums.copy()
-        for vertex_type, some in self._by_type(owned):
-            self._take_away(left, vertex_type, some)
-        return left.are_zero(numbers)
-
     def encode_again(self, numbers: Int64s) -> None:
         for vertex_type, some in self._by_type(numbers):
             self._store(vertex_type, some, self._stored(vertex_type, some))
@@ -158,9 +140,9 @@ class EncodedFeatures:
     def _stored(self, vertex_type: int, numbers: Int64s) -> Float32s:
         return self._tables[vertex_type].rows.array.take(self._slots.array[numbers], axis=0)
 
-    def _take_away(self, checksums: Checksums, vertex_type: int, numbers: Int64s) -> None:
+    def _take_away(self, vertex_type: int, numbers: Int64s) -> None:
         table = self._tables[vertex_type]
-        checksums.note_rows(numbers, table.rows.array, self._slots.array[numbers], -1)
+        self.checksums.note_rows(numbers, table.rows.array, self._slots.array[numbers], -1)
 
     def _store(self, vertex_type: int, numbers: Int64s, features: Float32s) -> None:
         """For distinct vertices."""
@@ -169,7 +151,7 @@ class EncodedFeatures:
             self._clear(vertex_type, numbers[~are_set])
             numbers, features = numbers[are_set], features[are_set]
         if len(numbers):
-            self._take_away(self.checksums, vertex_type, numbers)
+            self._take_away(vertex_type, numbers)
             self.checksums.note_rows(numbers, features, np.arange(len(numbers)), 1)
             new = numbers[slots[numbers] == 0]
             slots[new] = table.allocate(len(new))
@@ -180,7 +162,7 @@ class EncodedFeatures:
 
     def _clear(self, vertex_type: int, numbers: Int64s) -> None:
         """For distinct vertices."""
-        self._take_away(self.checksums, vertex_type, numbers)
+        self._take_away(vertex_type, numbers)
         slots = self._slots.array[numbers]
         self._tables[vertex_type].free(slots[slots != 0])
         self._slots.array[numbers] = 0
@@ -239,3 +221,11 @@ def _slices(count: int, width: int) -> Iterator[slice]:
     """Each is short enough for a copy of its vertices' features."""
     size = max(1, _NUMBERS_AT_ONCE // padded(max(1, width)))
     return (slice(first, first + size) for first in range(0, count, size))
+
+
+@kernel
+def _put(work: Work, features: Float32s, rows: Float32s, numbers: Int64s) -> None:
+    for some in claims(work):
+        for i in some:
+            for column in range(features.shape[1]):
+                rows[np.uint64(numbers[i]), np.uint64(column)] = features[i, np.uint64(column)]

@@ -1,46 +1,139 @@
-"""A partition of the graph at one position, as flat arrays: what a snapshot holds."""
+"""A partition of the graph at one position, as a snapshot that can be read a piece at a time."""
 
-from typing import NamedTuple, Self
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
+from typing import NamedTuple, Protocol, Self, TypeVar
 
-import numpy as np
-
-from graphtide.graph.arcs import NO_ATTRIBUTES
+from graphtide.graph.checksums import Spoiled
+from graphtide.graph.pieces import HEADER, Kind, Summary, is_sealed, require_sound, words_of
 from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
-from graphtide.graph.widths import Widths
-from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.kernels.threads import Pool
+from graphtide.protocol.arrays import Int64s
+
+T = TypeVar("T")
+
+
+class Content(Protocol):
+    """A saved snapshot's bytes, wherever they are. They stay readable until this is dropped."""
+
+    @property
+    def size_bytes(self) -> int: ...
+
+    def read(self, offset: int, count: int) -> memoryview:
+        """Checked bytes, which must not be changed. Fewer only at the end.
+
+        Blocks, in any thread, and may raise `StorageError`. It is fast in roughly rising order.
+        """
+
+
+class InMemory:
+    """A `Content` that is all there."""
+
+    def __init__(self, whole: memoryview) -> None:
+        self.size_bytes = len(whole)
+        self._whole = whole
+
+    def read(self, offset: int, count: int) -> memoryview:
+        return self._whole[offset : offset + count]
+
+
+class Place(NamedTuple):
+    """Where a piece is."""
+
+    kind: Kind
+    offset: int
+    size_bytes: int
 
 
 class Image(NamedTuple):
-    """Only what cannot be derived. The arrays are copies, which nothing changes afterwards."""
+    """Only what cannot be derived. Its bytes lack the split list, which `under` adds."""
 
-    position: int
-    vertex_ids: Int64s  # [vertices], those that the partition owns
-    features: Float32s  # of each in turn, as in `graphtide.graph.widths`
-    lengths: Int64s  # [vertices], how many of `entries` belong to each
-    neighbour_ids: Int64s  # [neighbours], which `entries` refer to by index
-    entries: Int64s  # [sum of lengths], packed as in `graphtide.graph.entries`
-    # The split list as it was known, packed. Edges that it assigns elsewhere may be missing.
-    split_ids: Int64s = np.zeros(0, np.int64)
-    attributes: Float32s = NO_ATTRIBUTES  # [entries, width]
-    type_widths: tuple[int, ...] = ()  # of features
+    content: Content
+    places: list[Place]
+    summary: Summary
+    listed: SplitList = SplitList()  # under which it is to be restored
+
+    @classmethod
+    def open(cls, content: Content, progress: Callable[[float], None] = lambda _: None) -> Self:
+        """Find its pieces. Raises `UnknownFormat`."""
+        places, offset = [], 0
+        while offset + HEADER.size <= content.size_bytes:
+            *_, kind, words = HEADER.unpack(content.read(offset, HEADER.size))
+            require_sound(kind <= Kind.SUMMARY)
+            places.append(Place(Kind(kind), offset, HEADER.size + 8 * words))
+            offset += places[-1].size_bytes
+            progress(min(1, offset / content.size_bytes))
+        require_sound(0 < offset == content.size_bytes and places[-1].kind is Kind.SUMMARY)
+        return cls(content, places, Summary.of(_words_at(content, places[-1])))
+
+    @classmethod
+    def of(cls, pieces: Iterable[memoryview]) -> Self:
+        """In memory."""
+        return cls.open(InMemory(memoryview(bytearray().join(pieces))))
 
     @property
-    def widths(self) -> Widths:
-        """Those of the graph, as far as an image needs them."""
-        return Widths(self.features.shape[1], self.type_widths, self.attributes.shape[1])
+    def position(self) -> int:
+        return self.summary.position
+
+    def pieces(self) -> Iterator[memoryview]:
+        return (self.content.read(each.offset, each.size_bytes) for each in self.places)
+
+    def find(self, *kinds: Kind) -> list[Place]:
+        """The pieces of these kinds, in order."""
+        return [place for place in self.places if place.kind in kinds]
+
+    def read(
+        self,
+        readers: Mapping[Kind, Callable[[Int64s], T]],
+        pool: Pool,
+        bytes_for_a_core: int = 8 << 20,
+    ) -> Iterator[tuple[list[Place], list[T]]]:
+        """What they make of the words of their kinds of pieces, on all threads, a group at a time.
+
+        Raises `Spoiled`.
+        """
+
+        def read(place: Place, _: int) -> T:
+            return readers[place.kind](_words_at(self.content, place))
+
+        size_bytes = bytes_for_a_core * pool.cores
+        for some in in_groups(self.find(*readers), lambda place: place.size_bytes, size_bytes):
+            yield some, pool.run(partial(read, place) for place in some)
 
     def lacks_edges_for(self, listed: SplitList) -> bool:
-        """Whether a later split list assigns edges here that the image does not have."""
-        lacking = SplitList.unpack(self.split_ids).lacking(listed)
-        return len(lacking) > 0 and bool(are_among(self.vertex_ids, lacking).any())
+        """Whether another split list assigns edges here that the image may not have."""
+        is_earlier = listed.version < self.summary.list_version
+        return is_earlier or not are_among(self.summary.partial, listed.serials).all()
 
     def may_be_saved(self, listed: SplitList) -> bool:
-        """Whether it has all that the current list assigns here, whoever leaves that or stays."""
-        return not any(map(self.lacks_edges_for, (listed, listed.without_leaving())))
+        return has_all_for(self.summary, listed)
 
     def under(self, listed: SplitList) -> Self:
-        """The same image, to be restored under a later split list. Raises `Outdated`."""
+        """The same image, to be restored under its split list or a later one. Raises `Outdated`."""
         if self.lacks_edges_for(listed):
-            raise Outdated(f"the snapshot at {self.position} predates a change of the split list")
-        is_gathered = self.may_be_saved(listed)
-        return self._replace(split_ids=listed._replace(is_gathered=is_gathered).pack())
+            raise Outdated(f"the snapshot at {self.position} does not fit the split list")
+        return self._replace(listed=listed._replace(is_gathered=self.may_be_saved(listed)))
+
+
+def has_all_for(summary: Summary, listed: SplitList) -> bool:
+    """Whether a snapshot has all that the current list assigns to it, whoever leaves or stays."""
+    return bool(are_among(summary.partial, listed.without_leaving().serials).all())
+
+
+def in_groups(items: Iterable[T], size_of: Callable[[T], int], size: int) -> Iterator[list[T]]:
+    """Each ends with the item that brings it to `size`."""
+    group, total = [], 0
+    for item in items:
+        group.append(item)
+        if (total := total + size_of(item)) >= size:
+            yield group
+            group, total = [], 0
+    if group:
+        yield group
+
+
+def _words_at(content: Content, place: Place) -> Int64s:
+    piece = content.read(place.offset, place.size_bytes)
+    if not is_sealed(piece):
+        raise Spoiled("a snapshot has changed since it was fetched: a disk or memory has failed")
+    return words_of(piece)

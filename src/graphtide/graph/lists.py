@@ -199,12 +199,6 @@ class Lists:
                 return
             self._make_room()
 
-    def are_intact(self, numbers: slice) -> bool:
-        """Whether these lists hold what was put in them. See `Checksums.are_zero`."""
-        left = self.checksums.copy()
-        left.note_lists(self.adjacency, np.arange(numbers.start, numbers.stop), -1)
-        return left.are_zero(numbers)
-
     def lengths(self, lists: Int64s) -> Int64s:
         """How many entries each of these lists has."""
         return uncompiled(length_of)(self.heads.take(lists))  # type: ignore[no-any-return]

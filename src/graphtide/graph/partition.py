@@ -15,6 +15,7 @@ Features and arcs are a pure function of the records applied, however those were
 
 import secrets
 from collections.abc import Callable, Sequence
+from typing import Protocol
 
 import numpy as np
 
@@ -76,6 +77,16 @@ _LEAST_SWEPT = 1 << 15  # numbers, after each window
 _SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more than an eighth
 
 
+class Recorder(Protocol):
+    """Is told of each change once it has been made. See `graphtide.graph.snapshots`."""
+
+    def arcs_changed(self, arcs: Arcs) -> None: ...
+
+    def features_changed(self, numbers: Int64s) -> None: ...
+
+    def releasable(self, idle: Int64s) -> Int64s: ...
+
+
 class Partition:
     """The part of the graph that worker `index` of `workers` owns.
 
@@ -110,7 +121,8 @@ class Partition:
         self.hubs = Hubs(self.lists, self._columns[0], self.pool, hash_key)
         self.split_ranks = Ranks(np.zeros(0, np.int64))
         self.split_owned: Int64s = np.zeros(0, np.int64)  # numbers, in the order of the list
-        self.leaving, self.edits = self.split_owned, 0  # of the split list
+        self.leaving = self.serials = self.split_owned  # of the split list
+        self.edits = 0  # likewise
         self.gathered: Partition | None = None  # with all edges of the owned vertices in `leaving`
         self.owned_count = self._swept_to = self._unswept = 0
         self.missed_removals = 0  # of edges that were not there. Each counts at one worker
@@ -119,6 +131,7 @@ class Partition:
         # Each is told of vertices before their lists or features change. While there is any, no
         # number is released.
         self.watchers: list[Callable[[Int64s], None]] = []
+        self.recorders: list[Recorder] = []
         self._sought = np.empty((self.pool.cores, 2 * _RECORDS_AT_ONCE), np.int64)
         self.add_vertices(np.zeros(0, np.int64), are_distinct=True)
 
@@ -176,7 +189,8 @@ class Partition:
     @property
     def split_list(self) -> SplitList:
         """The one that the partition goes by."""
-        return SplitList(self.split_ranks.ids, self.leaving, self.edits, self.gathered is not None)
+        is_gathered = self.gathered is not None
+        return SplitList(self.split_ranks.ids, self.leaving, self.edits, is_gathered, self.serials)
 
     @property
     def has_encoder(self) -> bool:
@@ -223,22 +237,6 @@ class Partition:
         live[split] = self.hubs.degrees.array[self.hubs.slots.array[numbers[split]]] > 0
         live[~live] = self.raw_features.are_set(numbers[~live])
         return live
-
-    def is_intact(self, numbers: slice) -> bool:
-        """Whether these vertices are as the records left them. See `Checksums.are_zero`.
-
-        Ids and flags need no checksum, since there is something else to compare them with.
-        """
-        used = numbers.start + np.flatnonzero(self.ids[numbers] != FREE)
-        ids, flags = self.ids[used], self.flags[used]
-        is_owned = self.partitioner.owners(ids, self.workers) == self.worker
-        return (
-            np.array_equal(self.index.find(ids), used)
-            and np.array_equal(flags & OWNED != 0, is_owned)
-            and np.array_equal(flags & SPLIT != 0, self.vertices.priorities[used] != 0)
-            and self.lists.are_intact(numbers)
-            and self.raw_features.are_intact(numbers, used[is_owned])
-        )
 
     def largest_hubs(self, count: int, least_degree: int = 0) -> dict[int, int]:
         """The degrees of owned hubs, by id, the highest first."""
@@ -326,8 +324,20 @@ class Partition:
         """Change lists, and note it. The caller keeps them symmetric."""
         self._tell_watchers(arcs.vertices)
         self.lists.change(arcs)
-        self._sweep_for(int(np.count_nonzero(arcs.copies < 0)))
+        for recorder in self.recorders:
+            recorder.arcs_changed(arcs)
+        self.sweep_for(int(np.count_nonzero(arcs.copies < 0)))
         changes.note_arcs(self.hubs.arcs_into(arcs), self.most_arcs_kept)
+
+    def set_features(self, numbers: Int64s, features: Float32s | None) -> None:
+        """Of owned vertices. None stands for zeros."""
+        self._tell_watchers(numbers)
+        if features is None:
+            self.raw_features.clear(numbers)
+        else:
+            self.raw_features.write(numbers, features)
+        for recorder in self.recorders if len(numbers) else ():
+            recorder.features_changed(numbers)
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
         """Before the layers run: bring `hubs` up to date, and complete `changes`."""
@@ -372,7 +382,10 @@ class Partition:
         found = [self._idle_in_next_slice()]
         while self.is_sweep_due:
             found.append(self._idle_in_next_slice())
-        return distinct(np.concatenate(found))
+        idle = distinct(np.concatenate(found))
+        for recorder in self.recorders:
+            idle = recorder.releasable(idle)
+        return idle
 
     def unseen_among(self, idle: Int64s, *, is_symmetric: bool) -> Int64s:
         """Between publications: those that no reader, undo log or list refers to."""
@@ -380,7 +393,7 @@ class Partition:
         for rows in self._all_rows:
             is_seen |= rows.have_changed(idle)
         if len(idle) and not is_symmetric:
-            listing = self._search_for_arcs_from(idle, np.flatnonzero(self.lists.heads))
+            listing = self.search_for_arcs_from(idle, np.flatnonzero(self.lists.heads))
             is_seen |= places_in(distinct(listing.neighbours), idle)[1]
         return idle.compress(~is_seen)
 
@@ -390,7 +403,8 @@ class Partition:
         self.flags[numbers], self.hubs.sources.array[numbers] = 0, False
         self.index.release(numbers)
 
-    def _sweep_for(self, changes: int) -> None:
+    def sweep_for(self, changes: int) -> None:
+        """So many changes may have left vertices idle."""
         self._unswept = min(len(self.ids), self._unswept + _SWEPT_FOR_A_CHANGE * changes)
 
     def _idle_in_next_slice(self) -> Int64s:
@@ -449,11 +463,10 @@ class Partition:
             # A removal gives out no number. With number 0 it finds nothing to remove.
             ids = records[missing >> 1, missing & 1]
             new_ids = ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE]
-            self._sweep_for(len(self.add_vertices(new_ids)))
+            self.sweep_for(len(self.add_vertices(new_ids)))
             ends[missing] = self.index.find(ids)
         featured = ends.take(2 * np.flatnonzero(sets_features))
-        self._tell_watchers(featured)
-        self.raw_features.write(featured, features)
+        self.set_features(featured, features)
         self._change_edges(records, ends, changes)
 
     def _tell_watchers(self, numbers: Int64s) -> None:
@@ -481,13 +494,12 @@ class Partition:
         numbers = distinct(self.index.find(ids))
         if not is_symmetric:
             every = np.flatnonzero(self.lists.heads)
-            self.change_arcs(self._search_for_arcs_from(numbers, every).negated(), changes)
+            self.change_arcs(self.search_for_arcs_from(numbers, every).negated(), changes)
         for inbound in map(Arcs.negated, self.lists.arcs_in_slices(numbers)):
             self.change_arcs(Arcs.join(inbound, inbound.reversed()), changes)
         owned = numbers[self.flags[numbers] & OWNED != 0]
-        self._tell_watchers(owned)
-        self.raw_features.clear(owned)
-        self._sweep_for(len(owned))
+        self.set_features(owned, None)
+        self.sweep_for(len(owned))
 
     def _cut(self, split: Int64s, changes: Changes, is_symmetric: bool) -> None:
         """Leave these owned vertices' edges to the owners of the ends that they now outrank."""
@@ -502,11 +514,11 @@ class Partition:
         if not is_symmetric:
             # Edges between two owned vertices stay, as the outranked end lists them. A snapshot has
             # them only there.
-            found = self._search_for_arcs_from(split, self.owned())
+            found = self.search_for_arcs_from(split, self.owned())
             staying = found.select(priorities[found.vertices] < priorities[found.neighbours])
             self.change_arcs(staying.reversed(), changes)
 
-    def _search_for_arcs_from(self, numbers: Int64s, lists: Int64s) -> Arcs:
+    def search_for_arcs_from(self, numbers: Int64s, lists: Int64s) -> Arcs:
         """It reads all these lists, and so does not rely on their being symmetric."""
         is_sought = np.zeros(len(self.ids), np.uint8)
         is_sought[numbers] = 1

@@ -1,360 +1,456 @@
-"""From a partition to its image and back, on all threads.
+"""From a partition to the pieces of its snapshot, on all threads, while it goes on changing.
 
-An image is copied a slice at a time while the graph goes on changing. A vertex that is about to
-change is copied first, out of turn, so all of the image is of the position at which it was begun.
-Then the graph and the image are each compared with the checksums, since a fault in either would
-spread with the image. An image names only the neighbours that it has arcs from, so it does not have
-the id of a removed vertex, though that may keep its number for a while.
+A save goes through the vertices' numbers a *step* at a time, and writes each vertex as it is then.
+An edge is written with the end that has the higher number. Whatever changes later, among the
+vertices that have been passed, is written as it happens. So the pieces are at all times exactly
+those vertices and the edges among them, and a snapshot is of the position at which it *ends*.
 
-An image has only the lists of owned vertices. The mirrors' lists are the reverse of those.
+Only vertices that have edges or features are named, so one that was removed before the save began
+is not, though it may keep its number for a while. A number that has been named is not released.
+
+Each piece is sealed and read back, and only then compared with the graph's running checksums. So a
+fault in the graph, or in a piece before its own checksum was taken, is found before the last piece.
 """
 
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
-from typing import Any
+from functools import partial
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from graphtide.graph.arcs import Arcs, Entries, Filter, empty_attributes, select_attributes
-from graphtide.graph.cells import MAX_LENGTH
-from graphtide.graph.changes import Changes
-from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled
-from graphtide.graph.columns import distinct, places_in
-from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, TAG_BITS, copy_attributes
+from graphtide.graph.arcs import Arcs, arc_of
+from graphtide.graph.cells import (
+    Adjacency,
+    attributes_at,
+    block_at,
+    count_blocks,
+    directory_of,
+    entry_at,
+    is_hashed,
+    length_of,
+    prefetch_list,
+)
+from graphtide.graph.checksums import NUMBERS_IN_A_RUN, Spoiled, sum_of_rows, term_of, weight_of
+from graphtide.graph.columns import Column, distinct
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS, Arc, copy_attributes
 from graphtide.graph.image import Image
 from graphtide.graph.index import FREE
+from graphtide.graph.packing import (
+    EDGES_IN_A_CHUNK,
+    Chunk,
+    end_run,
+    pack_chunk,
+    room_for_edges,
+    unpack_chunk,
+)
 from graphtide.graph.partition import Partition
-from graphtide.graph.records import TAG_MASK
-from graphtide.graph.unsplit import edges_of, follow_list, keep_gathered
-from graphtide.graph.vertex_cut import LONGEST_LIST, SplitList, are_among
+from graphtide.graph.pieces import (
+    Kind,
+    Summary,
+    edges_piece,
+    features_in,
+    features_piece,
+    names_in,
+    names_piece,
+    seal,
+    words_of,
+)
+from graphtide.graph.unsplit import as_arcs, gathered_from_others
 from graphtide.graph.views import OWNED, SPLIT
-from graphtide.kernels.compiling import kernel
+from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, prefetch
-from graphtide.kernels.threads import Pool, Work, claims
-from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.formats import UnknownFormat
 
-_ENTRIES_AT_ONCE = 1 << 18  # for each thread
-_CELLS_IN_A_SLICE = 1 << 20  # of 8 bytes, for each thread: a few milliseconds
-_WORDS_FOR_A_VERTEX = 8  # two in an image, and the rest while it is copied
-_CELLS_FOR_A_LOOK_UP = 32  # of an id: so many take about as long to copy
-_CELLS_FOR_A_NAME = 4  # likewise, of the id that an entry's number stands for
-_STRIPS_FOR_A_THREAD = 16  # of those entries, when they are restored
-_AHEAD = 32
+_CELLS_IN_A_PIECE = 1 << 19  # that are read for it. Each thread makes about one in a step
+_CELLS_FOR_A_VERTEX = 4  # besides one for each feature: so many take about as long
+_CHANGES_IN_A_PIECE = 1 << 16
+_QUEUED_BYTES = 32 << 20  # for each core
+_LEAST_QUEUED_BYTES = 8 << 20
+_WORKING_BYTES = 12 << 20  # for each core, to make a piece
+_BITS_FOR_A_TAG = 3  # in most graphs
+_AHEAD = 16
+_HAS_CHANGED = "the graph has changed by itself: this machine's memory may have failed"
 
 
-class ImageCopy:
-    """All of a partition that cannot be derived. Call `advance` until it gives the image."""
+class _Made(NamedTuple):
+    """Some pieces, and the checksums of what was read for them."""
+
+    pieces: list[memoryview]
+    of_lists: int = 0
+    of_features: int = 0
+
+
+class Save:
+    """Call `advance` between changes until it gives the summary, or else `close`.
+
+    `emit` is given each piece in turn, by whoever advances the save or changes the graph.
+    """
+
+    def __init__(
+        self, graph: Partition, emit: Callable[[memoryview], None], cells: int = _CELLS_IN_A_PIECE
+    ) -> None:
+        self._graph, self._emit, self._cells = graph, emit, cells
+        # Checksums are of runs of numbers, and one run's lists may be too many for a step. So
+        # names and features go ahead to the end of the run, and the check of its lists waits.
+        self._checked_to = self._listed_to = self._named_to = 0
+        self._of_unchecked = 0
+        self._is_named = Column(np.bool_)
+        self._held = 0
+        graph.recorders.append(self)
+
+    def advance(self, position: int) -> Summary | None:
+        """Take one step, of a few milliseconds. The graph is at `position`. Raises `Spoiled`."""
+        graph = self._graph
+        cells = max(1, self._cells // (1 + graph.widths.attributes))
+        stop, cuts = self._plan(cells)
+        named_to = stop + -stop % NUMBERS_IN_A_RUN
+        self._is_named.extend_to(named_to)
+        size = 1 + self._cells // (_CELLS_FOR_A_VERTEX + graph.width)
+        unnamed = range(self._named_to, min(named_to, len(graph.ids)))
+        vertices = (unnamed[at : at + size] for at in range(0, len(unnamed), size))
+        tasks: list[Callable[[int], _Made]] = [partial(self._vertices, some) for some in vertices]
+        tasks += [partial(self._edges, *each) for each in pairwise(cuts)]
+        try:
+            made = graph.pool.run(tasks)
+        except (UnknownFormat, IndexError) as error:  # in reading a piece back
+            raise Spoiled(_HAS_CHANGED) from error
+        of_features = graph.raw_features.checksums.total(self._named_to, named_to)
+        _require_intact(sum(each.of_features for each in made) % 2**64 == of_features)
+        self._listed_to, self._named_to = stop, named_to
+        self._of_unchecked += sum(each.of_lists for each in made)
+        if stop in (named_to, len(graph.ids)):
+            of_lists = graph.lists.checksums.total(self._checked_to, named_to)
+            _require_intact(self._of_unchecked % 2**64 == of_lists)
+            self._checked_to, self._of_unchecked = stop, 0
+        self._emit_all(made)
+        return self._end(position) if stop == len(graph.ids) else None
+
+    def close(self) -> None:
+        self._graph.recorders.remove(self)
+        self._graph.sweep_for(self._held)
+
+    def arcs_changed(self, arcs: Arcs) -> None:
+        """These arcs have come or gone."""
+
+        def record(some: slice) -> tuple[_Made, Int64s]:
+            room = some.stop - some.start
+            kept, unnamed = Arcs.empty(room, arcs.attributes.shape[1]), np.empty(room, np.int64)
+            passed = (self._checked_to, self._listed_to, self._is_named.array)
+            edges, names, total = _sift(
+                self._graph.adjacency, arcs, some.start, *passed, kept, unnamed
+            )
+            pieces = [edges_piece(Kind.CHANGED_EDGES, kept.first(edges))] if edges else []
+            return _Made(pieces, int(total)), unnamed[:names]
+
+        if recorded := self._graph.pool.map(len(arcs.copies), _CHANGES_IN_A_PIECE, record):
+            self._of_unchecked += sum(made.of_lists for made, _ in recorded)
+            self._name(np.concatenate([unnamed for _, unnamed in recorded]))
+            self._emit_all([made for made, _ in recorded])
+
+    def features_changed(self, numbers: Int64s) -> None:
+        """These vertices' features have been set or cleared."""
+        graph, numbers = self._graph, distinct(numbers[numbers < self._named_to])
+        unnamed = numbers[~self.holds(numbers)]
+        self._name(unnamed[graph.raw_features.are_set(unnamed)])
+        numbers = numbers[self.holds(numbers)] if len(unnamed) else numbers
+
+        def record(some: slice) -> _Made:
+            return _Made([self._features(Kind.CHANGED_FEATURES, numbers[some])])
+
+        size = 1 + 4 * _CHANGES_IN_A_PIECE // max(1, graph.width)
+        self._emit_all(graph.pool.map(len(numbers), size, record))
+
+    def holds(self, numbers: Int64s) -> Bools:
+        """Which of these have been named."""
+        is_held: Bools = numbers < self._named_to
+        is_held[is_held] = self._is_named.array[numbers[is_held]]
+        return is_held
+
+    def releasable(self, idle: Int64s) -> Int64s:
+        """Those of these that may go now. A sweep for the others follows the save."""
+        is_held = self.holds(idle)
+        self._held += int(is_held.sum())
+        return idle[~is_held]
+
+    def _plan(self, cells: int) -> tuple[int, list[list[int]]]:
+        """The number at which the next step stops, and the cuts that `_cut` makes in its lists."""
+        graph, first = self._graph, self._listed_to
+        heads, of_vertex = graph.adjacency.heads[first : len(graph.ids)], graph.width
+        of_vertex = (_CELLS_FOR_A_VERTEX + of_vertex) // (1 + graph.widths.attributes) + 1
+        count, total = _lists_within(heads, of_vertex, cells * graph.pool.cores)
+        stop = first + count
+        if stop < len(graph.ids) and stop - stop % NUMBERS_IN_A_RUN > first:
+            stop -= stop % NUMBERS_IN_A_RUN
+        cuts = np.empty((total // cells + 2, 3), np.int64)
+        return stop, cuts[: _cut(graph.adjacency, first, stop, cells, cuts)].tolist()
+
+    def _vertices(self, some: range, _: int) -> _Made:
+        """Ids and flags need no checksum, since there is something else to compare them with."""
+        graph = self._graph
+        used = some.start + np.flatnonzero(graph.ids[some.start : some.stop] != FREE)
+        ids, flags = graph.ids.take(used), graph.flags.take(used)
+        is_owned = (
+            graph.workers == 1 or graph.partitioner.owners(ids, graph.workers) == graph.worker
+        )
+        expected = OWNED * is_owned + SPLIT * (graph.vertices.priorities.take(used) != 0)
+        _require_intact((flags & (OWNED | SPLIT) == expected).all())
+        _require_intact(np.array_equal(graph.index.find(ids), used))
+        owned = used[flags & OWNED != 0]
+        featured = owned[graph.raw_features.are_set(owned)]
+        is_named = self._is_named.array[some.start : some.stop]
+        np.not_equal(graph.adjacency.heads[some.start : some.stop], 0, out=is_named)
+        self._is_named.array[featured] = True
+        if not len(named := some.start + np.flatnonzero(is_named)):
+            return _Made([])
+        names = names_piece(named, graph.ids.take(named))
+        numbers, ids = names_in(words_of(names))
+        _require_intact(np.array_equal(graph.ids.take(numbers), ids))
+        if not len(featured):
+            return _Made([names])
+        piece = self._features(Kind.FEATURES, featured)
+        return _Made([names, piece], of_features=self._sum_of_features(piece))
+
+    def _features(self, kind: Kind, numbers: Int64s) -> memoryview:
+        graph = self._graph
+        rows = graph.widths.rows_for(graph.ids.take(numbers))
+        graph.raw_features.read(numbers, features := np.empty((rows, graph.widths.unit), "f4"))
+        return features_piece(kind, numbers, features)
+
+    def _sum_of_features(self, piece: memoryview) -> int:
+        widths = self._graph.widths
+        numbers, features = features_in(words_of(piece), widths.unit)
+        ids = self._graph.ids.take(numbers)
+        _require_intact(len(features) == widths.rows_for(ids))
+        if not widths.of_types:
+            return sum_of_rows(numbers, features)
+        starts = widths.starts(ids)
+        return sum(
+            sum_of_rows(numbers[some], widths.by_start(features, vertex_type)[starts[some]])
+            for vertex_type, some in widths.group(ids)
+        )
+
+    def _edges(self, start: list[int], stop: list[int], _: int) -> _Made:
+        lists, width = self._graph.adjacency, self._graph.widths.attributes
+        chunk, words = Chunk.empty(width), room_for_edges(stop[2] - start[2], width)
+        size, of_others = _pack_lists(lists, start[0], start[1], stop[0], stop[1], chunk, words)
+        piece = seal(Kind.EDGES, words[:size])
+        total = int(of_others) + int(_sum_of_edges(lists, words_of(piece), chunk))
+        return _Made([piece] if size else [], total)
+
+    def _name(self, numbers: Int64s) -> None:
+        if len(numbers := distinct(numbers)):
+            self._is_named.array[numbers] = True
+            self._emit(names_piece(numbers, self._graph.ids.take(numbers)))
+
+    def _emit_all(self, made: list[_Made]) -> None:
+        for piece in (piece for each in made for piece in each.pieces):
+            self._emit(piece)
+
+    def _end(self, position: int) -> Summary:
+        graph, listed = self._graph, self._graph.split_list
+        numbers = len(graph.ids) + self._add_gathered()
+        is_owned = graph.partitioner.owners(listed.ids, graph.workers) == graph.worker
+        widths = replace(graph.widths, of_kinds=())
+        summary = Summary(position, numbers, widths, listed.version, listed.partial(is_owned))
+        self._emit(summary.piece())
+        self.close()
+        return summary
+
+    def _add_gathered(self) -> int:
+        """The edges of leaving vertices that others keep. Returns how many numbers it made up."""
+        graph = self._graph
+        if graph.gathered is None:
+            return 0
+        take_image(graph.gathered, 0)  # which checks it
+        edges = gathered_from_others(graph, graph.leaving, graph.split_ranks)
+        ids = edges[:, :2].T.flatten()
+        numbers = graph.index.find(ids)
+        self._name(numbers[(numbers != 0) & ~self.holds(numbers)])
+        if len(strangers := distinct(ids[numbers == 0])):
+            numbers[numbers == 0] = len(graph.ids) + strangers.searchsorted(ids[numbers == 0])
+            self._emit(names_piece(len(graph.ids) + np.arange(len(strangers)), strangers))
+        self._emit(edges_piece(Kind.EDGES, as_arcs(edges, numbers, graph.widths.attributes)))
+        return len(strangers)
+
+
+class Streamed:
+    """The pieces of a graph that nothing changes meanwhile, each made when it is asked for."""
 
     def __init__(self, graph: Partition, position: int) -> None:
-        self._graph, self._vertices, self._numbers = graph, graph.owned(), len(graph.ids)
-        self._is_left = np.ones(len(self._vertices), np.bool_)
-        self._is_left[self._vertices.searchsorted(graph.split_owned)] = False
-        self._ends = (graph.lists.lengths(self._vertices) * self._is_left).cumsum()
-        split, of_split, more_ids = _split_lists(graph)
-        entries = self._ends[-1:].sum() + len(of_split.entries)
-        # Vertices are written in the order in which they are copied, so pages are touched in turn.
-        self._written = self._rows_written = self._entries_written = 0
-        self._image = Image(
-            position,
-            np.empty(len(self._vertices), np.int64),
-            np.empty((graph.feature_rows, graph.widths.unit), np.float32),
-            np.empty(len(self._vertices), np.int64),
-            np.full(self._numbers + len(more_ids), FREE),
-            np.empty(entries, np.int64),
-            graph.split_list.pack(),
-            empty_attributes(entries, graph.widths.attributes),
-            graph.widths.of_types,
-        )
-        self._more_ids, self._order = more_ids.copy(), np.empty(len(self._vertices), np.int64)
-        # Of all that the image should hold. The running sums of lists include the mirrors', so the
-        # lists are added as they are copied, and the check of the graph vouches for them.
-        self._checksums = graph.raw_features.checksums.copy()
-        self._note_entries(split, of_split, 1)
-        place = self._write(split, of_split.lengths)
-        place.entries[:], place.attributes[:] = of_split.entries, of_split.attributes
-        self._slices = self._copy_in_slices()
-        graph.watchers.append(self._copy_before_change)
+        self.began = self.position = position
+        self.expected_bytes, self._graph = snapshot_bytes(graph), graph
 
-    @property
-    def arrays(self) -> list[NDArray[Any]]:
-        """The large ones, which live for as long as this or its image does."""
-        image = self._image
-        of_vertices = image.vertex_ids, image.features, image.lengths
-        return [*of_vertices, image.neighbour_ids, image.entries, image.attributes]
-
-    def advance(self) -> Image | None:
-        """Copy one more slice, or check one. Raises `Spoiled`."""
-        if image := next(self._slices):
-            self._slices.close()  # it refers back to this, and would keep the image in memory
-        return image
-
-    def _copy_in_slices(self) -> Generator[Image | None, None, None]:
-        graph, image, at = self._graph, self._image, 0
-        cells = _CELLS_IN_A_SLICE * graph.pool.cores
-        vertices, entries = (
-            1 + cells // max(1, graph.width),
-            -(-8 * cells // graph.lists.entry_bytes),
-        )
-        while at < len(self._vertices):
-            stop = min(at + vertices, self._ends.searchsorted(self._ends[at] + entries))
-            self._copy(at + np.flatnonzero(self._is_left[at:stop]))
-            at = stop
-            yield None
-        image = image._replace(
-            vertex_ids=image.vertex_ids[: self._written],
-            features=image.features[: self._rows_written],
-            lengths=image.lengths[: self._written],
-        )
-        for at in range(0, len(image.entries), entries // _CELLS_FOR_A_NAME):
-            some = image.entries[at : at + entries // _CELLS_FOR_A_NAME]
-            naming = (some, graph.ids[: self._numbers], self._more_ids, image.neighbour_ids)
-            graph.pool.share(len(some), _ENTRIES_AT_ONCE, _name_neighbours, *naming)
-            yield None
-        for each in filter(None, (graph, graph.gathered)):
-            yield from _check_in_slices(each, cells)
-        yield from self._check_image(image, vertices, entries)
-        graph.watchers.remove(self._copy_before_change)
-        yield image
-
-    def _check_image(self, image: Image, vertices: int, entries: int) -> Iterator[None]:
-        """In slices of about so many vertices or entries. No number has been released meanwhile."""
-        graph, starts, at, row = self._graph, np.append(0, image.lengths.cumsum()), 0, 0
-        _require_intact(starts[-1] == len(image.entries) and image.lengths.min(initial=0) >= 0)
-        while at < self._written:
-            stop = min(at + vertices, starts.searchsorted(starts[at] + entries), self._written)
-            numbers, ids = self._order[at:stop], image.vertex_ids[at:stop]
-            _require_intact(np.array_equal(graph.ids.take(numbers), ids))
-            cells = slice(starts[at], starts[stop])
-            lists = Entries(image.lengths[at:stop], image.entries[cells], image.attributes[cells])
-            self._note_entries(numbers, lists, -1)
-            first_rows = row + graph.widths.starts(ids)
-            for vertex_type, some in graph.widths.group(ids):
-                rows = graph.widths.by_start(image.features, vertex_type)[first_rows[some]]
-                self._checksums.note_rows(numbers[some], rows, np.arange(len(some)), -1)
-            at, row = stop, row + graph.widths.rows_for(ids)
-            yield None
-        _require_intact(self._checksums.are_zero(slice(0, self._numbers)))
-        own, more = np.split(image.neighbour_ids, [self._numbers])
-        for names, ids in ((own, graph.ids[: len(own)]), (more, self._more_ids)):
-            for at in range(0, len(names), entries):
-                named = names[at : at + entries]
-                _require_intact(((named == ids[at : at + entries]) | (named == FREE)).all())
-                yield None
-
-    def _note_entries(self, vertices: Int64s, lists: Entries, sign: int) -> None:
-        self._checksums.note_copies(self._graph.lists.adjacency, vertices, lists, sign)
-
-    def _copy_before_change(self, vertices: Int64s) -> None:
-        places, are_owned = places_in(self._vertices, distinct(vertices))
-        places = places[are_owned]
-        self._copy(places[self._is_left[places]])
-
-    def _copy(self, places: Int64s) -> None:
-        graph, vertices = self._graph, self._vertices[places]
-        # Not `are_live`, which goes by the degree of a vertex that may have been split just now.
-        is_live = graph.lists.lengths(vertices) > 0
-        is_live[~is_live] = graph.raw_features.are_set(vertices[~is_live])
-        vertices = vertices[is_live]
-        self._checksums.note_lists(graph.lists.adjacency, vertices, 1)
-        graph.lists.gather(vertices, into=self._write(vertices, graph.lists.lengths(vertices)))
-        self._is_left[places] = False
-
-    def _write(self, vertices: Int64s, lengths: Int64s) -> Entries:
-        """All but their entries. Returns the place for those."""
-        graph, image, first = self._graph, self._image, self._entries_written
-        rows = slice(self._written, self._written + len(vertices))
-        image.vertex_ids[rows], image.lengths[rows] = graph.ids.take(vertices), lengths
-        self._order[rows], first_row = vertices, self._rows_written
-        self._rows_written += graph.widths.rows_for(image.vertex_ids[rows])
-        graph.raw_features.read(vertices, image.features[first_row : self._rows_written])
-        self._written, self._entries_written = rows.stop, first + lengths.sum()
-        cells = slice(first, self._entries_written)
-        return Entries(lengths, image.entries[cells], image.attributes[cells])
+    def __iter__(self) -> Iterator[memoryview]:
+        pieces: list[memoryview] = []
+        save, summary = Save(self._graph, pieces.append), None
+        try:
+            while summary is None:
+                summary = save.advance(self.position)
+                yield from pieces
+                pieces.clear()
+        finally:
+            if summary is None:
+                save.close()
 
 
-def _check_in_slices(graph: Partition, cells: int) -> Iterator[None]:
-    """Mirrors' lists too, since they say which arcs the removal of a vertex takes."""
-    count = len(graph.ids)
-    of_each = _CELLS_FOR_A_LOOK_UP + graph.width + graph.lists.size_bytes // 4 // count
-    size = NUMBERS_IN_A_RUN * (1 + cells // of_each // NUMBERS_IN_A_RUN)
-    for first in range(0, count, size):
-        _require_intact(graph.is_intact(slice(first, min(first + size, len(graph.ids)))))
-        yield None
+def take_image(graph: Partition, position: int) -> Image:
+    """A whole snapshot at once, in memory."""
+    return Image.of(Streamed(graph, position))._replace(listed=graph.split_list)
+
+
+def snapshot_bytes(graph: Partition) -> int:
+    """About how large one would be. Any thread may ask."""
+    # One cell may count many copies.
+    edges = min(graph.arc_count, graph.lists.size_bytes // graph.lists.cell_bytes) // 2
+    edge_bits = len(graph.ids).bit_length() + _BITS_FOR_A_TAG + 32 * graph.widths.attributes
+    of_vertices = 10 * graph.vertex_count + 4 * graph.widths.unit * graph.feature_rows
+    return of_vertices + edges * edge_bits // 8
+
+
+def queue_bytes(graph: Partition) -> int:
+    """How much of a snapshot may wait to be stored."""
+    return max(_LEAST_QUEUED_BYTES, min(snapshot_bytes(graph), _QUEUED_BYTES * graph.pool.cores))
+
+
+def saving_bytes(graph: Partition) -> int:
+    """The memory that a save may take, but for the longest list. Any thread may ask."""
+    bounded = (_QUEUED_BYTES * 3 // 2 + _WORKING_BYTES) * graph.pool.cores
+    return len(graph.ids) + min(2 * snapshot_bytes(graph), bounded)
 
 
 def _require_intact(is_intact: bool | np.bool_) -> None:
     if not is_intact:
-        raise Spoiled("the graph has changed by itself: this machine's memory may have failed")
+        raise Spoiled(_HAS_CHANGED)
 
 
-def image_bytes(graph: Partition) -> int:
-    """About how much memory an `ImageCopy` takes. Any thread may ask."""
-    of_owned = (
-        4 * graph.widths.unit * graph.feature_rows + 8 * _WORDS_FOR_A_VERTEX * graph.owned_count
-    )
-    cells = graph.lists.size_bytes // graph.lists.cell_bytes
-    entries = min(graph.lists.copies, cells)  # one entry may count many copies
-    # An owned vertex's arc has its reverse in a mirror's list, unless its other end is owned too.
-    entries = entries * graph.workers // (2 * graph.workers - 1)
-    return of_owned + 8 * len(graph.ids) + graph.lists.entry_bytes * entries
-
-
-def take_image(graph: Partition, position: int) -> Image:
-    """An `ImageCopy`, all at once."""
-    copy = ImageCopy(graph, position)
-    while (image := copy.advance()) is None:
-        pass
-    return image
-
-
-def _split_lists(graph: Partition) -> tuple[Int64s, Entries, Int64s]:
-    """Owned split vertices, their entries, and ids for numbers beyond the graph's."""
-    split, whole = graph.split_owned, graph.gathered
-    if whole is None:
-        return split, _kept_entries(graph, split), split[:0]
-    is_leaving = are_among(graph.ids[split], graph.leaving)
-    staying, leaving = split[~is_leaving], split[is_leaving]
-    more = whole.lists.gather(whole.index.find(graph.ids[leaving]))
-    more.entries[:] += len(graph.ids) << NUMBER_SHIFT
-    pairs: Any = zip(_kept_entries(graph, staying), more, strict=True)
-    both = Entries._make(map(np.concatenate, pairs))
-    return np.append(staying, leaving), both, whole.ids
-
-
-def _kept_entries(graph: Partition, split: Int64s) -> Entries:
-    """Of split vertices' arcs, those from outranked vertices can be derived."""
-    lengths, entries, attributes = graph.lists.gather(split, Filter(graph.flags, SPLIT, SPLIT))
-    which, priorities = np.arange(len(split)).repeat(lengths), graph.vertices.priorities
-    is_kept = priorities[split[which]] <= priorities[entries >> NUMBER_SHIFT]
-    lengths = np.bincount(which[is_kept], minlength=len(split))
-    return Entries(lengths, entries[is_kept], select_attributes(attributes, is_kept))
+@inline
+def _stands_for_its_edge(vertex: int, key: int) -> bool:
+    """Of a self loop's two arcs, that is the one with side 1."""
+    return key >> TAG_BITS < vertex + (key & 1)
 
 
 @kernel
-def _name_neighbours(
-    work: Work, entries: Int64s, ids: Int64s, more_ids: Int64s, names: Int64s
-) -> None:
-    """A number that is out of range is a fault, which the checksums find."""
-    for some in claims(work):
-        for i in some:
-            prefetch(names, entries[min(i + _AHEAD, some.stop - 1)] >> NUMBER_SHIFT)
-            number = entries[i] >> NUMBER_SHIFT
-            if 0 <= number < len(names) and names[number] == FREE:
-                names[number] = ids[number] if number < len(ids) else more_ids[number - len(ids)]
-
-
-def restore(graph: Partition, image: Image) -> None:
-    """Fill an empty partition. Raises `UnknownFormat` if the image is not one of that partition."""
-    _require(image.widths == replace(graph.widths, of_kinds=()) and _is_sound(image, graph.pool))
-    vertices = _number(graph, image.vertex_ids)
-    _require(graph.owned_count == len(vertices))
-    number_of = _number(graph, image.neighbour_ids)
-    _require(graph.raw_features.restore(vertices, image.features))
-    _fill_lists(graph, image, vertices, number_of)
-    listed = SplitList.unpack(image.split_ids)
-    leaving = listed.leaving[graph.flags[graph.index.find(listed.leaving)] & OWNED != 0]
-    edges = edges_of(graph, leaving)
-    follow_list(graph, listed, Changes(), is_symmetric=False)
-    if listed.is_gathered and len(listed.leaving):
-        keep_gathered(graph, edges)
-
-
-def _require(is_sound: bool) -> None:
-    if not is_sound:
-        raise UnknownFormat("the snapshot is not the image of any such partition")
-
-
-def _is_sound(image: Image, pool: Pool) -> bool:
-    """Whether every length, index and id is one that kernels may see."""
-    lengths, entries, listed = image.lengths, image.entries, SplitList.unpack(image.split_ids)
-    is_named = image.neighbour_ids != FREE
-
-    def are_attributes(some: slice) -> bool:
-        rows = image.attributes[some]
-        return bool(np.isfinite(rows).all() and not np.signbit(rows[rows == 0]).any())
-
-    return bool(
-        image.vertex_ids.min(initial=0) >= 0
-        and len(distinct(listed.ids)) == len(listed.ids) <= LONGEST_LIST
-        and np.array_equal(listed.with_leaving(listed.leaving).leaving, listed.leaving)
-        and image.neighbour_ids.min(initial=0) >= FREE
-        and all(map(image.widths.are_known, (image.vertex_ids, image.neighbour_ids, listed.ids)))
-        and len(image.features) == image.widths.rows_for(image.vertex_ids)
-        and image.attributes.size == len(entries) * image.widths.attributes
-        and all(pool.map(len(image.attributes), _ENTRIES_AT_ONCE, are_attributes))
-        and 0 <= lengths.min(initial=0) <= lengths.max(initial=0) <= MAX_LENGTH
-        and lengths.sum() == len(entries)
-        and all(pool.share(len(entries), _ENTRIES_AT_ONCE, _are_arcs, entries, is_named))
-    )
-
-
-def _number(graph: Partition, ids: Int64s) -> Int64s:
-    """In scrambled order, so that a peer's rows are together, in the order it sends them."""
-    numbers = graph.index.find(ids)
-    missing = np.flatnonzero((numbers == 0) & (ids != FREE))
-    missing = missing[np.argsort(graph.partitioner.scramble(ids[missing]), kind="stable")]
-    numbers[missing] = graph.add_vertices(ids[missing])
-    return numbers
-
-
-def _fill_lists(graph: Partition, image: Image, vertices: Int64s, number_of: Int64s) -> None:
-    """Each slice consists of *strips* from all over the image. A list is filled by one thread, so
-    with a slice in one piece, a giant's entries would leave the other threads idle."""
-    pool, total = graph.pool, len(image.entries)
-    strip = max(1, _ENTRIES_AT_ONCE // _STRIPS_FOR_A_THREAD // graph.lists.arc_size)
-    stride = strip * -(-total // (strip * _STRIPS_FOR_A_THREAD * pool.cores))
-    starts = np.append(0, image.lengths.cumsum())
-    source = (vertices, starts, image.entries, image.attributes, number_of, graph.flags)
-    for first in range(0, min(stride, total), strip):
-        strips = np.arange(first, total, stride)
-        arcs = Arcs.empty(np.minimum(strip, total - strips).sum(), graph.widths.attributes)
-        for into_mirrors in (False, True)[: 1 + (graph.workers > 1)]:
-            pool.share(len(strips), 1, _as_arcs, *source, strips, strip, into_mirrors, arcs)
-            graph.lists.change(arcs)
+def _lists_within(heads: Int64s, of_vertex: int, budget: int) -> tuple[int, int]:
+    """How many of the first lists it takes to use up the budget, and their cells."""
+    cells = 0
+    for i in range(len(heads)):
+        cells += length_of(heads[np.uint64(i)])
+        if cells + (i + 1) * of_vertex >= budget:
+            return i + 1, cells
+    return len(heads), cells
 
 
 @kernel
-def _are_arcs(work: Work, entries: Int64s, is_named: Bools) -> bool:
-    for some in claims(work):
-        for i in some:
-            number = entries[i] >> NUMBER_SHIFT
-            if not (0 <= number < len(is_named) and is_named[number] and entries[i] & MAX_COPIES):
-                return False
-    return True
+def _cut(lists: Adjacency, first: int, stop: int, size: int, cuts: Int64s) -> int:
+    """Cut some lists every `size` cells or so, and return how many cuts that makes, with both ends.
+
+    A cut is a vertex, one of its blocks, and how many cells come before that.
+    """
+    cuts[0, 0], cuts[0, 1], cuts[0, 2] = first, 0, 0
+    count, cells, due = 1, 0, size
+    for vertex in range(first, stop):
+        head = lists.heads[np.uint64(vertex)]
+        is_divided = is_hashed(head) and cells + length_of(head) > due
+        for block in range(count_blocks(lists, head) if is_divided else 1):
+            if cells >= due and count + 1 < len(cuts):
+                cuts[count, 0], cuts[count, 1], cuts[count, 2] = vertex, block, cells
+                count, due = count + 1, cells + size
+            # Not `block_at`, which would fetch the leaves.
+            cells += length_of(
+                lists.directories[directory_of(head) + 1 + block] if is_divided else head
+            )
+    cuts[count, 0], cuts[count, 1], cuts[count, 2] = stop, 0, cells
+    return count + 1
 
 
 @kernel
-def _as_arcs(
-    work: Work,
-    vertices: Int64s,
-    starts: Int64s,
-    entries: Int64s,
-    attributes: Float32s,
-    number_of: Int64s,
-    flags: Bytes,
-    strips: Int64s,
-    length: int,
-    into_mirrors: bool,
+def _pack_lists(
+    lists: Adjacency,
+    first: int,
+    first_block: int,
+    last: int,
+    stop_block: int,
+    chunk: Chunk,
+    words: Int64s,
+) -> tuple[int, np.uint64]:
+    """Pack the arcs between two cuts that stand for their edges.
+
+    Returns how many words they took, and the checksum of the other arcs.
+    """
+    at = runs = edges = 0
+    total, stop = np.uint64(0), last + (stop_block > 0)
+    for vertex in range(first, stop):
+        prefetch_list(lists, lists.heads[np.uint64(min(vertex + _AHEAD, stop - 1))], 64)
+        head, start, of_list = lists.heads[np.uint64(vertex)], edges, np.uint64(0)
+        blocks = stop_block if vertex == last else count_blocks(lists, head)
+        for index in range(first_block * (vertex == first), blocks):
+            block, done = block_at(lists, head, index), 0
+            while done < length_of(block):
+                until = min(length_of(block), done + EDGES_IN_A_CHUNK - edges)
+                for cell in range(done, until):
+                    entry = chunk.entries[np.uint64(edges)] = entry_at(lists, block, cell)
+                    arc = Arc(entry >> COPY_BITS, attributes_at(lists, block, cell))
+                    copy_attributes(arc.attributes, chunk.attributes, edges)
+                    is_kept = _stands_for_its_edge(vertex, arc.key)
+                    of_list += term_of(lists, arc) * np.uint64(entry & MAX_COPIES & is_kept - 1)
+                    edges += is_kept
+                done = until
+                if edges == EDGES_IN_A_CHUNK:
+                    runs = end_run(chunk, runs, vertex, edges - start)
+                    at = pack_chunk(chunk, runs, edges, words, at)
+                    runs = edges = start = 0
+        runs = end_run(chunk, runs, vertex, edges - start)
+        total += of_list * weight_of(vertex)
+    return pack_chunk(chunk, runs, edges, words, at), total
+
+
+@kernel
+def _sum_of_edges(lists: Adjacency, words: Int64s, chunk: Chunk) -> np.uint64:
+    at, total = 0, np.uint64(0)
+    while 0 <= at < len(words):
+        at, runs = unpack_chunk(words, at, chunk)
+        first = 0
+        for run in range(runs):
+            of_list = np.uint64(0)
+            for edge in range(first, first + chunk.lengths[run]):
+                entry = chunk.entries[np.uint64(edge)]
+                arc = Arc(entry >> COPY_BITS, address_of(chunk.attributes, edge))
+                of_list += term_of(lists, arc) * np.uint64(entry & MAX_COPIES)
+            first += chunk.lengths[run]
+            total += of_list * weight_of(chunk.vertices[run])
+    return total
+
+
+@kernel
+def _sift(
+    lists: Adjacency,
     arcs: Arcs,
-) -> None:
-    """Up to `length` entries from the start of each strip on: as they are, or reversed for the
-    neighbours that are mirrors."""
-    for some in claims(work):
-        for strip in some:
-            first, stop = strips[strip], min(strips[strip] + length, len(entries))
-            owner = np.searchsorted(starts, first, side="right") - 1
-            for at in range(first, stop):
-                while starts[owner + 1] <= at:
-                    owner += 1
-                prefetch(number_of, entries[min(at + _AHEAD, stop - 1)] >> NUMBER_SHIFT)
-                entry, i = entries[at], strip * length + at - first
-                vertex, neighbour = vertices[owner], number_of[entry >> NUMBER_SHIFT]
-                tag = entry >> COPY_BITS & TAG_MASK
-                if into_mirrors:
-                    mirror = neighbour * (flags[neighbour] & OWNED == 0)
-                    vertex, neighbour, tag = mirror, vertex, tag ^ 1
-                arcs.vertices[i], arcs.keys[i] = vertex, neighbour << TAG_BITS | tag
-                arcs.copies[i] = entry & MAX_COPIES
-                copy_attributes(address_of(attributes, at), arcs.attributes, i)
+    first: int,
+    checked_to: int,
+    listed_to: int,
+    is_named: Bools,
+    kept: Arcs,
+    unnamed: Int64s,
+) -> tuple[int, int, np.uint64]:
+    """Among some changes from `first` on, find those to record, and the vertices to name.
+
+    Returns how many there are of each, and the checksum of the changes to unchecked lists.
+    """
+    edges = names = 0
+    total, stop = np.uint64(0), first + len(unnamed)
+    for i in range(first, stop):
+        prefetch(is_named, min(arcs.vertices[min(i + 4 * _AHEAD, stop - 1)], len(is_named)))
+        vertex, copies = arcs.vertices[i], arcs.copies[i]
+        if copies == 0 or not 0 < vertex < len(is_named):
+            continue
+        unnamed[names] = vertex
+        names += not is_named[vertex]
+        if checked_to <= vertex < listed_to:
+            total += term_of(lists, arc_of(arcs, i)) * weight_of(vertex) * np.uint64(copies)
+        kept.vertices[edges], kept.keys[edges], kept.copies[edges] = vertex, arcs.keys[i], copies
+        copy_attributes(address_of(arcs.attributes, i), kept.attributes, edges)
+        edges += (vertex < listed_to) & _stands_for_its_edge(vertex, arcs.keys[i])
+    return edges, names, total

@@ -4,6 +4,8 @@ Edges travel here as int64 rows of (vertex id, neighbour id, tag, copies): the a
 Their attributes follow, as in a record.
 """
 
+from functools import partial
+
 import numpy as np
 
 from graphtide.graph.arcs import Arcs
@@ -22,6 +24,26 @@ def edges_of(graph: Partition, ids: Int64s) -> Int64s:
     ends = graph.ids[arcs.vertices], graph.ids[arcs.neighbours]
     edges = np.column_stack([*ends, arcs.keys & TAG_MASK, arcs.copies])
     return with_attributes(edges, graph.widths.attributes, arcs.attributes)
+
+
+def as_arcs(edges: Int64s, numbers: Int64s, attribute_width: int) -> Arcs:
+    """Given the numbers of all their vertices, and then of all their neighbours."""
+    vertices, neighbours = numbers.reshape(2, -1)
+    arcs = Arcs(vertices, neighbours << TAG_BITS | edges[:, 2], edges[:, 3].copy())
+    if attribute_width:
+        return arcs._replace(attributes=attributes_of(edges, attribute_width) + np.float32(0))
+    return arcs
+
+
+def gathered_from_others(graph: Partition, ids: Int64s, ranks: Ranks) -> Int64s:
+    """The edges of these leaving vertices that have been gathered here, and are kept elsewhere."""
+    assert graph.gathered is not None
+    owners = partial(graph.partitioner.owners, workers=graph.workers)
+    edges = edges_of(graph.gathered, ids[owners(ids) == graph.worker])
+    vertices, neighbours = edges[:, 0].copy(), edges[:, 1].copy()
+    return edges.compress(
+        ranks.outranks(vertices, neighbours) & (owners(neighbours) != graph.worker), 0
+    )
 
 
 def keep_gathered(graph: Partition, edges: Int64s) -> None:
@@ -48,6 +70,7 @@ def follow_list(
         graph.leaving, graph.edits = later.leaving, later.edits
     if len(later.ids) > len(graph.split_ranks):
         graph.split(later.ids[len(graph.split_ranks) :], changes, is_symmetric=is_symmetric)
+    graph.serials = later.first_serials
 
 
 def _unsplit(graph: Partition, ids: Int64s, changes: Changes) -> None:
@@ -66,10 +89,7 @@ def _unsplit(graph: Partition, ids: Int64s, changes: Changes) -> None:
     graph.split_owned = graph.split_owned[flags[graph.split_owned] & SPLIT != 0]
     _hand_over(graph, numbers[flags[numbers] & OWNED == 0], changes)
     if graph.gathered:
-        edges = edges_of(graph.gathered, ids[flags[numbers] & OWNED != 0])
-        vertices, neighbours = edges[:, 0].copy(), edges[:, 1].copy()
-        is_remote = graph.partitioner.owners(neighbours, graph.workers) != graph.worker
-        _add_edges(graph, edges[before.outranks(vertices, neighbours) & is_remote], changes)
+        _add_edges(graph, gathered_from_others(graph, ids, before), changes)
 
 
 def _hand_over(graph: Partition, mirrors: Int64s, changes: Changes) -> None:
@@ -84,9 +104,6 @@ def _hand_over(graph: Partition, mirrors: Int64s, changes: Changes) -> None:
 def _add_edges(graph: Partition, edges: Int64s, changes: Changes) -> None:
     ids = edges[:, :2].T.flatten()
     graph.add_vertices(ids[graph.index.find(ids) == 0])
-    vertices, neighbours = graph.index.find(ids).reshape(2, -1)
-    arcs = Arcs(vertices, neighbours << TAG_BITS | edges[:, 2], edges[:, 3].copy())
-    if width := graph.widths.attributes:
-        arcs = arcs._replace(attributes=attributes_of(edges, width) + np.float32(0))
-    at_mirrors = arcs.select(graph.flags[neighbours] & OWNED == 0).reversed()
+    arcs = as_arcs(edges, graph.index.find(ids), graph.widths.attributes)
+    at_mirrors = arcs.select(graph.flags[arcs.neighbours] & OWNED == 0).reversed()
     graph.change_arcs(Arcs.join(arcs, at_mirrors), changes)

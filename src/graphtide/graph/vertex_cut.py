@@ -49,34 +49,48 @@ def are_among(ids: Int64s, others: Int64s) -> Bools:
 
 
 class SplitList(NamedTuple):
-    """The list at one time. Packed, it is its ids, and after an edit some negative numbers too."""
+    """The list at one time. Packed, it is its ids, and after an edit some negative numbers too,
+    which its `serials` follow."""
 
     ids: Int64s = _NONE
     leaving: Int64s = _NONE
     edits: int = 0  # counts all changes but appending
-    is_gathered: bool = False  # only in an image: whether it has all edges of those leaving
+    is_gathered: bool = False  # only of a graph: whether it has all edges of those leaving
+    first_serials: Int64s = _NONE  # see `serials`
 
     @classmethod
     def unpack(cls, packed: Int64s) -> Self:
         """The reverse of `pack`."""
-        ids, notes = packed[packed >= 0], ~packed[packed < 0]
+        ids, rest = np.split(packed, [np.append(packed < 0, True).argmax()])
+        notes = ~rest[rest < 0]
         edits, is_gathered = divmod(int(notes[:1].sum()), 2)
-        return cls(ids, notes[1:], edits, bool(is_gathered))
+        return cls(ids.copy(), notes[1:], edits, bool(is_gathered), rest[rest >= 0][: len(ids)])
 
     def pack(self) -> Int64s:
         """As one array."""
-        notes = np.append(2 * self.edits + self.is_gathered, self.leaving) if self.edits else _NONE
-        return np.append(self.ids, ~notes)
+        notes = np.append(2 * self.edits + self.is_gathered, self.leaving)
+        return np.concatenate([self.ids, ~notes, self.first_serials] if self.edits else [self.ids])
 
     @property
     def version(self) -> int:
         """It rises with every change."""
         return self.edits << EDITS_SHIFT | len(self.ids)
 
+    @property
+    def serials(self) -> Int64s:
+        """For each id, the version that listing it gave the list, so no two listings share one.
+
+        Snapshots name a listing by this, and so do not keep the id of a vertex that was removed.
+        """
+        others = np.arange(len(self.first_serials), len(self.ids)) + 1
+        return np.append(self.first_serials, others)
+
     def with_vertices(self, ids: Int64s) -> Self:
         """Append those of the distinct ids that are new, while there is room. None is to leave."""
-        longer = np.append(self.ids, ids[~are_among(ids, self.ids)])[:LONGEST_LIST]
-        return self._replace(ids=longer).with_leaving(self.leaving[~are_among(self.leaving, ids)])
+        new = ids[~are_among(ids, self.ids)][: LONGEST_LIST - len(self.ids)]
+        serials = np.append(self.serials, self.version + 1 + np.arange(len(new)))
+        longer = self._replace(ids=np.append(self.ids, new), first_serials=serials)
+        return longer.with_leaving(self.leaving[~are_among(self.leaving, ids)])
 
     def with_leaving(self, ids: Int64s) -> Self:
         """Those of these that are listed are leaving, and no others."""
@@ -86,7 +100,14 @@ class SplitList(NamedTuple):
 
     def without_leaving(self) -> Self:
         """Take off those that are leaving."""
-        return self._replace(ids=self.ids[~are_among(self.ids, self.leaving)]).with_leaving(_NONE)
+        stays = ~are_among(self.ids, self.leaving)
+        shorter = self._replace(ids=self.ids[stays], first_serials=self.serials[stays])
+        return shorter.with_leaving(_NONE)
+
+    def partial(self, is_owned: Bools) -> Int64s:
+        """The serials of those owned vertices of which a graph with this list lacks some edges."""
+        is_whole = are_among(self.ids, self.leaving) & self.is_gathered
+        return self.serials[is_owned & ~is_whole]
 
     def departed(self, later: Self) -> Int64s:
         """The ids that a later list lacks, or has listed anew behind one that they outranked."""

@@ -10,6 +10,7 @@ from typing import Protocol
 
 import numpy as np
 
+from graphtide.graph.image import Image
 from graphtide.snapshots.stores.blobs import Blob, StorageError
 from graphtide.snapshots.stores.parts import CHECK_BYTES, CONTENT_BYTES, PART_BYTES, count_parts
 from graphtide.snapshots.stores.patience import in_thread
@@ -36,28 +37,15 @@ class Source(Protocol):
         """The pieces. They are taken once, in a thread, so this may block. It may raise too."""
 
 
-class Content(Protocol):
-    """A saved snapshot. It stays readable until it is dropped."""
+class Stored:
+    """An image as a `Source`."""
 
-    @property
-    def size_bytes(self) -> int: ...
+    def __init__(self, image: Image) -> None:
+        self.began = self.position = image.position
+        self.expected_bytes, self._image = image.content.size_bytes, image
 
-    def read(self, offset: int, count: int) -> memoryview:
-        """Checked bytes, which must not be changed. Fewer only at the end.
-
-        Blocks, in any thread, and may raise `StorageError`. It is fast in roughly rising order.
-        """
-
-
-class InMemory:
-    """A `Content` that is all there."""
-
-    def __init__(self, whole: memoryview) -> None:
-        self.size_bytes = len(whole)
-        self._whole = whole
-
-    def read(self, offset: int, count: int) -> memoryview:
-        return self._whole[offset : offset + count]
+    def __iter__(self) -> Iterator[memoryview]:
+        return self._image.pieces()
 
 
 class InParts:

@@ -18,9 +18,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from graphtide.graph.image import Image
+from graphtide.graph.image import Content, Image, InMemory
+from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import is_own_log
+from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.storage import StorageConfig, Stores
 from graphtide.metadata.stores import StoreDirectory
 from graphtide.metadata.topology import Layout
@@ -28,14 +30,14 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.partition import Partitioner
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
-from graphtide.snapshots.content import Content, InMemory, InParts, Source
+from graphtide.snapshots.content import InParts, Source
 from graphtide.snapshots.holds import held_blob_names, holding_blob, holding_turn, is_turn_held
 from graphtide.snapshots.manifest import Manifest, Snapshot
 from graphtide.snapshots.own_disk import NO_DISK, LocalCopy, OwnDisk
 from graphtide.snapshots.ownership import OwnBlobs
-from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError, slices
+from graphtide.snapshots.stores.blobs import Blob, Delivery, Storage, StorageError
 from graphtide.snapshots.stores.client import StoreClient
-from graphtide.snapshots.stores.parts import CONTENT_BYTES, as_parts, new_buffer, stored_bytes
+from graphtide.snapshots.stores.parts import CONTENT_BYTES, as_parts, stored_bytes
 from graphtide.snapshots.stores.patience import run_in_thread
 
 _RETRY_PAUSE_S = 0.2
@@ -47,20 +49,6 @@ _CACHED_WITHIN_S = 60.0
 _LEAST_CACHING_BYTES_PER_S, _MOST_CACHING_BYTES_PER_S = 50e6, 400e6
 
 logger = logging.getLogger(__name__)
-
-
-class WholeImage:
-    """An image as a `Source`, at a given rate."""
-
-    def __init__(self, image: Image, bytes_per_s: float = math.inf) -> None:
-        self._pieces, self._bytes_per_s = codec.encode(image), bytes_per_s
-        self.began = self.position = image.position
-        self.expected_bytes = sum(map(len, self._pieces))
-
-    def __iter__(self) -> Iterator[memoryview]:
-        for piece in slices(self._pieces, 1 << 20):
-            time.sleep(len(piece) / self._bytes_per_s)
-            yield piece
 
 
 class _Outcome(NamedTuple):
@@ -160,7 +148,7 @@ class Snapshots:
 
         Raises `UnknownFormat` if it was made with another partitioning key.
         """
-        snapshot = await self._catalogue.newest(partition)
+        snapshot = (await self._catalogue.manifest(partition)).saved  # never a stale one
         if snapshot is None:
             raise StorageError("no snapshot of it is known")
         if snapshot.partitioner != self.partitioner.fingerprint:
@@ -192,17 +180,20 @@ class Snapshots:
                 await asyncio.sleep(CONTENT_BYTES / min(rate, _MOST_CACHING_BYTES_PER_S))
         self._cached = snapshot.blob
 
-    async def fetch(self, partition: int) -> Image:
-        """The newest snapshot, decoded. Raises what `open` does."""
+    async def fetch(
+        self, partition: int, progress: Callable[[float], None] = lambda _: None
+    ) -> Image:
+        """The newest snapshot, under the split list. Raises what `open` does, or `Outdated`."""
         _, content = await self.open(partition)
-        return codec.decode(await run_in_thread(partial(_joined, content)))
+        listed = await read_split_list(Registry(self._log))
+        return await run_in_thread(partial(codec.decode, content, listed, progress))
 
     async def load(self, partition: int) -> Image:
         """Like `fetch`, but waits, for ever if need be, for a sound copy."""
         while True:
             try:
                 return await self.fetch(partition)
-            except StorageError as error:
+            except (StorageError, Outdated) as error:
                 logger.warning("cannot load partition %d yet: %s", partition, error)
             await asyncio.sleep(_RETRY_PAUSE_S)
 
@@ -252,13 +243,11 @@ class Snapshots:
         await self._sweep(partition, manifest)
         return manifest.saved is not None and manifest.saved.blob == snapshot.blob
 
-    async def save_first(self, partition: int, make_source: Callable[[], Source] | Image) -> None:
+    async def save_first(self, partition: int, make_source: Callable[[], Source]) -> None:
         """Save a new layout's partition, at full speed, and bear with storage for a while.
 
         That counts from the first failure, since one large upload may take longer than all of it.
         """
-        if isinstance(make_source, Image):
-            make_source = partial(WholeImage, make_source)
         deadline_s = math.inf
         while await self.newest_position(partition) is None:
             try:
@@ -347,13 +336,6 @@ class Snapshots:
             self._last_sweep = _Outcome(str(error), manifest.saved)
         else:
             self._last_sweep = _Outcome()
-
-
-def _joined(content: Content) -> memoryview:
-    whole = new_buffer(content.size_bytes)
-    for offset in range(0, len(whole), CONTENT_BYTES):
-        whole[offset : offset + CONTENT_BYTES] = content.read(offset, CONTENT_BYTES)
-    return whole
 
 
 def open_storage(registry: Registry, config: StorageConfig, token: str) -> Storage:

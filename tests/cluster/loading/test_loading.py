@@ -30,10 +30,9 @@ from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
-from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
-from graphtide.graph.snapshots import restore, take_image
+from graphtide.graph.restoring import restore
 from graphtide.graph.widths import Widths
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Founding, Loaded, read_description
@@ -46,7 +45,9 @@ from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow, token_fingerprint
 from graphtide.protocol.updates import Batch, Updates, check
+from graphtide.snapshots.migration import FlatImage, upgrade
 from graphtide.snapshots.saving import Snapshots, open_storage
+from tests.graph.images import flat, restored
 from tests.keys import PARTITIONER
 from tests.log.rig import LogCluster
 from tests.snapshots.stores.servers import (
@@ -89,7 +90,7 @@ def write_graph(folder: Path, seed: int) -> tuple[dict[int, list[float]], Counte
     return features, arcs
 
 
-def contents(images: list[Image]) -> tuple[dict[int, list[float]], Counter]:
+def contents(images: list[FlatImage]) -> tuple[dict[int, list[float]], Counter]:
     features, arcs = {}, Counter()
     for partition, image in enumerate(images):
         assert image.position == 0
@@ -103,7 +104,7 @@ def contents(images: list[Image]) -> tuple[dict[int, list[float]], Counter]:
     return features, arcs
 
 
-def snapshots(log: LogCluster, load: Load) -> list[Image] | None:
+def snapshots(log: LogCluster, load: Load) -> list[FlatImage] | None:
     """What workers would start from."""
 
     async def fetch():
@@ -112,7 +113,9 @@ def snapshots(log: LogCluster, load: Load) -> list[Image] | None:
             for layout in (await current_topology(registry)).layouts:
                 storage = open_storage(registry, load.description.storage, log.token)
                 source = Snapshots(registry, layout, storage, PARTITIONER)
-                return [await source.load(partition) for partition in range(layout.workers)]
+                schema, workers = load.description.schema, layout.workers
+                graphs = (Partition(schema, workers, at, PARTITIONER) for at in range(workers))
+                return [flat(restored(await source.load(each.worker), each)) for each in graphs]
         return None
 
     return asyncio.run(fetch())
@@ -186,11 +189,6 @@ def test_threads_build_a_partition_from_slices_in_scrambled_order(cluster, tmp_p
         assert shuffle.gather.call_count == 5 * WORKERS
     images = snapshots(log, load)
     assert contents(images) == expected
-    for image in images:
-        for ids in (image.vertex_ids, image.neighbour_ids[1:]):
-            assert PARTITIONER.scramble(ids).tolist() == sorted(
-                set(PARTITIONER.scramble(ids).tolist())
-            )
 
 
 @contextmanager
@@ -575,11 +573,11 @@ def test_more_copies_of_an_edge_than_an_entry_can_count():
     image = assemble([lambda: route(batch, 1)], Widths(16), np.zeros(0, np.int64), PARTITIONER)
     assert contents([image]) == ({}, {(3, 4, 1): copies, (4, 3, 0): copies})
     graph = Partition(16)
-    restore(graph, image)
+    restore(graph, upgrade(image))
     graph.apply(
         *route(Batch(zeros[1:] + 1, ends[1:], ends[1:] + 1, zeros[1:], batch.features), 1)[0]
     )
-    assert contents([take_image(graph, 0)]) == ({}, {(3, 4, 1): 1, (4, 3, 0): 1})
+    assert contents([flat(graph)]) == ({}, {(3, 4, 1): 1, (4, 3, 0): 1})
 
 
 def is_alive(process: psutil.Process) -> bool:

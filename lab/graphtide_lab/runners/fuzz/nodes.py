@@ -1,6 +1,7 @@
 """The decoders of what other nodes send, and of files. Each function makes a target."""
 
 import socket
+import struct
 from types import SimpleNamespace
 from typing import Any
 
@@ -13,7 +14,12 @@ from graphtide.dataflow.exchange.rounds import END, Chunk
 from graphtide.dataflow.exchange.routing import merge
 from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
-from graphtide.graph.snapshots import restore, take_image
+from graphtide.graph.image import InMemory
+from graphtide.graph.pieces import HEADER as PIECE
+from graphtide.graph.pieces import MAGIC, SNAPSHOT_FORMAT, Kind, seal
+from graphtide.graph.restoring import restore
+from graphtide.graph.snapshots import Save, take_image
+from graphtide.graph.vertex_cut import Outdated, SplitList
 from graphtide.graph.widths import Widths
 from graphtide.log import messages
 from graphtide.log.nats import link
@@ -140,16 +146,13 @@ def loader_segment() -> Target:
 
 def snapshot() -> Target:
     """As if its checksum were right, and as far as a graph that then changes."""
-    later = samples.routed(30)
+    later, listed = samples.routed(30), SplitList(np.array([3, 5]))
 
     def attempt(data: bytes) -> bool:
         graph = samples.partition()
         try:
-            image = codec.decode(_array(data).data)
-            if image.features.shape[1] != SCHEMA.width:  # which NumPy refuses, before any kernel
-                return False
-            restore(graph, image)
-        except UnknownFormat:
+            restore(graph, codec.decode(InMemory(_resealed(data)), listed))
+        except (UnknownFormat, Outdated):
             assert graph.lists.copies == 0
             return False
         graph.apply(*later)
@@ -157,8 +160,32 @@ def snapshot() -> Target:
         return True
 
     images = [take_image(samples.partition(count), 5) for count in (3, 40)]
-    images.append(images[1]._replace(split_ids=np.array([3, 5])))
-    return Target([b"".join(codec.encode(image)) for image in images], attempt)
+    changing, pieces = samples.partition(40), list[memoryview]()
+    save = Save(changing, pieces.append, 150)
+    save.advance(4)
+    changing.apply(*later)
+    while not save.advance(5):
+        pass
+    streams = [pieces, *(list(image.pieces()) for image in images)]
+    return Target([*map(b"".join, streams), _old_snapshot()], attempt)
+
+
+def _old_snapshot() -> bytes:
+    """Two vertices and an edge, in format 4."""
+    header = struct.pack("<6sHqqqqqq", MAGIC, 4, 5, 2, SCHEMA.width, 2, 2, 0)
+    integers = np.array([3, 8, 1, 1, 3, 8, 1 << 32 | 1 << 22 | 1, 1])
+    return header + integers.tobytes() + np.ones(2 * SCHEMA.width, np.float32).tobytes()
+
+
+def _resealed(data: bytes) -> memoryview:
+    """With the right checksum on each piece, if it is made of those."""
+    content, at = _array(data), 0
+    while data[6:7] == bytes([SNAPSHOT_FORMAT]) and at + PIECE.size <= len(data):
+        *_, kind, words = PIECE.unpack_from(data, at)
+        if kind > Kind.SUMMARY or (stop := at + PIECE.size + 8 * words) > len(data):
+            break
+        content[at:stop], at = seal(Kind(kind), content[at + PIECE.size : stop]), stop
+    return content.data
 
 
 def cut() -> Target:

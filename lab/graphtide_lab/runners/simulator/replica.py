@@ -9,6 +9,7 @@ from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer
 from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
+from graphtide.graph.snapshots import Save
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.partition import UNKEYED, Partitioner
@@ -65,6 +66,19 @@ def _rounds_of(worker: Worker, feed: Feed) -> Iterator[Round]:
     while True:
         yield from worker.window(feed)
         worker.audit()
+
+
+class ImageInSteps:
+    """A worker's snapshot, in steps so small that even a tiny graph takes many."""
+
+    def __init__(self, worker: Worker, cells: int = 200) -> None:
+        self._worker, self._pieces = worker, list[memoryview]()
+        self._save = Save(worker.graph, self._pieces.append, cells)
+
+    def advance(self) -> Image | None:
+        if self._save.advance(self._worker.position):
+            return Image.of(self._pieces).under(self._worker.graph.split_list)
+        return None
 
 
 class Replica:

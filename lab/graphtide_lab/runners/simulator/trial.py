@@ -14,7 +14,6 @@ from graphtide.dataflow.ports import ROUTINE_STRIPES, Audit, Garbled
 from graphtide.dataflow.serving.dump import Dump, Gathered
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.graph.image import Image
-from graphtide.graph.snapshots import ImageCopy
 from graphtide.graph.vertex_cut import Outdated, SplitList, are_among
 from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.model.program import Program
@@ -25,7 +24,7 @@ from graphtide.protocol.updates import MAX_ID, Batch, Op, Updates, check
 from graphtide_lab.checkers.oracle import Oracle, Reference
 from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.models import random_model
-from graphtide_lab.runners.simulator.replica import Deadlock, Replica
+from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
 
 _MOST_STEPS = 3_000_000
@@ -200,7 +199,7 @@ class Trial:
             model, setup.workers, seed, tuning, setup.partitioner, setup.cores, setup.link_chunks
         )
         self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
-        self._copies: dict[Worker, ImageCopy] = {}
+        self._copies: dict[Worker, ImageInSteps] = {}
         self._dumps: dict[Worker, Dump] = {}
         self._chores = random.Random(seed + 0.5)  # apart, so that they leave the schedule alone
         self._split_list = SplitList()
@@ -239,7 +238,7 @@ class Trial:
                 raise Violation(f"a worker gave up a graph that lacks nothing: {error}") from error
             self.events["outdated graphs"] += 1
             index = self.replica.stepping
-            self.replica.replace(index, self._chance.choice(self._images[index]))
+            self._restart(index)
         except Deadlock as error:
             raise Violation(f"a deadlock: {error}") from error
         except Garbled as error:  # a real replica would recover, but nothing here is damaged
@@ -261,8 +260,15 @@ class Trial:
             is_lost = self._chance.random() < self._setup.fatal_fraction
             self.events["crashes" if is_lost else "pauses"] += 1
             if is_lost:
-                self.replica.replace(index, self._chance.choice(self._images[index]))
+                self._restart(index)
         self.replica.new_epoch()
+
+    def _restart(self, index: int) -> None:
+        """Under the split list of its snapshot or, as a node does, under the current one."""
+        start = self._chance.choice(self._images[index])
+        if isinstance(start, Image) and self.steps % 2:
+            start = start.under(self._split_list)
+        self.replica.replace(index, start)
 
     def _observe(self, worker: Worker) -> None:
         is_news = worker.published != self._seen.get(worker)
@@ -284,7 +290,7 @@ class Trial:
         if worker.published is None or worker in self._copies or self._chores.random() < 0.7:
             self._save(worker.index, worker.image())
         else:
-            self._copies[worker] = worker.begin_image()
+            self._copies[worker] = ImageInSteps(worker)
 
     def _advance_copy(self, worker: Worker) -> None:
         for _ in range(self._chores.choice((1, 100))):

@@ -19,7 +19,6 @@ from graphtide.dataflow.exchange.routing import Routed
 from graphtide.graph.arcs import NO_ATTRIBUTES, Entries
 from graphtide.graph.columns import last_places
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, TAG_BITS
-from graphtide.graph.image import Image
 from graphtide.graph.index import FREE, Index
 from graphtide.graph.limits import require_room
 from graphtide.graph.records import ATTRIBUTES, TAG_MASK, attributes_of, ops_of
@@ -27,6 +26,7 @@ from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Float32s, Int32s, Int64s
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Op
+from graphtide.snapshots.migration import FlatImage
 
 _RANGES = 16
 
@@ -97,7 +97,7 @@ def assemble(
     split_ids: Int64s,
     partitioner: Partitioner,
     threads: int = 1,
-) -> Image:
+) -> FlatImage:
     """The graph at position 0. There must be at least one slice, though it may have no records."""
     neighbours = _Neighbours(partitioner)
     with ThreadPoolExecutor(threads) as pool:
@@ -110,7 +110,7 @@ def assemble(
     vertex_ids = [each.vertex_ids for each in numbered]
     features = [each.features for each in numbered]
     numbered.clear()
-    image = Image(
+    image = FlatImage(
         0,
         _join(vertex_ids),
         _join(features),
@@ -121,7 +121,7 @@ def assemble(
         _join(attributes),
         widths.of_types,
     )
-    require_room(image)
+    require_room(image.lengths, image.entries)
     return image
 
 

@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,12 +16,13 @@ from msgspec.structs import replace
 from graphtide.cluster.backup_writers import drop_earlier_writers
 from graphtide.cluster.graph_files import find_pieces
 from graphtide.cluster.inventory import find_list
-from graphtide.cluster.loading.assembly import assemble
 from graphtide.cluster.loading.coordinator import LoaderStates, coordinate
 from graphtide.cluster.loading.loader import Part, load_part
 from graphtide.cluster.loading.messages import SILENCE_S, Orders
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.settings import LOOPBACK
+from graphtide.graph.image import Image
+from graphtide.graph.pieces import Summary
 from graphtide.graph.widths import Widths
 from graphtide.log.connection import connected
 from graphtide.log.registry import Registry
@@ -29,6 +31,7 @@ from graphtide.metadata.split_list import SPLIT_KEY
 from graphtide.metadata.topology import Design, Layout, Topology, TopologyConflict, change_topology
 from graphtide.protocol.access import Access
 from graphtide.protocol.errors import ClusterError
+from graphtide.snapshots.content import Stored
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 
@@ -85,14 +88,12 @@ class Load(NamedTuple):
         """An empty graph has snapshots too, so that having none can only mean a fault."""
 
         async def save(registry: Registry, layout: Layout, description: Description) -> None:
-            widths, partitioner = Widths.of(description.schema), description.partitioner
-            image = await asyncio.to_thread(
-                assemble, [list], widths, np.zeros(0, np.int64), partitioner
-            )
+            partitioner, widths = description.partitioner, Widths.of(description.schema)
+            image = Image.of([Summary(0, 0, widths, 0, np.zeros(0, np.int64)).piece()])
             storage = open_storage(registry, description.storage, self.access.token)
             snapshots = Snapshots(registry, layout, storage, partitioner)
             for partition in range(layout.workers):
-                await snapshots.save_first(partition, image)
+                await snapshots.save_first(partition, partial(Stored, image))
                 self.progress((partition + 1) / layout.workers)
 
         asyncio.run(self._run(save))

@@ -69,6 +69,8 @@ from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Batch, Op, check
+from graphtide.snapshots.content import Stored
+from graphtide.snapshots.migration import upgrade
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 
@@ -367,8 +369,10 @@ class _Loader:
         def build(partition: int) -> Image:
             slices = shuffle.slices_of(partition, layout.workers, sources.rows)
             fetches = [partial(fetch, *each, len(slices)) for each in slices]
-            return assemble(fetches, widths, split_ids, partitioner, threads)
+            return upgrade(assemble(fetches, widths, split_ids, partitioner, threads))
 
         for partition in partitions:
-            await snapshots.save_first(partition, await asyncio.to_thread(build, partition))
+            await snapshots.save_first(
+                partition, partial(Stored, await asyncio.to_thread(build, partition))
+            )
             self._bulletin.done += (1 - _ROUTING_FRACTION - _FETCHING_FRACTION) * weight

@@ -7,22 +7,16 @@ snapshots and dumps. Other threads only read from the worker: its published view
 import asyncio
 import logging
 import time
-import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from functools import partial
 from itertools import islice
-from queue import SimpleQueue
-from typing import Any, NoReturn
-
-from numpy.typing import NDArray
+from typing import NoReturn
 
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.serving.dump import Dump
 from graphtide.dataflow.worker import Worker
-from graphtide.graph.image import Image
-from graphtide.graph.snapshots import ImageCopy
+from graphtide.graph.snapshots import Save
 from graphtide.log.feed import LogFeed
 from graphtide.log.graph_outline import MOST_LISTED, PartitionOutline
 from graphtide.node import tuning
@@ -30,6 +24,7 @@ from graphtide.node.exchange.mesh import Mesh, Traffic
 from graphtide.node.worker import pacing
 from graphtide.node.worker.dump_file import DumpFile
 from graphtide.node.worker.dumps import Copy, Dumps
+from graphtide.node.worker.outflow import Outflow
 from graphtide.node.worker.phases import JOIN, REST, PhaseTimer
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.status import Timings
@@ -39,7 +34,9 @@ HUBS_LISTED = 8
 HUBS_INTERVAL_S = 2.0
 COUNTING_SHARE = 0.001  # of the time, for counting edges, which looks at every vertex
 LONGEST_UNCOUNTED_S = 30.0
-COPYING_S = 0.03  # for a snapshot, after each window
+SAVING_S = 0.03  # for a snapshot, after each window, or this share of the window's time if more
+SAVING_SHARE = 0.1
+IDLE_SAVING_S = 0.1  # after a window that had nothing to do
 DUMPING_S = 0.1  # longer, since a dump keeps more rows with each window that it outlasts
 
 logger = logging.getLogger(__name__)
@@ -74,16 +71,14 @@ class Driver:
         self._has_memory = False
         self._on_published = on_published
         self._dumps = dumps
-        self._image_requests: SimpleQueue[Future[Image]] = SimpleQueue()
-        self._copying: tuple[ImageCopy, Future[Image]] | None = None
-        self._image_arrays: list[weakref.ref[NDArray[Any]]] = []
+        self.outflow: Outflow | None = None  # any thread may set it, to ask for a snapshot
+        self._saving: tuple[Outflow, Save] | None = None
         self._dumping: tuple[Copy, Dump] | None = None
 
     @property
     def copied_bytes(self) -> int:
         """Of the copies for a snapshot and for a dump, and of the log, that are in memory now."""
-        arrays = [array() for array in self._image_arrays]
-        of_image = sum(each.nbytes for each in arrays if each is not None)
+        of_image = outflow.queued_bytes if (outflow := self.outflow) else 0
         of_log = self.feed.arrived_bytes if isinstance(self.feed, LogFeed) else 0
         return of_image + of_log
 
@@ -94,12 +89,6 @@ class Driver:
             await asyncio.wrap_future(self._thread.submit(partial(self._run, mesh)))
         finally:
             self.has_mesh = False
-
-    async def image(self) -> Image:
-        """A copy of the graph, as it is after the next window."""
-        request: Future[Image] = Future()
-        self._image_requests.put(request)
-        return await asyncio.wrap_future(request)
 
     def _run(self, mesh: Mesh) -> NoReturn:
         try:
@@ -125,7 +114,7 @@ class Driver:
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
         self._audit()
-        self._copy_if_asked()
+        self._save_if_asked(cost_s)
         self._dump_if_agreed()
         self._gather_statistics()
         self.timer.end_window(self.worker.position)
@@ -169,21 +158,21 @@ class Driver:
         self.timer.begin("audit")
         self.worker.audit()
 
-    def _copy_if_asked(self) -> None:
-        if self._copying is None and self._image_requests.empty():
+    def _save_if_asked(self, window_cost_s: float) -> None:
+        if self._saving and self._saving[0].is_closed:
+            self._saving[1].close()
+            self._saving = None
+        asked = self.outflow
+        if self._saving is None and asked and not (asked.is_closed or asked.summary):
+            self._saving = asked, Save(self.worker.graph, asked.put)
+        if self._saving is None:
             return
         self.timer.begin("snapshot")
-        deadline_s = time.monotonic() + COPYING_S
-        if self._copying is None:
-            request = self._image_requests.get()
-            if request.set_running_or_notify_cancel():
-                self._copying = self.worker.begin_image(), request
-                self._image_arrays = list(map(weakref.ref, self._copying[0].arrays))
-        while self._copying and time.monotonic() < deadline_s:
-            copy, request = self._copying
-            if image := copy.advance():
-                self._copying = None
-                request.set_result(image)
+        (outflow, save), busy_s = self._saving, max(SAVING_S, SAVING_SHARE * window_cost_s)
+        deadline_s = time.monotonic() + (busy_s if window_cost_s else IDLE_SAVING_S)
+        while self._saving and outflow.wants_a_step and time.monotonic() < deadline_s:
+            if save.advance(self.worker.position):
+                self._saving = None
 
     def _gather_statistics(self) -> None:
         graph = self.worker.graph

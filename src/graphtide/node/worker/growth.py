@@ -10,7 +10,7 @@ from collections import deque
 from typing import NoReturn
 
 from graphtide.dataflow.worker import Worker
-from graphtide.graph.snapshots import image_bytes
+from graphtide.graph.snapshots import snapshot_bytes
 from graphtide.log.connection import Log
 from graphtide.log.health import Growth, publish_growth
 from graphtide.node.worker.copy_watch import CopyWatch
@@ -53,7 +53,7 @@ async def keep_reporting_growth(log: Log, worker: Worker, copies: CopyWatch) -> 
         snapshot = copies.newest
         if snapshot is None or not snapshot.stores or worker.recovering:
             continue
-        sizes.note(worker.position, image_bytes(worker.graph))
+        sizes.note(worker.position, snapshot_bytes(worker.graph))
         blob = snapshot.blob
         growth = Growth(blob.layout, blob.partition, snapshot.stores, sizes.growth_since(snapshot))
         if growth != told or time.monotonic() - told_s > _REPEAT_AFTER_S:

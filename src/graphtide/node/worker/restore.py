@@ -9,12 +9,12 @@ starts from a layout with other tables than its own.
 import asyncio
 import logging
 from dataclasses import dataclass
+from functools import partial
 
-from graphtide.dataflow.repartition import Repartition, patch_of
+from graphtide.dataflow.repartition import Repartition
 from graphtide.graph.image import Image
 from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
-from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout, read_topology
 from graphtide.protocol.partition import Partitioner, overlapping
 from graphtide.snapshots.saving import Snapshots
@@ -33,6 +33,10 @@ class Loading:
     position: int | None = None  # after which it will need the log
     failures: int = 0  # in a row
     is_fetched: bool = False
+    opened: float = 0.0  # the fraction of their bytes that it has looked through
+
+    def note_opened(self, done: int, count: int, of_next: float) -> None:
+        self.opened = (done + of_next) / count
 
     @property
     def keeps_failing(self) -> bool:
@@ -73,7 +77,7 @@ async def _try_to_fetch(
             return await _piece_together(registry, old, own.layout, partition, loading)
         await asyncio.sleep(_RETRY_PAUSE_S)
     loading.position = position
-    image = await own.fetch(partition)
+    image = await own.fetch(partition, partial(loading.note_opened, 0, 1))
     logger.info("fetched the snapshot at position %d", image.position)
     return image
 
@@ -81,18 +85,11 @@ async def _try_to_fetch(
 async def _piece_together(
     registry: Registry, old: Snapshots, layout: Layout, partition: int, loading: Loading
 ) -> Repartition:
-    """One old snapshot is in memory at a time."""
     partitions = overlapping(partition, layout.workers, old.layout.workers)
     loading.position = min([await old.newest_position(each) or 0 for each in partitions])
-    patches = [
-        await asyncio.to_thread(
-            patch_of, await old.fetch(each), partition, layout.workers, old.partitioner
-        )
-        for each in partitions
-    ]
-    logger.info("cut from snapshots at positions %s", [patch.position for patch in patches])
-    listed = await read_split_list(registry)
-    patches = [await asyncio.to_thread(patch.under, listed) for patch in patches]
-    return await asyncio.to_thread(
-        Repartition.combine, patches, partitions, old.layout.workers, old.partitioner
-    )
+    images = {
+        each: await old.fetch(each, partial(loading.note_opened, at, len(partitions)))
+        for at, each in enumerate(partitions)
+    }
+    logger.info("cut from snapshots at positions %s", [each.position for each in images.values()])
+    return await asyncio.to_thread(Repartition.of, images, old.layout.workers, old.partitioner)

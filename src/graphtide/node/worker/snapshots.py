@@ -7,31 +7,41 @@ saving takes more than its share of the disks and cores: beyond that rate, a rep
 Saving takes time from the windows, so a worker that is short of time puts it off, within limits.
 Any replica's snapshot of a partition counts for all of them. One that has too few copies is
 replaced at once, even if nothing has been written since. So is one that an outvoted replica may
-have saved.
+have saved. One that was saved during writes may hold what those removed, so it is replaced in its
+turn, even if nothing more is written.
 """
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
 from typing import NamedTuple, Self
 
+from graphtide.graph.image import has_all_for
+from graphtide.graph.snapshots import queue_bytes, snapshot_bytes
 from graphtide.log.registry import Registry
 from graphtide.metadata.split_list import read_split_list
 from graphtide.node.worker.audits import AuditWatch
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.copy_watch import CopyWatch
 from graphtide.node.worker.driver import Driver
+from graphtide.node.worker.outflow import Outflow
 from graphtide.protocol.access import is_loopback
-from graphtide.snapshots.codec import encode
-from graphtide.snapshots.saving import Snapshots, WholeImage
+from graphtide.snapshots.saving import Snapshots
 from graphtide.snapshots.stores.blobs import Blob, StorageError
+from graphtide.snapshots.stores.patience import run_in_thread
 
 TURNS = 8
 REPLAY_RECORDS = 1_500_000  # about a second's work for one core
 SAVED_BYTES_PER_S = 8e6  # for each core, on average; three copies of 1 GB take about 4 s of CPU
 URGENT_BYTES_PER_S = 50e6  # at least, of each copy, in place of a snapshot that has too few
+AMPLE_BYTES_PER_S = 250e6  # a faster save takes too much from the windows and the log's disks
+LONGEST_SAVE_S = 180.0  # at that rate; a larger one goes faster
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # before a save that failed is tried again
 GRACE_PERIODS_OF_TIME = 0.5
 GRACE_PERIODS_OF_RECORDS = 2.0
 SHORT_OF_TIME_LAG_S = 1.2
@@ -68,8 +78,9 @@ class Pace(NamedTuple):
         return cls(config.snapshot_interval_s or 180.0, 3e6 * cores, cores)
 
     def bytes_per_s(self, size_bytes: int) -> float:
-        """Fast enough to be done in a third of the interval."""
-        return max(self.least_bytes_per_s, 3 * size_bytes / self.interval_s)
+        """Fast enough to be done in a third of the interval, unless it is very large."""
+        wanted = max(self.least_bytes_per_s, 3 * size_bytes / self.interval_s)
+        return min(wanted, max(AMPLE_BYTES_PER_S, size_bytes / LONGEST_SAVE_S))
 
 
 class Schedule:
@@ -104,18 +115,18 @@ class Schedule:
             by_volume -= GRACE_PERIODS_OF_RECORDS
         return max(by_time, by_volume) >= 0
 
-    def restart(self, now_s: float, records: int) -> None:
-        """Wait for the next turn that is not very soon."""
+    def restart(self, now_s: float, records: int, began_s: float | None = None) -> None:
+        """Wait for the next turn that is not very soon, after a save that began then, or now."""
         self._due_s = self._turn_after(now_s + self._interval_s / 4)
         self._due_records = records + self._replay_records
-        self._restarted_s, self._due_gaps = now_s, 1.0
+        self._restarted_s, self._due_gaps = began_s or now_s, 1.0
 
     def _turn_after(self, now_s: float) -> float:
         return now_s + self._interval_s - (now_s - self._phase_s) % self._interval_s
 
 
 class Snapshotter:
-    """Saves one snapshot at a time, so at most one copy of the graph is in memory."""
+    """Saves one snapshot at a time."""
 
     def __init__(
         self,
@@ -137,7 +148,8 @@ class Snapshotter:
         self._audits = audits
         self._tries = 0  # to replace the snapshot, since it began to outvote another replica
         self._has_replaced = False
-        self._newest_known = driver.worker.position
+        self._newest_known = driver.worker.position  # at which a snapshot began
+        self._retry_s, self._pause_s = math.inf, 0.0  # after a save that failed
 
     async def run(self) -> None:
         """Follow the schedule until cancelled."""
@@ -164,11 +176,12 @@ class Snapshotter:
                 continue
             if endangered := self._copies.take_endangered(worker.position):
                 logger.warning("saving a snapshot, since %s has too few copies", endangered.name)
-                await self._save(endangered)
-            elif is_due:
-                self._schedule.restart(now_s, worker.counters.records)
-                if worker.position > self._newest_known:
-                    await self._save_unless_another_has()
+                await self._save(endangered, gives_way=True)
+            elif is_due or now_s >= self._retry_s:
+                self._retry_s = math.inf
+                await self._save_unless_another_has()
+                # From now, since a snapshot is of the position at which it ends.
+                self._schedule.restart(time_of_day_s(), worker.counters.records, began_s=now_s)
 
     async def _replace_suspect(self) -> None:
         logger.warning("saving a snapshot, since an outvoted replica may have saved the last")
@@ -178,32 +191,56 @@ class Snapshotter:
 
     async def _save_unless_another_has(self) -> None:
         newest = await self._snapshots.newest(self._driver.worker.index)
-        if newest is not None and newest.position > self._newest_known:
-            self._newest_known, self._schedule.size_bytes = newest.position, newest.blob.size_bytes
-        else:
-            await self._save()
+        if newest is not None and newest.began > self._newest_known:
+            self._newest_known, self._schedule.size_bytes = newest.began, newest.blob.size_bytes
+        elif newest is None or newest.is_before(self._driver.worker.position):
+            await self._save(gives_way=True)
 
-    async def _save(self, endangered: Blob | None = None) -> None:
-        # Even in a dispute: taking an image checks the graph, and ends a worker that has a fault.
-        partition, image = self._driver.worker.index, await self._driver.image()
+    async def _save(self, endangered: Blob | None = None, *, gives_way: bool = False) -> None:
+        worker, self._retry_s = self._driver.worker, math.inf
         if objection := self._audits.objection():
+            # Making the pieces checks the graph, and ends a worker that has a fault.
+            with self._flowing(math.inf) as outflow, suppress(StorageError):
+                await run_in_thread(lambda: deque(outflow, maxlen=0))
             logger.warning("no snapshot this time, since %s", objection)
             return
-        # Read only now: `take_off_leaving` counts on that.
-        listed = await read_split_list(self._registry)
-        if not await asyncio.to_thread(image.may_be_saved, listed):
-            logger.info("no snapshot this time: it lacks the edges of a vertex that is leaving")
+        if gives_way and await self._snapshots.is_being_saved(worker.index):
             return
-        size_bytes = self._schedule.size_bytes = sum(map(len, encode(image)))
+        size_bytes = self._schedule.size_bytes = snapshot_bytes(worker.graph)
         bytes_per_s = self._schedule.pace.bytes_per_s(size_bytes)
-        if endangered:
-            bytes_per_s = max(bytes_per_s, URGENT_BYTES_PER_S)
+        began_s = time.monotonic()
         try:
-            if await self._snapshots.save(
-                partition, WholeImage(image, bytes_per_s), endangered=endangered
-            ):
-                self.saved += 1
-                self._newest_known = image.position
-                logger.info("saved a snapshot at position %d", image.position)
+            with self._flowing(max(bytes_per_s, URGENT_BYTES_PER_S * bool(endangered))) as outflow:
+                is_saved = await self._snapshots.save(
+                    worker.index,
+                    outflow,
+                    endangered=endangered,
+                    may_commit=partial(self._may_commit, outflow),
+                    gives_way=gives_way,
+                )
         except StorageError as error:
             logger.warning("no snapshot this time, so the log goes on growing: %s", error)
+            self._pause_s = min(max(FIRST_PAUSE_S, 2 * self._pause_s), LONGEST_PAUSE_S)
+            self._retry_s = time_of_day_s() + self._pause_s
+            return
+        if is_saved:
+            self.saved, self._newest_known, self._pause_s = self.saved + 1, outflow.began, 0.0
+            took_s = time.monotonic() - began_s
+            logger.info("saved a snapshot at position %d in %.1f s", outflow.position, took_s)
+
+    def _flowing(self, bytes_per_s: float) -> closing[Outflow]:
+        worker = self._driver.worker
+        sizes = snapshot_bytes(worker.graph), queue_bytes(worker.graph)
+        self._driver.outflow = Outflow(worker.position, *sizes, bytes_per_s)
+        return closing(self._driver.outflow)
+
+    async def _may_commit(self, outflow: Outflow) -> bool:
+        assert outflow.summary is not None
+        if objection := self._audits.objection():
+            logger.warning("no snapshot this time, since %s", objection)
+            return False
+        # Read only now: `take_off_leaving` counts on that.
+        if not has_all_for(outflow.summary, await read_split_list(self._registry)):
+            logger.info("no snapshot this time: it lacks the edges of a vertex that is leaving")
+            return False
+        return True

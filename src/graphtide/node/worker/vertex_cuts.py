@@ -57,8 +57,8 @@ async def keep_unlisting(registry: Registry, vertex_cuts: VertexCuts) -> NoRetur
 async def take_off_leaving(registry: Registry, seen: SplitList) -> None:
     """Once all snapshots have their edges, take off the leaving, unless the list is edited first.
 
-    A snapshot beyond the log's end as of now is begun after they were marked. Whoever saves it
-    reads the list first, and does not save it without their edges.
+    A snapshot beyond the log's end as of now ends after they were marked. Whoever saves it
+    reads the list after that, and does not save it without their edges.
     """
     marked_by = await newest_position(registry.log)
     while await safe_position(registry) <= marked_by:

@@ -1,0 +1,101 @@
+"""Saves that go on while the graph changes, and what is read back from them."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from graphtide.dataflow.exchange.routing import route
+from graphtide.graph.checksums import NUMBERS_IN_A_RUN
+from graphtide.graph.contents import contents_of, pieces_of
+from graphtide.graph.image import Image
+from graphtide.graph.partition import Partition
+from graphtide.graph.pieces import Kind
+from graphtide.graph.records import TAG_MASK
+from graphtide.graph.snapshots import Save, snapshot_bytes, take_image
+from graphtide.kernels.threads import Pool
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Op, Updates, check
+from tests.graph.images import flat, restored
+from tests.graph.test_attributes import batches_for, contents, each_schema, partition
+
+SCHEMA = Schema(3)
+
+
+def routed(graph, *columns, **named):
+    return route(check(Updates(*columns, **named), SCHEMA), graph.workers)[0]
+
+
+def changes(graph, random, vertices, size):
+    """A few vertices have most of the edges, so that many removals find one."""
+    ops = random.choice(4, size, p=[0.6, 0.28, 0.118, 0.002])
+    src, dst = (random.random((2, size)) ** [[2], [8]] * vertices).astype(np.int64)
+    features = random.integers(2, size=(size, 3)).astype(np.float32)
+    return routed(graph, ops, src, dst, random.integers(3, size=size), features)
+
+
+def random_graph(vertices, size, workers=1, cores=1):
+    graph = Partition(SCHEMA, workers, pool=Pool(cores, largest_grain=500), hub_order=4)
+    graph.apply(*changes(graph, np.random.default_rng(0), vertices, size))
+    return graph
+
+
+def held(graph):
+    """The features of its vertices, and all arcs, those of mirrors included."""
+    image, arcs, copies = flat(graph), graph.lists.arcs(np.arange(len(graph.ids))), Counter()
+    columns = graph.ids[arcs.vertices], graph.ids[arcs.neighbours], arcs.keys & TAG_MASK
+    for *arc, some in np.column_stack([*columns, arcs.copies]).tolist():
+        copies[tuple(arc)] += some
+    return dict(zip(image.vertex_ids.tolist(), image.features.tolist(), strict=True)), copies
+
+
+def save_during(graph, change, cells):
+    pieces = []
+    save = Save(graph, pieces.append, cells)
+    step = 0
+    while not save.advance(step):
+        change(step := step + 1)
+    return Image.of(pieces)
+
+
+@pytest.mark.parametrize(("workers", "cores"), [(1, 1), (1, 3), (2, 2)])
+def test_a_snapshot_is_of_its_end_while_vertices_come_and_go_and_numbers_are_reused(workers, cores):
+    vertices, random, released = 4 * NUMBERS_IN_A_RUN, np.random.default_rng(1), []
+    graph = random_graph(vertices, 60_000, workers, cores)
+
+    def change(step):
+        graph.apply(*routed(graph, Op.REMOVE_VERTEX, random.integers(9, vertices, size=900)))
+        graph.release(idle := graph.unseen_among(graph.idle_vertices(), is_symmetric=True))
+        released.extend(idle)
+        graph.apply(*changes(graph, random, vertices + 300 * step, 3000))
+
+    image = save_during(graph, change, 9000 // cores)
+    assert image.position > 10 and released and not graph.recorders
+    assert held(restored(image, graph)) == held(graph)
+    graph.apply(*(later := changes(graph, random, vertices, 3000)))
+    caught_up = contents_of(image, Partition(SCHEMA, workers, pool=graph.pool), later)
+    assert held(restored(Image.of(pieces_of(caught_up, image.summary)), graph)) == held(graph)
+
+
+@each_schema
+def test_the_same_holds_with_types_and_attributes(schema):
+    graph = partition(schema, 2)
+    batches = [each for seed in range(3) for each in batches_for(schema, seed)]
+    *stream, later = [route(batch, 2, widths=graph.widths)[0] for batch in batches]
+    for _ in range(5):
+        graph.apply(*stream.pop(0))
+    image = save_during(graph, lambda _: stream and graph.apply(*stream.pop(0)), 40)
+    assert image.find(Kind.CHANGED_EDGES) and image.find(Kind.CHANGED_FEATURES)
+    assert contents([flat(restored(image, graph))], schema) == contents([flat(graph)], schema)
+    graph.apply(*later)
+    image = Image.of(pieces_of(contents_of(image, partition(schema, 2), later), image.summary))
+    assert contents([flat(restored(image, graph))], schema) == contents([flat(graph)], schema)
+
+
+def test_an_edge_takes_the_bits_of_one_number_and_a_giant_has_many_pieces():
+    graph, ids = Partition(SCHEMA), np.arange(60_000)
+    graph.apply(*routed(graph, Op.SET_FEATURES, ids, features=np.ones((len(ids), 3), "f4")))
+    graph.apply(*routed(graph, Op.ADD_EDGE, ids, 0 * ids + len(ids)))
+    sizes = [each.size_bytes for each in save_during(graph, bool, 10_000).find(Kind.EDGES)]
+    assert len(sizes) >= 6 and 2 <= sum(sizes) / len(ids) < 2.1
+    assert 0.9 < snapshot_bytes(graph) / take_image(graph, 0).content.size_bytes < 1.2
