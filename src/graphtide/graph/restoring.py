@@ -15,8 +15,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from graphtide.graph.arcs import EVERY_ENTRY, NO_ARCS, Arcs, Filter
-from graphtide.graph.building import ListBuilder
+from graphtide.graph.arcs import NO_ARCS, Arcs
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
 from graphtide.graph.entries import TAG_BITS
@@ -105,20 +104,13 @@ class _Restoring:
             self._work += sum(each.size_bytes * passes.get(each.kind, 1) for each in image.places)
 
     def run(self) -> None:
-        graph, patches = self._graph, self._patches
-        numbering_for = self._add_vertices()
-        builder, into_mirrors = ListBuilder(graph.lists), Filter(graph.flags, OWNED, 0)
-        reverses = [into_mirrors if patch.selects else EVERY_ENTRY for patch in patches]
+        numbering_for, images = self._add_vertices(), [patch.image for patch in self._patches]
         changes = [
-            self._take(patch.image, numbering_for(at), partial(builder.count, reverse=reverses[at]))
-            for at, patch in enumerate(patches)
+            self._take(each, numbering_for(at), lambda _: None) for at, each in enumerate(images)
         ]
-        builder.lay_out()
-        for at, (image, _) in enumerate(patches):
-            place = partial(builder.place, reverse=reverses[at])
-            for _ in self._read(image, {Kind.EDGES: partial(self._give, numbering_for(at), place)}):
-                pass
-        builder.finish()
+        for at, image in enumerate(images):
+            for group in self._read(image, {Kind.EDGES: lambda words: words}):
+                self._change_lists(numbering_for(at), group)
         for at, pieces in enumerate(changes):
             if pieces:
                 self._change_lists(numbering_for(at), pieces)
@@ -137,19 +129,17 @@ class _Restoring:
         ids = ids[graph.partitioner.scramble(ids).argsort()]
         require_sound((ids[1:] != ids[:-1]).all())
         is_owned = graph.partitioner.owners(ids, graph.workers) == graph.worker
-        graph.reserve(len(ids))
         for some in (ids[is_owned], ids[~is_owned]):
             for first in range(0, len(some), _IDS_AT_ONCE):
-                graph.add_vertices(some[first : first + _IDS_AT_ONCE], are_distinct=True)
+                graph.add_vertices(some[first : first + _IDS_AT_ONCE])
         return lru_cache(1)(lambda at: self._look_up(patches[at]))
 
     def _add_in_order(self, image: Image) -> _Numbering:
         """That of the image, in which the loader has put hubs together."""
         graph, numbering = self._graph, _Numbering.empty(Patch(image))
-        graph.reserve(sum(place.size_bytes for place in image.find(Kind.NAMES)) // 8)
         for numbers, ids in self._names(image):
             require_sound(not graph.numbers_of(ids).any())
-            numbering.number_of[numbers] = given = graph.add_vertices(ids, are_distinct=True)
+            numbering.number_of[numbers] = given = graph.add_vertices(ids)
             require_sound(np.array_equal(graph.numbers_of(ids), given))
             if graph.widths.of_types:
                 numbering.types[numbers] = graph.widths.types_of(ids)
