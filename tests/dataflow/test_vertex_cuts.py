@@ -12,6 +12,7 @@ from graphtide.model.steps import Aggregate, Chain
 from graphtide.protocol.partition import UNKEYED
 from graphtide_lab.runners.simulator.replica import Replica
 from tests.dataflow.test_state import ALWAYS_DELTAS, MODEL, audit, marketplace, read, write
+from tests.graph.images import flat, restored
 
 IDS = np.arange(2000)
 
@@ -66,7 +67,7 @@ def test_a_giant_is_asked_for_and_then_costs_its_owner_no_more_than_others():
     records = np.array([worker.counters.records for worker in replica.workers]) - before
     assert records.sum() == len(followers[1500:])
     assert records.max() < 1.15 * records.mean()
-    assert len(owner.image().entries) < 1.15 * len(followers) / 8
+    assert len(flat(restored(owner.image(), owner.graph)).entries) < 1.15 * len(followers) / 8
     assert not len(owner.vertex_cuts.wanted)
 
 

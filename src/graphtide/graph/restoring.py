@@ -117,39 +117,48 @@ class _Restoring:
 
     def _add_vertices(self) -> Callable[[int], _Numbering]:
         """Returns what gives each patch's numbering. Only one of those is kept at a time."""
-        graph, patches = self._graph, self._patches
-        if graph.workers == 1 and not patches[0].selects:
+        patches = self._patches
+        if self._graph.workers > 1:
+            self._add_by_owner()
+        elif len(patches) == 1 and not patches[0].selects:
             numbering = self._add_in_order(patches[0].image)
             return lambda _: numbering
-        ids = np.zeros(0, np.int64)
-        for patch in patches:
-            ids = np.append(ids, self._needed_ids(patch))
-            ids = distinct(ids) if graph.workers > 1 else ids
-        # So a peer's rows are together, in the order in which it sends them.
+        else:
+            for patch in patches:
+                self._add_in_order(patch.image)
+        return lru_cache(1)(lambda at: self._look_up(patches[at]))
+
+    def _add_by_owner(self) -> None:
+        """So a peer's rows are together, in the order in which it sends them."""
+        graph, ids = self._graph, np.zeros(0, np.int64)
+        for patch in self._patches:
+            ids = distinct(np.append(ids, self._needed_ids(patch)))
         ids = ids[graph.partitioner.scramble(ids).argsort()]
-        require_sound((ids[1:] != ids[:-1]).all())
         is_owned = graph.partitioner.owners(ids, graph.workers) == graph.worker
+        graph.reserve(len(ids))
         for some in (ids[is_owned], ids[~is_owned]):
             for first in range(0, len(some), _IDS_AT_ONCE):
-                graph.add_vertices(some[first : first + _IDS_AT_ONCE])
-        return lru_cache(1)(lambda at: self._look_up(patches[at]))
+                graph.add_vertices(some[first : first + _IDS_AT_ONCE], are_distinct=True)
 
     def _add_in_order(self, image: Image) -> _Numbering:
         """That of the image, in which the loader has put hubs together."""
         graph, numbering = self._graph, _Numbering.empty(Patch(image))
-        for numbers, ids in self._names(image):
-            require_sound(not graph.numbers_of(ids).any())
-            numbering.number_of[numbers] = given = graph.add_vertices(ids)
-            require_sound(np.array_equal(graph.numbers_of(ids), given))
+        if not graph.vertex_count:
+            graph.reserve(sum(place.size_bytes for place in image.find(Kind.NAMES)) // 8)
+        for named, ids in self._names(image):
+            new = np.flatnonzero((numbers := graph.numbers_of(ids)) == 0)
+            numbers[new] = graph.add_vertices(ids.take(new), are_distinct=True)
+            require_sound(np.array_equal(graph.numbers_of(ids), numbers))
+            numbering.number_of[named] = numbers
             if graph.widths.of_types:
-                numbering.types[numbers] = graph.widths.types_of(ids)
+                numbering.types[named] = graph.widths.types_of(ids)
         return numbering
 
     def _needed_ids(self, patch: Patch) -> Int64s:
         """Those that it selects, and their mirrors."""
         image, selects = patch
         is_needed = np.zeros(image.summary.numbers, np.bool_)
-        if selects and self._graph.workers > 1:
+        if selects:
             is_selected = self._look_up(patch).is_selected
 
             def mark(words: Int64s) -> None:
