@@ -92,7 +92,9 @@ def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema
     assert {ids[0], ids[1]} <= {end for edge in written.edges for end in edge[:2]}
 
 
-@pytest.mark.parametrize("step", ["_keep", "_convert"], ids=["while copying", "while converting"])
+@pytest.mark.parametrize(
+    "step", ["_new_copy", "_convert"], ids=["while copying", "while converting"]
+)
 def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatch, step):
     schema, ids = Schema(3), np.arange(50)
     batch = check(Updates(0, ids, ids + 100), schema)
@@ -115,12 +117,13 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
             await change_topology(registry, lambda _: shrunk)
 
     def pause_after_partition_1(attempt, partition, *others):
-        original(attempt, partition, *others)
+        result = original(attempt, partition, *others)
         if partition == 1:
             asyncio.run(shrink())
             eventually(lambda: not any(stores.files(store, 2) for store in range(3)))
             if step == "_convert":
                 raise Outdated("a vertex is no longer split")
+        return result
 
     async def main():
         async with cluster.connected() as log:
@@ -129,7 +132,7 @@ def test_a_backup_begins_afresh_when_the_cluster_has_shrunk(tmp_path, monkeypatc
             await Registry(log).put("models.no-model", stand_in())
             await back_up(log, cluster.token, tmp_path / "backup", 20, lambda _: None)
 
-    owner = capture.Capture if step == "_keep" else backup
+    owner = capture.Capture if step == "_new_copy" else backup
     original = getattr(owner, step)
     monkeypatch.setattr(owner, step, pause_after_partition_1)
     with LogCluster(tmp_path) as cluster, StoreCluster(tmp_path, cluster) as stores:

@@ -15,7 +15,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 import numpy as np
 
@@ -175,7 +175,7 @@ class Capture(NamedTuple):
                     snapshot, content = await snapshots.open(partition)
                 if snapshot.position < oldest:
                     raise StorageError("a server that lags has named an old snapshot")
-                with self._copy_of(partition).open("wb") as file:
+                with await asyncio.to_thread(self._new_copy, partition) as file:
                     for offset in range(0, content.size_bytes, _COPIED_AT_ONCE):
                         async with asyncio.timeout(deadline_s - time.monotonic()):
                             part = await run_in_thread(
@@ -190,6 +190,9 @@ class Capture(NamedTuple):
                 await asyncio.sleep(_RETRY_PAUSE_S)
             else:
                 return
+
+    def _new_copy(self, partition: int) -> IO[bytes]:
+        return self._copy_of(partition).open("wb")
 
     def _copy_of(self, partition: int) -> Path:
         return self.folder / f"{partition}.snapshot"
