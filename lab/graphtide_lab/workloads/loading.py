@@ -2,16 +2,21 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 from graphtide import Op, Updates
+from graphtide.graph.loading import Source
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.updates import Batch
 from graphtide_lab.workloads.changes import edge_changes, vertex_changes
 from graphtide_lab.workloads.marketplace import Marketplace, Purpose
 from graphtide_lab.workloads.numbering import find_turns
 
-EDGES_AT_ONCE = 500_000
+EDGES_AT_ONCE = 250_000
+
+_EDGES_FOR_A_VERTEX = 2  # in the size of a chunk
 
 
 @dataclass(frozen=True)
@@ -35,14 +40,46 @@ class GeneratedGraph:
     def read(self, chunk: int) -> Iterator[Updates]:
         """Some vertices' features, and then some edges."""
         market = self.market
-        vertices = self._part_of(market.vertices, chunk).astype(np.int32)
+        vertices = self._part_of(market.vertices, chunk, self.count).astype(np.int32)
         features = market.features_of(vertices)
         yield vertex_changes(Op.SET_FEATURES, vertices, features).as_updates(market)
-        edges = market.numbered_edges(self._part_of(market.edge_count, chunk))
+        edges = market.numbered_edges(self._part_of(market.edge_count, chunk, self.count))
         yield edge_changes(Op.ADD_EDGE, edges).as_updates(market)
 
-    def _part_of(self, total: int, chunk: int) -> Int64s:
-        first, end = total * chunk // self.count, total * (chunk + 1) // self.count
+    @property
+    def source(self) -> Source:
+        market, parts = self.market, -(-self.market.vertices * _EDGES_FOR_A_VERTEX // EDGES_AT_ONCE)
+        return Source(
+            [partial(self._vertices, market.vertices, part, parts) for part in range(parts)],
+            [
+                partial(self._edges, market.edge_count, part, self.count)
+                for part in range(self.count)
+            ],
+        )
+
+    def _vertices(self, *part: int) -> Iterator[Batch]:
+        ids = self.market.ids(self._part_of(*part))
+        ops, features = np.full(len(ids), Op.SET_FEATURES, np.uint8), self.market.features_from(ids)
+        yield Batch(
+            ops, ids, 0 * ids, 0 * ops, features.ravel() if self.market.edge_types else features
+        )
+
+    def _edges(self, *part: int) -> Iterator[Batch]:
+        market = self.market
+        edges = market.numbered_edges(self._part_of(*part))
+        ops = np.full(len(edges.kinds), Op.ADD_EDGE, np.uint8)
+        no_features = np.zeros(0 if market.edge_types else (0, market.width), np.float32)
+        batch = Batch(
+            ops, market.ids(edges.buyers), market.ids(edges.listings), edges.kinds, no_features
+        )
+        yield (
+            batch._replace(attributes=market.attributes(edges).ravel())
+            if market.attribute_width
+            else batch
+        )
+
+    def _part_of(self, total: int, part: int, parts: int) -> Int64s:
+        first, end = total * part // parts, total * (part + 1) // parts
         numbers = np.empty(end - first, np.int64)
         salt = int(self.market.random(Purpose.FILE_ORDER).integers(1 << 62))
         find_turns(total, salt, (0, total), first, numbers)

@@ -42,7 +42,7 @@ _SLACK_CLASSES = 2  # a block shrinks once it is so many too large, so none move
 
 
 @inline
-def _is_narrow(key: int) -> bool:
+def is_narrow(key: int) -> bool:
     return key & ~_NARROW_KEYS == 0
 
 
@@ -65,7 +65,7 @@ def find(lists: Adjacency, block: int, arc: Arc, room: int) -> int:
     """A cell of the arc's that could count `room` more copies if it were wide, or -1."""
     if stride_of(lists, block) == 1:
         wanted, start, found = np.uint32(_narrow_cell(arc.key)), start_of(block), np.int32(0)
-        for cell in range(length_of(block) * _is_narrow(arc.key)):  # no early exit: it vectorises
+        for cell in range(length_of(block) * is_narrow(arc.key)):  # no early exit: it vectorises
             is_match = lists.words[np.uint64(start + cell)] == wanted
             found = np.int32(max(found, np.int32(cell + 1) if is_match else np.int32(0)))
         return np.int64(found) - 1  # type: ignore[return-value]
@@ -78,18 +78,31 @@ def find(lists: Adjacency, block: int, arc: Arc, room: int) -> int:
 
 
 @inline
-def _append(lists: Adjacency, block: int, arc: Arc, copies: int) -> int:
-    """The block's head, with one more cell. It has room, and is wide unless the copy fits."""
-    stride = stride_of(lists, block)
-    at = np.uint64(start_of(block) + length_of(block) * stride)
+def put_cell(lists: Adjacency, word: int, block: int, arc: Arc, copies: int) -> None:
+    """Write a cell like the block's from this word on. It is wide unless the copy fits."""
+    at, stride = np.uint64(word), stride_of(lists, block)
     if block & WIDE:
         entry = arc.key << COPY_BITS | copies
         lists.words[at], lists.words[at + np.uint64(1)] = entry, entry >> 32
     else:
         lists.words[at] = _narrow_cell(arc.key)
-    for word in range(lists.payload):
-        place = at + np.uint64(stride - lists.payload + word)
-        lists.words[place] = number_at(arc.attributes, word, np.uint32(0))
+    for column in range(lists.payload):
+        place = at + np.uint64(stride - lists.payload + column)
+        lists.words[place] = number_at(arc.attributes, column, np.uint32(0))
+
+
+@inline
+def is_full(lists: Adjacency, block: int) -> bool:
+    """Whether it has no room for another cell."""
+    return (length_of(block) + 1) * stride_of(lists, block) > words_in(class_of(block))
+
+
+@inline
+def append(lists: Adjacency, block: int, arc: Arc, copies: int) -> int:
+    """The head of a block that is not full, with one more cell."""
+    put_cell(
+        lists, start_of(block) + length_of(block) * stride_of(lists, block), block, arc, copies
+    )
     return block + 1
 
 
@@ -135,7 +148,7 @@ def rebuilt(
         for cell in range(length_of(block)):
             entry = entry_at(lists, block, cell)
             is_taken = hash_of(lists, arc_at(lists, block, cell)) & mask == bits
-            fits = (entry & MAX_COPIES == 1) & _is_narrow(entry >> COPY_BITS)
+            fits = (entry & MAX_COPIES == 1) & is_narrow(entry >> COPY_BITS)
             count, width = count + is_taken, width | WIDE * (is_taken and not fits)
     if count == 0:
         return 0
@@ -147,7 +160,7 @@ def rebuilt(
             if hash_of(lists, arc) & mask == bits:
                 same = find(lists, new, arc, copies) if merges else -1
                 if same < 0:
-                    new = _append(lists, new, arc, copies)
+                    new = append(lists, new, arc, copies)
                 else:
                     _count_more(lists, new, same, copies)
     if merges:
@@ -160,7 +173,7 @@ def rebuilt(
 def with_copies(heap: Heap, block: int, arc: Arc, copies: int, is_shared: bool) -> int:
     """The block's head after adding copies of an arc."""
     lists, length, old = heap.lists, length_of(block), block
-    widens = block & WIDE == 0 and (copies > MOST_REPEATS or not _is_narrow(arc.key))
+    widens = block & WIDE == 0 and (copies > MOST_REPEATS or not is_narrow(arc.key))
     cells = length + (1 if block & WIDE else copies)
     if widens or cells * stride_of(lists, block) > words_in(class_of(block)):
         is_crowded = length >= 1 << lists.short_order
@@ -170,7 +183,7 @@ def with_copies(heap: Heap, block: int, arc: Arc, copies: int, is_shared: bool) 
             block = _copied(heap, block, cells)
         release(heap, 0 if is_shared else old)
     for _ in range(1 if block & WIDE else copies):
-        block = _append(lists, block, arc, copies)
+        block = append(lists, block, arc, copies)
     return block
 
 

@@ -37,7 +37,7 @@ _SPARSE_EIGHTHS = 3  # of its longest: a list becomes short again, and the avera
 
 
 @inline
-def _leaf_cell(lists: Adjacency, head: int, arc: Arc) -> int:
+def leaf_cell(lists: Adjacency, head: int, arc: Arc) -> int:
     """The cell of the directories that has the leaf for an arc of a hashed list."""
     index = hash_of(lists, arc) & 2 * count_segments(head) - 1
     index -= count_segments(head) * (index >= count_blocks(lists, head))
@@ -57,7 +57,7 @@ def prefetch_directory(lists: Adjacency, head: int, arc: Arc) -> None:
 @inline
 def block_for(lists: Adjacency, head: int, arc: Arc) -> int:
     """The one block of a list in which an arc can be."""
-    return lists.directories[_leaf_cell(lists, head, arc)] if is_hashed(head) else head
+    return lists.directories[leaf_cell(lists, head, arc)] if is_hashed(head) else head
 
 
 @inline
@@ -90,7 +90,7 @@ def directory_needed(lists: Adjacency, head: int, copies: int) -> int:
 
 
 @inline
-def _head_of(directory: int, level: int, length: int) -> int:
+def head_of(directory: int, level: int, length: int) -> int:
     place = directory >> LEAST_DIRECTORY_ORDER << DIRECTORY_SHIFT
     return HASHED | place | level << LEVEL_SHIFT | length
 
@@ -104,7 +104,7 @@ def _hashed(heap: Heap, block: int) -> int:
     for leaf in range(leaves):
         of_leaf = rebuilt(heap, (block, 0), leaves - 1, leaf, False, False)
         directories[start + 1 + leaf] = of_leaf
-    return _head_of(start, FIRST_LEVEL, length_of(block))
+    return head_of(start, FIRST_LEVEL, length_of(block))
 
 
 @kernel
@@ -135,7 +135,7 @@ def _with_one_more_leaf(heap: Heap, head: int) -> int:
     release(heap, split)
     directories[start] = order << ORDER_SHIFT | leaves + 1
     level = (head >> LEVEL_SHIFT & 31) + (leaves + 1 == 2 * segments)
-    return _head_of(start, level, length_of(head))
+    return head_of(start, level, length_of(head))
 
 
 @kernel
@@ -163,7 +163,7 @@ def changed(heap: Heap, head: int, arc: Arc, copies: int, is_shared: bool) -> tu
         short, head = head, _hashed(heap, head)
         release(heap, 0 if is_shared else short)
         is_shared = False
-    cell = _leaf_cell(lists, head, arc) if is_hashed(head) else 0
+    cell = leaf_cell(lists, head, arc) if is_hashed(head) else 0
     old = lists.directories[cell] if cell else head
     if copies > 0:
         new, done = with_copies(heap, old, arc, copies, is_shared), copies

@@ -79,7 +79,9 @@ class Usage(NamedTuple):
     spare_bytes: int  # in pages that every allocator has over, and so can use for any class
 
 
-class _Bookkeeping(NamedTuple):
+class Bookkeeping(NamedTuple):
+    """All that a kernel needs beside the lists, to change them."""
+
     pages: Int32s
     page_order: int
     tops: Int64s
@@ -188,7 +190,7 @@ class Lists:
         done, count = np.zeros(self._threads.cores, np.int64), len(arcs.copies)
         assert arcs.attributes.size == count * self.attribute_width
         while True:
-            arguments = (self.adjacency, self._bookkeeping, arcs, done, MAX_LENGTH)
+            arguments = (self.adjacency, self.bookkeeping, arcs, done, MAX_LENGTH)
             added = self._threads.shard(count, _ARCS_FOR_THREADS, _change, *arguments)
             self.copies += sum(added)
             if (done == _TOO_LONG).any():
@@ -197,7 +199,7 @@ class Lists:
                 )
             if (done[: len(added)] == count).all():
                 return
-            self._make_room()
+            self.make_room()
 
     def lengths(self, lists: Int64s) -> Int64s:
         """How many entries each of these lists has."""
@@ -252,31 +254,34 @@ class Lists:
 
     def settle(self, touched: Int64s) -> None:
         """Given all of `touched`: bring `heads` up to date, and free what readers have left."""
-        arguments = (self.adjacency, self._bookkeeping, touched)
+        arguments = (self.adjacency, self.bookkeeping, touched)
         self._threads.shard(len(touched), _ARCS_FOR_THREADS, _settle, *arguments)
         if not self._is_published:
             self._is_published, heads, new = True, self.heads, self.published_heads
             self._threads.map(len(heads), _HEADS_AT_ONCE, lambda at: np.copyto(heads[at], new[at]))
 
     @property
-    def _bookkeeping(self) -> _Bookkeeping:
+    def bookkeeping(self) -> Bookkeeping:
         of_memory = (self._pages.array, self._page_order, self._tops, self._allocators)
         of_changes = (self.touched.members, self.rehashed.members, self.checksums.sums)
-        return _Bookkeeping(*of_memory, self._published.array, self._is_published, *of_changes)
+        return Bookkeeping(*of_memory, self._published.array, self._is_published, *of_changes)
 
-    def _make_room(self) -> None:
-        """It takes no memory until it is used."""
+    def make_room(self, words: int = 0, directory_cells: int = 0) -> None:
+        """For some more changes, and at least so much. It takes no memory until it is used."""
         (page_count, cells), wanted = self._tops.tolist(), self._allocators[:, pages.WANTED]
         if cells + wanted.sum() > MAX_DIRECTORY_CELLS:
             raise MemoryError("a partition has more hubs' edges than it can address")
-        self._pages.extend_to(page_count + page_count // 4 + pages.SPARE_PAGES * len(wanted))
+        more = (words >> self._page_order) + min(words, pages.CLASSES * len(wanted))
+        page_count += (more or page_count // 4) + pages.SPARE_PAGES * len(wanted)
+        cells += directory_cells
+        self._pages.extend_to(page_count)
         self._words.extend_to(len(self._pages.array) << self._page_order)
         self._directories.extend_to(min(cells + cells // 4 + wanted.sum(), MAX_DIRECTORY_CELLS))
         wanted[:] = 0
 
 
 @inline
-def _heap_for(lists: Adjacency, books: _Bookkeeping, number: int) -> Heap:
+def heap_for(lists: Adjacency, books: Bookkeeping, number: int) -> Heap:
     allocator = books.allocators[shard_of(number, len(books.allocators))]
     return Heap(lists, books.pages, books.page_order, books.tops, allocator)
 
@@ -306,7 +311,7 @@ def _is_too_long(lists: Adjacency, head: int, arc_in: Arcs, i: int, longest: int
 
 
 @inline
-def _change_one(heap: Heap, books: _Bookkeeping, arcs: Arcs, i: int) -> None:
+def _change_one(heap: Heap, books: Bookkeeping, arcs: Arcs, i: int) -> None:
     number, copies = arcs.vertices[i], arcs.copies[i]
     before = heap.lists.heads[number]
     if arcs.keys[i] & EITHER_SIDE:
@@ -325,7 +330,7 @@ def _change_one(heap: Heap, books: _Bookkeeping, arcs: Arcs, i: int) -> None:
 
 @kernel
 def _change(
-    shard: Shard, lists: Adjacency, books: _Bookkeeping, arcs: Arcs, done: Int64s, longest: int
+    shard: Shard, lists: Adjacency, books: Bookkeeping, arcs: Arcs, done: Int64s, longest: int
 ) -> int:
     """Go on from `done[shard]`, and leave there where it stopped: early, if it needs more room.
 
@@ -341,7 +346,7 @@ def _change(
                 own[min(at + 3 * _AHEAD, last)],
                 own[min(at + 2 * _AHEAD, last)],
             )
-            heap = _heap_for(lists, books, number)
+            heap = heap_for(lists, books, number)
             prefetch(lists.heads, arcs.vertices[far])
             prefetch(books.published, arcs.vertices[far])
             prefetch_member(books.touched, arcs.vertices[far])
@@ -365,12 +370,12 @@ def _change(
 
 
 @kernel
-def _settle(shard: Shard, lists: Adjacency, books: _Bookkeeping, touched: Int64s) -> None:
+def _settle(shard: Shard, lists: Adjacency, books: Bookkeeping, touched: Int64s) -> None:
     for first in range(0, len(touched), PICKED_AT_ONCE):
         own = shard.picked[: pick(shard, touched, first)]
         for at in range(len(own)):
             number, far = touched[own[at]], touched[own[min(at + 2 * _AHEAD, len(own) - 1)]]
-            heap = _heap_for(lists, books, number)
+            heap = heap_for(lists, books, number)
             prefetch(lists.heads, far)
             prefetch(books.published, far)
             prefetch_release(heap, lists.heads[touched[own[min(at + _AHEAD, len(own) - 1)]]])

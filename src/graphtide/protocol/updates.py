@@ -8,7 +8,7 @@ from __future__ import annotations  # keeps the signatures in `help` short
 
 import functools
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, NamedTuple
@@ -259,6 +259,27 @@ def slices_of(batch: Batch, schema: Schema, size: int) -> Iterator[Batch]:
         own_features, features = np.split(features, [rows])
         own_attributes, attributes = np.split(attributes, [attribute_widths(some, schema).sum()])
         yield some._replace(features=own_features, attributes=own_attributes)
+
+
+def take(batch: Batch, places: Int64s, schema: Schema) -> Batch:
+    """The updates at these places."""
+
+    def of_places(numbers: Float32s, widths_of: Callable[[Batch, Schema], Int64s]) -> Float32s:
+        if not numbers.size:
+            return numbers
+        widths = widths_of(batch, schema)
+        shifts = (widths.cumsum()[places] - widths[places].cumsum()).repeat(widths[places])
+        taken: Float32s = numbers.take(shifts + np.arange(len(shifts)))
+        return taken.reshape(-1, *numbers.shape[1:])
+
+    features = of_places(batch.features, feature_widths)
+    columns = (column.take(places) for column in batch[:4])
+    return Batch._make([*columns, features, of_places(batch.attributes, attribute_widths)])
+
+
+def concatenated(batches: Sequence[Batch]) -> Batch:
+    """One or more batches as one."""
+    return Batch._make(map(np.concatenate, zip(*batches, strict=True)))
 
 
 def padding_bytes(batch: Batch, schema: Schema) -> int:

@@ -8,24 +8,20 @@ import cProfile
 import resource
 import statistics
 import time
-from collections import deque
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import asdict
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from graphtide import Updates
-from graphtide.dataflow.exchange.routing import Routed, route
 from graphtide.dataflow.in_process import run_together
 from graphtide.dataflow.ports import EmptyFeed, Offer
 from graphtide.dataflow.warmup import compile_for, compile_kernels
-from graphtide.dataflow.worker import Worker
-from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import take_image
+from graphtide.dataflow.worker import Start, Worker
+from graphtide.graph.loading import load
 from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model
 from graphtide.model.weights import Model
@@ -175,7 +171,11 @@ def _time_worker(
     compile_kernels()
     compile_for(model)
     began = time.monotonic()
-    worker = _loaded_worker(scenario, model, Pool(cores), watcher)
+    source = GeneratedGraph(scenario.market).source
+    start = Start(
+        0, lambda graph, _: load(graph, source, partial(watcher.doing, "loading the graph"))
+    )
+    worker = Worker(model, 0, 1, start, pool=Pool(cores))
     run_together([worker.join(log)])
     worker.claim_memory()
     run_together([worker.window(log)])  # which computes everything
@@ -194,26 +194,6 @@ def _time_worker(
     position, embeddings = worker.read(scenario.market.ids(numbers))
     answers = Rows(numbers, np.full(len(numbers), position), embeddings)
     return _Timed(load_seconds, windows, _read_ns(scenario, worker), peak_bytes, answers)
-
-
-def _loaded_worker(scenario: Scenario, model: Model, pool: Pool, watcher: Watcher) -> Worker:
-    """From an image, as a cluster's worker starts, so that its lists are laid out alike."""
-    chunks, graph = GeneratedGraph(scenario.market), Partition(model.schema, 1, 0, pool=pool)
-
-    def routed(updates: Updates) -> Routed:
-        return route(check(updates, model.schema), 1, widths=graph.widths)[0]
-
-    def make(chunk: int) -> list[Routed]:
-        return list(map(routed, chunks.read(chunk))) if chunk < chunks.count else []
-
-    with ThreadPoolExecutor(_CHUNKS_AHEAD) as makers:
-        coming = deque(makers.submit(make, chunk) for chunk in range(_CHUNKS_AHEAD))
-        for chunk in range(chunks.count):
-            watcher.doing("loading the graph", chunk / chunks.count)
-            coming.append(makers.submit(make, chunk + _CHUNKS_AHEAD))
-            for records in coming.popleft().result():
-                graph.apply(*records)
-    return Worker(model, 0, 1, take_image(graph, 0), pool=pool)
 
 
 def _timed_window(worker: Worker, log: _Log) -> Window:
