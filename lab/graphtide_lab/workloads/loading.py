@@ -1,13 +1,14 @@
 """The loaded graph as a loader takes it without files: made from its seed, a chunk at a time."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
 
 from graphtide import Op, Updates
-from graphtide.graph.loading import Source
+from graphtide.graph.loading import Source, load
+from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.updates import Batch
 from graphtide_lab.workloads.changes import edge_changes, vertex_changes
@@ -56,6 +57,11 @@ class GeneratedGraph:
                 for part in range(self.count)
             ],
         )
+
+    def fill(self, graph: Partition, progress: Callable[[float], None]) -> None:
+        """For the `Start` of a lone worker."""
+        graph.reserve(self.market.vertices)  # as a snapshot tells it
+        load(graph, self.source, progress)
 
     def _vertices(self, *part: int) -> Iterator[Batch]:
         ids = self.market.ids(self._part_of(*part))

@@ -20,6 +20,7 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.settings import LOOPBACK
 from graphtide_lab.runners.bench.discarding import DiscardingStore, as_recorded, discarding_store
 from graphtide_lab.runners.bench.rig import Rig, pinned
+from graphtide_lab.runners.bench.seeded_worker import placement_for
 from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.scenario import Scenario
 
@@ -65,7 +66,14 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
             options = replace(options, bucket=store.bucket)
         began = time.monotonic()
         with pinned(rig.server_cpus):
-            if scenario.is_large:
+            if rig.discards_snapshots and scenario.workers == 1:
+                placements = dict.fromkeys(
+                    options.shape.assignments(), placement_for(scenario.market)
+                )
+                stack.enter_context(
+                    local.running(folder, replace(options, placements=placements), report)
+                )
+            elif scenario.is_large:
                 _up_from_seed(folder, options, scenario, report)
                 stack.callback(local.down, folder)
             else:

@@ -21,7 +21,6 @@ from graphtide.dataflow.in_process import run_together
 from graphtide.dataflow.ports import EmptyFeed, Offer
 from graphtide.dataflow.warmup import compile_for, compile_kernels
 from graphtide.dataflow.worker import Start, Worker
-from graphtide.graph.loading import load
 from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model
 from graphtide.model.weights import Model
@@ -171,10 +170,11 @@ def _time_worker(
     compile_kernels()
     compile_for(model)
     began = time.monotonic()
-    source = GeneratedGraph(scenario.market).source
-    start = Start(
-        0, lambda graph, _: load(graph, source, partial(watcher.doing, "loading the graph"))
+    fill, progress = (
+        GeneratedGraph(scenario.market).fill,
+        partial(watcher.doing, "loading the graph"),
     )
+    start = Start(0, lambda graph, _: fill(graph, progress))
     worker = Worker(model, 0, 1, start, pool=Pool(cores))
     run_together([worker.join(log)])
     worker.claim_memory()
