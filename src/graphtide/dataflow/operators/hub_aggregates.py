@@ -101,7 +101,17 @@ class HubAggregates:
         more with each attempt that finds their bounds stale. So a repair costs in proportion to the
         stale bounds, and takes all threads when those are many.
         """
-        self.rescan(inputs, slots)
+        pieces = 1
+        if inputs.weights.aggregation.attends:
+            self.rescan(inputs, slots)
+            return
+        while len(slots):
+            slots = slots[self._read(inputs, slots, np.full(len(slots), pieces), is_repair=True)]
+            pieces *= _FINER
+            if len(slots):
+                is_scanned = self._count_pieces(inputs.lists, slots) <= pieces
+                self.rescan(inputs, slots[is_scanned])
+                slots = slots[~is_scanned]
 
     def _count_pieces(self, lists: Adjacency, slots: Int64s) -> Int64s:
         counts = uncompiled(count_segments)(lists.heads[self._graph.hub_slots.vertices[slots]])

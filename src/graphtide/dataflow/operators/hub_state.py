@@ -44,7 +44,7 @@ def piece_order(lists: Adjacency) -> int:
 @inline
 def has_bounds(lists: Adjacency, head: int) -> bool:
     """Whether the list is that of a large hub."""
-    return count_segments(head) > 1 << 32 + piece_order(lists)  # so never
+    return count_segments(head) > 1 << piece_order(lists)
 
 
 @inline
