@@ -60,6 +60,7 @@ from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Floats, Int64s
 
 _AHEAD = 32
+_OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left the TLB again
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
 
@@ -258,6 +259,7 @@ def _stage_lists(
     (weights, lists, versions), vertices = inputs, scratch.vertices[:count]
     for vertex in vertices:
         prefetch(lists.heads, vertex)
+    for vertex in vertices[:_OWN_ROWS_AHEAD]:
         prefetch_row(versions.rows, vertex)
     for vertex in vertices:
         prefetch_block(lists, _short_list(lists, vertex), 1 << lists.short_order)
@@ -271,6 +273,7 @@ def _stage_lists(
         locate(aggregation, versions.rows, scratch, span)
     prefetch_first(aggregation, scratch, span)
     for member in range(count):
+        prefetch_row(versions.rows, vertices[np.uint64(min(member + _OWN_ROWS_AHEAD, count - 1))])
         own = address_of(versions.rows, vertices[member])
         if as_published and has_undo(versions):
             own = published_address(versions, vertices[member])
@@ -308,6 +311,7 @@ def recompute(
         while i < some.stop:
             count = 0
             while i < some.stop and count < GROUP:
+                prefetch(flags, vertices[min(i + GROUP, len(vertices) - 1)])
                 scratch.vertices[count] = vertices[i]
                 scratch.group.types[count] = _type_at(inputs.weights, ids, vertices[i])
                 count += flags[vertices[i]] == OWNED
@@ -315,6 +319,7 @@ def recompute(
             compute_group(inputs, count, scratch, False)
             for vertex in scratch.vertices[:count]:
                 prefetch_row(outputs.rows, vertex)
+                prefetch(outputs.slots, vertex)
             for member in range(count):
                 write_row(outputs, work.thread, scratch.vertices[member], scratch.outputs, member)
             computed += count
