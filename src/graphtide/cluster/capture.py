@@ -10,14 +10,11 @@ import os
 import secrets
 import tempfile
 import time
-import weakref
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
-
-import numpy as np
 
 from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.exchange.routing import Routed
@@ -38,6 +35,7 @@ from graphtide.metadata.split_list import read_split_list
 from graphtide.metadata.topology import Layout, watch_topology
 from graphtide.snapshots import codec
 from graphtide.snapshots.catalogue import Catalogue
+from graphtide.snapshots.content import InFile
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
@@ -56,20 +54,6 @@ class Replaced(Exception):
 
 
 OVERTAKEN = (Trimmed, Outdated, Replaced)  # after which a new capture may succeed
-
-
-class _InFile:
-    """A `Content` that outlives its file's name. Unlike a mapping, it keeps nothing resident."""
-
-    def __init__(self, path: Path) -> None:
-        self.size_bytes, self._descriptor = path.stat().st_size, os.open(path, os.O_RDONLY)
-        weakref.finalize(self, os.close, self._descriptor)
-
-    def read(self, offset: int, count: int) -> memoryview:
-        buffer, filled = np.empty(count, np.uint8).data, 0
-        while more := os.preadv(self._descriptor, [buffer[filled:]], offset + filled):
-            filled += more
-        return buffer[:filled]
 
 
 class Captured(NamedTuple):
@@ -140,7 +124,7 @@ class Capture(NamedTuple):
 
     def open(self, partition: int, listed: SplitList) -> "Captured":
         """A partition at what `copy` returned. Raises `Outdated`."""
-        image = codec.decode(_InFile(self._copy_of(partition)), listed)
+        image = codec.decode(InFile(self._copy_of(partition)), listed)
         self._copy_of(partition).unlink()
         shape = (self.layout.workers, partition, self.description.partitioner)
         empty = partial(Partition, self.description.schema, *shape, pool=Pool(_threads()))

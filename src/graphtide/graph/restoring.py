@@ -15,7 +15,8 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from graphtide.graph.arcs import NO_ARCS, Arcs
+from graphtide.graph.arcs import EVERY_ENTRY, NO_ARCS, Arcs, Filter
+from graphtide.graph.building import ListBuilder
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import distinct
 from graphtide.graph.entries import TAG_BITS
@@ -98,19 +99,28 @@ class _Restoring:
         self, graph: Partition, patches: Sequence[Patch], progress: Callable[[float], None]
     ) -> None:
         self._graph, self._patches, self._progress = graph, patches, progress
-        self._done, self._work = 0, 1
+        edges = (place for image, _ in patches for place in image.find(Kind.EDGES))
+        self._of_edges = sum(place.size_bytes for place in edges)
+        self._done, self._work = 0, 1 + self._of_edges  # in bytes read, and as much to make lists
         for image, selects in patches:
             passes = _PASSES_OVER_A_PATCH if selects else _PASSES
             self._work += sum(each.size_bytes * passes.get(each.kind, 1) for each in image.places)
 
     def run(self) -> None:
-        numbering_for, images = self._add_vertices(), [patch.image for patch in self._patches]
+        graph, patches, numbering_for = self._graph, self._patches, self._add_vertices()
+        builder, into_mirrors = ListBuilder(graph.lists, graph.pool), Filter(graph.flags, OWNED, 0)
+        reverse = into_mirrors if patches[0].selects else EVERY_ENTRY
+        count, place = (partial(each, reverse=reverse) for each in (builder.count, builder.place))
         changes = [
-            self._take(each, numbering_for(at), lambda _: None) for at, each in enumerate(images)
+            self._take(each.image, numbering_for(at), count) for at, each in enumerate(patches)
         ]
-        for at, image in enumerate(images):
-            for group in self._read(image, {Kind.EDGES: lambda words: words}):
-                self._change_lists(numbering_for(at), group)
+        builder.lay_out()
+        for at, (image, _) in enumerate(patches):
+            for _ in self._read(image, {Kind.EDGES: partial(self._give, numbering_for(at), place)}):
+                pass
+        builder.finish(
+            lambda done: self._progress((self._done + done * self._of_edges) / self._work)
+        )
         for at, pieces in enumerate(changes):
             if pieces:
                 self._change_lists(numbering_for(at), pieces)

@@ -1,11 +1,13 @@
 """A snapshot's bytes as they are saved and as they are read, in bounded memory."""
 
+import os
 import threading
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
+from pathlib import Path
 from typing import Protocol
 
 import numpy as np
@@ -46,6 +48,20 @@ class Stored:
 
     def __iter__(self) -> Iterator[memoryview]:
         return self._image.pieces()
+
+
+class InFile:
+    """A `Content` that outlives its file's name. Unlike a mapping, it keeps nothing resident."""
+
+    def __init__(self, path: Path) -> None:
+        self.size_bytes, self._descriptor = path.stat().st_size, os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+
+    def read(self, offset: int, count: int) -> memoryview:
+        buffer, filled = np.empty(count, np.uint8).data, 0
+        while more := os.preadv(self._descriptor, [buffer[filled:]], offset + filled):
+            filled += more
+        return buffer[:filled]
 
 
 class InParts:
