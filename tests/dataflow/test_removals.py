@@ -14,6 +14,7 @@ from graphtide.dataflow.exchange.routing import Router
 from graphtide.dataflow.exchange.tables import scatter
 from graphtide.graph.partition import Partition
 from graphtide.graph.widths import Widths
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.updates import Op, Updates, check
@@ -26,7 +27,7 @@ BATCH = check(Updates(Op.REMOVE_VERTEX, np.arange(REMOVALS)), Schema(4))
 def send_to_all_at_once(workers):
     """Both hops of a worker that has the batch. Returns the bytes sent, and the records kept."""
     router, sent_bytes = Router(Partition(4, workers), [0] * workers), 0
-    feed = SimpleNamespace(peek=lambda _: [(1, BATCH)])
+    feed = SimpleNamespace(peek=lambda _: [Batches.of([(1, BATCH)])])
     grid = Grid(0, workers)
     rounds = scatter(grid, *router.route(feed, 1))
     exchange = next(rounds)

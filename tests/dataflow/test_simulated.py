@@ -127,7 +127,7 @@ def test_rounds_and_changes_that_come_in_many_pieces(monkeypatch):
 
 
 def test_the_tighter_containers_of_large_replicas(monkeypatch):
-    monkeypatch.setattr(index_module, "_MOST_WITH_LOOSE_LOADS", 0)
+    monkeypatch.setattr(index_module, "_MOST_WITH_LOOSE_LOAD", 0)
     for seed in range(225, 240):
         Trial(seed, replace(Setup.draw(seed), has_flood=True)).run()
 

@@ -52,7 +52,7 @@ async def drain(feed: LogFeed, end: int) -> dict[int, int]:
     labels = {}
     while True:
         offered = min(feed.offer().position, end)
-        labels.update((position, int(batch.src[0])) for position, batch in feed.take(offered))
+        labels.update((at, int(batch.src[0])) for run in feed.take(offered) for at, batch in run)
         if offered == end:
             return labels
         await asyncio.to_thread(feed.wait, offered, 0.2)

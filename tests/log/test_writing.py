@@ -219,11 +219,12 @@ def test_log_readers_share_an_allowance_of_removals_and_a_larger_batch_opens_a_w
                 routed = sorted(
                     (at, len(batch.op))
                     for feed, offer in zip(feeds, offers, strict=True)
-                    for at, batch in feed.peek(offer)
+                    for run in feed.peek(offer)
+                    for at, batch in run
                 )
                 assert sum(count for at, count in routed if at > position + 1) <= 1000
                 position = min(offers)
-                taken += sum(len(batch.op) for feed in feeds for _, batch in feed.take(position))
+                taken += sum(len(run.updates.op) for feed in feeds for run in feed.take(position))
             assert taken == sum(counts)
 
     run(cluster, scenario)

@@ -21,6 +21,7 @@ from graphtide.dataflow.ports import EmptyFeed, Offer
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Tuning, Worker
 from graphtide.model.files import load_model, stand_in
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.updates import Batch, check
 
 RANDOM, MODEL = np.random.default_rng(0), load_model(stand_in())
@@ -40,11 +41,11 @@ class ListFeed(EmptyFeed):
     def offer(self) -> Offer:
         return Offer(self.position, behind=False)
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
-        return self.batches
+    def peek(self, position: int) -> list[Batches]:
+        return [Batches.of([each]) for each in self.batches]
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
-        batches, self.batches = self.batches, []
+    def take(self, position: int) -> list[Batches]:
+        batches, self.batches = self.peek(position), []
         return batches
 
 

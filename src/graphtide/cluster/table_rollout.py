@@ -16,6 +16,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NoReturn
 
@@ -270,6 +271,6 @@ class NewTables:
                 while True:
                     await asyncio.sleep(_POLL_S)
                     offered = feed.offer().position
-                    for _, batch in feed.take(offered):
+                    for _, batch in chain.from_iterable(feed.take(offered)):
                         self._first_write = self._first_write or self._rows.written_by(batch)
                     self._position = offered

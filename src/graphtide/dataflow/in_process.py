@@ -8,6 +8,7 @@ from graphtide.dataflow.ports import Audit, Offer
 from graphtide.dataflow.worker import Worker
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.updates import Batch
 
 
@@ -27,10 +28,11 @@ class OneAtATime:
     def marks(self) -> list[Audit]:
         return [Audit(len(self._batches), 0, 1)]
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
-        return list(enumerate(self._batches, 1))[self._position : position]
+    def peek(self, position: int) -> list[Batches]:
+        held = enumerate(self._batches[self._position : position], self._position + 1)
+        return [Batches.of([each]) for each in held]
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def take(self, position: int) -> list[Batches]:
         batches, self._position = self.peek(position), position
         return batches
 

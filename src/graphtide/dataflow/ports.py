@@ -5,7 +5,7 @@ It is given a `Feed`, and yields rounds to be carried out: see `graphtide.datafl
 
 from typing import NamedTuple, Protocol
 
-from graphtide.protocol.updates import Batch
+from graphtide.protocol.batches import Batches
 
 MAX_CHUNK_BYTES = 2 << 20
 ROUTINE_STRIPES = 256  # or more; an audit that somebody has asked for has fewer
@@ -62,10 +62,10 @@ class Feed(Protocol):
     def marks(self) -> list[Audit]:
         """The marks since the last `seek` or `take`, in order, at least up to the last offer."""
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
-        """The batches held up to `position`, which was offered, in order of position."""
+    def peek(self, position: int) -> list[Batches]:
+        """The batches held up to `position`, which was offered, in order. No run is empty."""
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def take(self, position: int) -> list[Batches]:
         """As `peek`, and hold them no longer."""
 
 
@@ -83,8 +83,8 @@ class EmptyFeed:
     def marks(self) -> list[Audit]:
         return []
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
+    def peek(self, position: int) -> list[Batches]:
         return []
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def take(self, position: int) -> list[Batches]:
         return []

@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from graphtide.dataflow.exchange.routing import route
 from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
@@ -19,7 +20,7 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
-from graphtide.protocol.updates import Batch, Op, type_tables
+from graphtide.protocol.updates import Batch, Op, Updates, check, type_tables
 
 
 class _EagerPool(Pool):
@@ -66,6 +67,16 @@ def compile_kernels(model: Model | None = None) -> None:
     nothing.copies[:] = 0
     Save(workers[0].graph, lambda _: None).arcs_changed(nothing)
     edges_piece(Kind.EDGES, nothing.first(0))
+    _remove_a_busy_vertex(model)
+
+
+def _remove_a_busy_vertex(model: Model) -> None:
+    graph = Partition(model.schema, pool=_EagerPool(2, largest_grain=4), encoder=model.encoder)
+    edges = _batch(Op.ADD_EDGE, np.zeros(16, np.int64), np.arange(16), model.schema)
+    removal = check(Updates(Op.REMOVE_VERTEX, edges.src[:1]), model.schema)
+    for batch in (edges, removal):
+        graph.apply(*route(batch, 1, widths=graph.widths)[0])
+    graph.fullness()
 
 
 def compile_for(model: Model) -> None:

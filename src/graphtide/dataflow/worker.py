@@ -322,8 +322,8 @@ class Worker:
         return plan
 
     def _advance_graph(self, feed: Feed, end: int) -> None:
-        batches = feed.take(end)
-        self.counters.updates += sum(len(batch.op) for at, batch in batches if at > self.position)
+        new = (batches.between(self.position, end) for batches in feed.take(end))
+        self.counters.updates += sum(len(batches.updates.op) for batches in new)
         for routed in self._router.release_in_parts(self.position, end):
             if not len(routed.records):
                 continue

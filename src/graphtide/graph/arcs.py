@@ -4,16 +4,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, Arc
+from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, Arc, copy_attributes
 from graphtide.graph.records import TAG_MASK
-from graphtide.kernels.compiling import inline
+from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Int64s
 
 # A flag in the key of a removal: if there is no such arc, take one with the other side in its tag.
 EITHER_SIDE = 1 << TAG_BITS + 31
 
 NO_ATTRIBUTES = np.zeros((0, 0), np.float32)  # for any number of arcs, where edges have none
+
+_ARCS_AT_ONCE = 1 << 13
 
 
 def empty_attributes(count: int, width: int) -> Float32s:
@@ -71,6 +74,25 @@ class Arcs(NamedTuple):
         """One after another. The result may be one of them."""
         full = [arcs for arcs in some if len(arcs.copies)] or some[:1]
         return Arcs._make(map(np.concatenate, zip(*full, strict=True))) if full[1:] else full[0]
+
+
+def removals_of(arcs: Arcs, pool: Pool) -> Arcs:
+    """Those that take these arcs' edges out of the lists of both their ends."""
+    both = Arcs.empty(2 * len(arcs.copies), arcs.attributes.shape[1])
+    pool.share(len(arcs.copies), _ARCS_AT_ONCE, _remove_both_ways, arcs, both)
+    return both
+
+
+@kernel
+def _remove_both_ways(work: Work, arcs: Arcs, both: Arcs) -> None:
+    for some in claims(work):
+        for i in some:
+            vertex, key = arcs.vertices[i], arcs.keys[i]
+            both.vertices[2 * i], both.vertices[2 * i + 1] = vertex, key >> TAG_BITS
+            both.keys[2 * i], both.keys[2 * i + 1] = key, vertex << TAG_BITS | key & TAG_MASK ^ 1
+            for at in range(2 * i, 2 * i + 2):
+                both.copies[at] = -arcs.copies[i]
+                copy_attributes(address_of(arcs.attributes, i), both.attributes, at)
 
 
 NO_ARCS = Arcs.empty(0, 0)

@@ -102,6 +102,14 @@ def _term_of_row(bits: NDArray[np.uint32], row: int) -> np.uint64:
     return total
 
 
+@inline
+def note_row(
+    sums: Sums, thread: int, number: int, bits: NDArray[np.uint32], row: int, sign: int
+) -> None:
+    """A vertex's features are `bits[row]`."""
+    _add(sums, thread, number, _term_of_row(bits, row), sign)
+
+
 @kernel
 def _note_rows(
     work: Work, sums: Sums, numbers: Int64s, bits: NDArray[np.uint32], places: Int64s, sign: int
@@ -109,7 +117,7 @@ def _note_rows(
     for some in claims(work):
         for i in some:
             prefetch(bits, places[min(i + _AHEAD, some.stop - 1)] * bits.shape[1])
-            _add(sums, work.thread, numbers[i], _term_of_row(bits, places[i]), sign)
+            note_row(sums, work.thread, numbers[i], bits, places[i], sign)
 
 
 @kernel

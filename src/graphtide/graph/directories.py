@@ -155,9 +155,12 @@ def _with_one_leaf_fewer(heap: Heap, head: int) -> int:
 
 
 @inline
-def changed(heap: Heap, head: int, arc: Arc, copies: int, is_shared: bool) -> tuple[int, int]:
+def changed(
+    heap: Heap, head: int, arc: Arc, copies: int, is_shared: bool, balances: bool
+) -> tuple[int, int]:
     """The list's head after adding copies of an arc, or if negative removing up to so many, and
-    how many came or went. `is_shared` is as in `graphtide.graph.blocks`, and needs a short list."""
+    how many came or went. `is_shared` is as in `graphtide.graph.blocks`, and needs a short list.
+    Unless it `balances`, a hashed list keeps its leaves, and its head changes only in length."""
     lists = heap.lists
     if copies > 0 and not is_hashed(head) and _outgrows(lists, head, copies):
         short, head = head, _hashed(heap, head)
@@ -173,12 +176,12 @@ def changed(heap: Heap, head: int, arc: Arc, copies: int, is_shared: bool) -> tu
     if not is_hashed(head):
         return new, done
     lists.directories[cell] = new
-    return _balanced(heap, head + length_of(new) - length_of(old), done), done
+    return balanced(heap, head + length_of(new) - length_of(old), done * balances), done
 
 
 @inline
-def _balanced(heap: Heap, head: int, copies: int) -> int:
-    """After so many came or went."""
+def balanced(heap: Heap, head: int, copies: int) -> int:
+    """The head after one step of splitting if copies came, or of merging if they went."""
     length, leaves = length_of(head), count_blocks(heap.lists, head)
     longest = leaves << heap.lists.short_order - FIRST_LEVEL
     if copies > 0 and length > longest:

@@ -10,19 +10,21 @@ from typing import Protocol
 
 import numpy as np
 
-from graphtide.graph.checksums import Checksums
+from graphtide.graph.checksums import Checksums, Sums, note_row
 from graphtide.graph.columns import Column, last_places
 from graphtide.graph.index import Index
-from graphtide.graph.rows import Rows
+from graphtide.graph.rows import Rows, Versions, write_row
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.lanes import LANES, padded
+from graphtide.kernels.lanes import LANES, aligned_zeros, padded, prefetch, prefetch_row
+from graphtide.kernels.queues import Queues, receive, scatter
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Float32s, Floats, Int64s
 
 _NUMBERS_AT_ONCE = 1 << 20  # bounds temporary arrays, where a call may name every vertex
 _ROWS_AT_ONCE = 1 << 15
 _ROWS_FOR_A_THREAD = 1 << 10
+_AHEAD = 12
 _ZERO = np.float32(0)  # adding it leaves no negative zero
 
 
@@ -53,6 +55,7 @@ class PlainFeatures:
     def __init__(self, width: int, pool: Pool) -> None:
         self.rows = Rows(np.zeros(padded(width), np.float32), pool)
         self._width, self._pool, self.checksums = width, pool, Checksums(pool)
+        self._padded = aligned_zeros((pool.cores, padded(width)), np.float32)  # a row each
 
     def extend_to(self, count: int) -> None:
         """Make room for so many numbers."""
@@ -61,14 +64,10 @@ class PlainFeatures:
 
     def write(self, numbers: Int64s, features: Float32s) -> None:
         """Set them. Where a vertex repeats, its last features stay."""
-        rows = np.empty((len(numbers), padded(self._width)), np.float32)
-        np.add(features, _ZERO, out=rows[:, : self._width])
-        rows[:, self._width :] = 0
-        last = last_places(numbers)
-        changing = numbers[last]
-        self.checksums.note_rows(changing, self.rows.array, changing, -1)
-        self.checksums.note_rows(changing, rows, last, 1)
-        self.rows.write(numbers, rows)
+        queues = scatter(self._pool, numbers, _ROWS_FOR_A_THREAD)
+        given = numbers, np.require(features, np.float32, ["C", "W", "A"]), self._padded
+        stored = self.rows.versions, self.checksums.sums
+        self._pool.share(queues.owners, 1, _write, queues, *given, *stored)
 
     def restore(self, numbers: Int64s, features: Float32s) -> None:
         """As `write`, for distinct vertices that have none yet, and that nobody reads."""
@@ -215,6 +214,36 @@ def features_for(
     if encoder is None and not widths.of_types:
         return PlainFeatures(widths.unit, pool)
     return EncodedFeatures(widths, encoder or NoEncoder(len(widths.of_types)), index, pool)
+
+
+@kernel
+def _write(
+    work: Work,
+    queues: Queues,
+    numbers: Int64s,
+    features: Float32s,
+    new: Float32s,
+    stored: Versions,
+    sums: Sums,
+) -> None:
+    """Each thread pads a vertex's features in its own row of `new`."""
+    thread, old_bits, new_bits = work.thread, stored.rows.view(np.uint32), new.view(np.uint32)
+    for shards in claims(work):
+        run = 0
+        while run < len(queues.starts):
+            own, run = receive(queues, thread, shards.start, run)
+            for at, i in enumerate(own):
+                prefetch(numbers, own[min(at + 2 * _AHEAD, len(own) - 1)])
+                ahead = own[min(at + _AHEAD, len(own) - 1)]
+                prefetch_row(features, ahead)
+                prefetch_row(features, ahead + 1)  # since they need not begin on a cache line
+                prefetch_row(stored.rows, numbers[ahead])
+                prefetch(stored.slots, numbers[ahead])
+                for column in range(features.shape[1]):
+                    new[thread, column] = features[i, column] + _ZERO
+                note_row(sums, thread, numbers[i], old_bits, numbers[i], -1)
+                note_row(sums, thread, numbers[i], new_bits, thread, 1)
+                write_row(stored, thread, numbers[i], new, thread)
 
 
 def _slices(count: int, width: int) -> Iterator[slice]:

@@ -24,6 +24,7 @@ from graphtide.graph.arcs import (
     is_wanted,
 )
 from graphtide.graph.blocks import MOST_REPEATS
+from graphtide.graph.busy_lists import ARCS_FOR_THREADS, Busy, divide, is_busy, place_if_spread
 from graphtide.graph.cells import (
     CLASS_SHIFT,
     LEVEL_SHIFT,
@@ -47,6 +48,7 @@ from graphtide.graph.checksums import Checksums, Sums, note_arc
 from graphtide.graph.columns import Column
 from graphtide.graph.directories import (
     FIRST_LEVEL,
+    balanced,
     block_for,
     changed,
     directory_needed,
@@ -54,17 +56,24 @@ from graphtide.graph.directories import (
     prefetch_directory,
 )
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, copy_attributes
-from graphtide.graph.number_sets import Members, NumberSet, clear_around, include, prefetch_member
+from graphtide.graph.number_sets import (
+    Members,
+    NumberSet,
+    clear_around,
+    include,
+    include_in_shard,
+    prefetch_member,
+)
 from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK, Heap, has_room, prefetch_release, release
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.lanes import prefetch
-from graphtide.kernels.threads import PICKED_AT_ONCE, Pool, Shard, Work, claims, pick, shard_of
+from graphtide.kernels.queues import Queues, receive, scatter
+from graphtide.kernels.threads import Pool, Work, claims, shard_of
 from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
 
 ARCS_IN_A_SLICE = 1 << 17  # for each core
 
 _AHEAD = 12
-_ARCS_FOR_THREADS = 1 << 12
 _HEADS_AT_ONCE = 1 << 20
 _LISTS_AT_ONCE = 256
 _TOO_LONG = -1
@@ -93,6 +102,13 @@ class Bookkeeping(NamedTuple):
     sums: Sums
 
 
+class _Task(NamedTuple):
+    arcs: Arcs
+    busy: Busy
+    done: Int64s  # by shard: the arc to go on with
+    longest: int  # of a list
+
+
 class Lists:
     """Multisets of arcs. Those of up to 2^`short_order` cells are short, the others hashed."""
 
@@ -102,6 +118,7 @@ class Lists:
         assert FIRST_LEVEL <= short_order < MOST_CELLS_IN_A_BLOCK.bit_length() - 1
         self.short_order, self.attribute_width = short_order, attribute_width
         self.copies = 0  # of all arcs, in all lists
+        self.emptied = 0  # how often a list has lost its last arc
         self.checksums = Checksums(threads)
         self.touched = NumberSet()  # the lists that have changed since a `publish`, if any
         self._is_published = False
@@ -187,19 +204,32 @@ class Lists:
 
     def change(self, arcs: Arcs) -> None:
         """Add or remove each arc, in order for each list. Leaves in `arcs` what changed."""
-        done, count = np.zeros(self._threads.cores, np.int64), len(arcs.copies)
+        queues, busy = divide(self._threads, self.adjacency, arcs, MAX_LENGTH)
+        done, count = np.zeros(queues.owners, np.int64), len(arcs.copies)
         assert arcs.attributes.size == count * self.attribute_width
+        if len(busy.numbers) and self._is_published:
+            self.touched.add(busy.numbers)
         while True:
-            arguments = (self.adjacency, self.bookkeeping, arcs, done, MAX_LENGTH)
-            added = self._threads.shard(count, _ARCS_FOR_THREADS, _change, *arguments)
-            self.copies += sum(added)
+            arguments = (
+                queues,
+                self.adjacency,
+                self.bookkeeping,
+                _Task(arcs, busy, done, MAX_LENGTH),
+            )
+            for added, emptied in self._threads.share(queues.owners, 1, _change, *arguments):
+                self.copies, self.emptied = self.copies + added, self.emptied + emptied
             if (done == _TOO_LONG).any():
                 raise MemoryError(
                     f"a vertex has too many edges: its list has room for {MAX_LENGTH:,}"
                 )
-            if (done[: len(added)] == count).all():
+            is_done = bool((done == count).all())
+            self._balance(busy, merges=is_done)
+            if is_done:
                 return
-            self.make_room()
+            if self._allocators[:, pages.WANTED].any() or self._tops[pages.PAGES] >= len(
+                self._pages.array
+            ):
+                self.make_room()
 
     def lengths(self, lists: Int64s) -> Int64s:
         """How many entries each of these lists has."""
@@ -254,8 +284,9 @@ class Lists:
 
     def settle(self, touched: Int64s) -> None:
         """Given all of `touched`: bring `heads` up to date, and free what readers have left."""
-        arguments = (self.adjacency, self.bookkeeping, touched)
-        self._threads.shard(len(touched), _ARCS_FOR_THREADS, _settle, *arguments)
+        queues = scatter(self._threads, touched, ARCS_FOR_THREADS)
+        arguments = (queues, self.adjacency, self.bookkeeping, touched)
+        self._threads.share(queues.owners, 1, _settle, *arguments)
         if not self._is_published:
             self._is_published, heads, new = True, self.heads, self.published_heads
             self._threads.map(len(heads), _HEADS_AT_ONCE, lambda at: np.copyto(heads[at], new[at]))
@@ -265,6 +296,15 @@ class Lists:
         of_memory = (self._pages.array, self._page_order, self._tops, self._allocators)
         of_changes = (self.touched.members, self.rehashed.members, self.checksums.sums)
         return Bookkeeping(*of_memory, self._published.array, self._is_published, *of_changes)
+
+    def _balance(self, busy: Busy, *, merges: bool) -> None:
+        """Merging would bring the arcs of different threads together, so it comes last."""
+        while len(busy.numbers):
+            arguments = (self.adjacency, self.bookkeeping, busy, merges)
+            if all(self._threads.share(len(busy.numbers), 1, _balance, *arguments)):
+                self.emptied += merges * int(np.count_nonzero(self.heads[busy.numbers] == 0))
+                return
+            self.make_room()
 
     def make_room(self, words: int = 0, directory_cells: int = 0) -> None:
         """For some more changes, and at least so much. It takes no memory until it is used."""
@@ -282,8 +322,13 @@ class Lists:
 
 @inline
 def heap_for(lists: Adjacency, books: Bookkeeping, number: int) -> Heap:
-    allocator = books.allocators[shard_of(number, len(books.allocators))]
-    return Heap(lists, books.pages, books.page_order, books.tops, allocator)
+    return _heap_of(lists, books, shard_of(number, len(books.allocators)))
+
+
+@inline
+def _heap_of(lists: Adjacency, books: Bookkeeping, owner: int) -> Heap:
+    every = books.allocators
+    return Heap(lists, books.pages, books.page_order, books.tops, every[owner], every, owner)
 
 
 @inline
@@ -311,79 +356,157 @@ def _is_too_long(lists: Adjacency, head: int, arc_in: Arcs, i: int, longest: int
 
 
 @inline
-def _change_one(heap: Heap, books: Bookkeeping, arcs: Arcs, i: int) -> None:
+def _change_one(heap: Heap, books: Bookkeeping, arcs: Arcs, i: int, balances: bool) -> int:
+    """Returns the list's new head."""
     number, copies = arcs.vertices[i], arcs.copies[i]
     before = heap.lists.heads[number]
     if arcs.keys[i] & EITHER_SIDE:
         arcs.keys[i] ^= EITHER_SIDE
         arcs.keys[i] ^= not has_arc(heap.lists, before, arc_of(arcs, i))
     is_shared = before > 0 and _is_same_block(before, books.published[number])
-    head, done = changed(heap, before, arc_of(arcs, i), copies, is_shared)
+    head, done = changed(heap, before, arc_of(arcs, i), copies, is_shared, balances)
     if done != copies:  # seldom, so threads do not fight over this array's cache lines
         arcs.copies[i] = done
-    heap.lists.heads[number] = head
-    if books.is_published:
-        include(books.touched, number)
-    if (is_hashed(head) or is_hashed(before)) and head >> LEVEL_SHIFT != before >> LEVEL_SHIFT:
+    return head
+
+
+@inline
+def _set_head(lists: Adjacency, books: Bookkeeping, number: int, head: int) -> None:
+    before, lists.heads[number] = lists.heads[number], head
+    if is_hashed(head | before) & (head >> LEVEL_SHIFT != before >> LEVEL_SHIFT):
         include(books.rehashed, number)
+
+
+@inline
+def _prefetch_ahead(heap: Heap, books: Bookkeeping, arcs: Arcs, own: Int64s, at: int) -> None:
+    """Each of four fetches needs what the one before it brought.
+
+    A list's two heads are fetched apart. Together, the second was measured not to arrive.
+    """
+    lists, last = heap.lists, len(own) - 1
+    i = own[np.uint64(min(at + 4 * _AHEAD, last))]
+    prefetch(arcs.vertices, i)
+    prefetch(arcs.keys, i)
+    prefetch(arcs.copies, i)
+    number = arcs.vertices[own[np.uint64(min(at + 3 * _AHEAD, last))]]
+    prefetch(lists.heads, number)
+    prefetch_member(books.touched, number)
+    i = own[np.uint64(min(at + 2 * _AHEAD, last))]
+    prefetch(books.published, arcs.vertices[i])
+    prefetch_directory(lists, lists.heads[arcs.vertices[i]], arc_of(arcs, i))
+    _prefetch_for(heap, arcs, own[np.uint64(min(at + _AHEAD, last))])
+
+
+@inline
+def _change_own(
+    thread: int, shard: int, lists: Adjacency, books: Bookkeeping, task: _Task, own: Int64s
+) -> tuple[int, int, int]:
+    """Returns the arc at which it had to stop or the count of all, and then as `_change`."""
+    arcs, added, emptied = task.arcs, 0, 0
+    for at in range(len(own)):
+        i, number = own[at], arcs.vertices[own[at]]
+        owner = shard if len(task.done) > 1 else shard_of(number, len(books.allocators))
+        heap, head = _heap_of(lists, books, owner), lists.heads[number]
+        _prefetch_ahead(heap, books, arcs, own, at)
+        if arcs.copies[i] == 0:
+            continue
+        spread = place_if_spread(task.busy, number)
+        if spread >= 0 and i > task.done[shard] and _is_crowded(lists, head, arcs, i):
+            return i, added, emptied
+        if arcs.copies[i] > 0 and _is_too_long(lists, head, arcs, i, task.longest):
+            return _TOO_LONG, added, emptied
+        if not has_room(heap, directory_needed(lists, head, arcs.copies[i]) * (spread < 0)):
+            return i, added, emptied
+        new = _change_one(heap, books, arcs, i, spread < 0)
+        if spread < 0:
+            _set_head(lists, books, number, new)
+        else:
+            task.busy.growth[shard, spread] += new - head
+        if books.is_published and not is_busy(task.busy, number):
+            include_in_shard(books.touched, number)
+        note_arc(books.sums, thread, lists, number, arc_of(arcs, i), arcs.copies[i])
+        added, emptied = added + arcs.copies[i], emptied + ((new == 0) & (head != 0))
+    return len(arcs.copies), added, emptied
+
+
+@inline
+def _is_crowded(lists: Adjacency, head: int, arcs: Arcs, i: int) -> bool:
+    """Whether an addition had better wait for leaves to be split."""
+    leaf = length_of(block_for(lists, head, arc_of(arcs, i)))
+    return (leaf >= 1 << lists.short_order) & (arcs.copies[i] > 0)  # type: ignore[no-any-return]
 
 
 @kernel
 def _change(
-    shard: Shard, lists: Adjacency, books: Bookkeeping, arcs: Arcs, done: Int64s, longest: int
-) -> int:
-    """Go on from `done[shard]`, and leave there where it stopped: early, if it needs more room.
+    work: Work, queues: Queues, lists: Adjacency, books: Bookkeeping, task: _Task
+) -> tuple[int, int]:
+    """A shard stops early if it needs more room, or if a spread list needs more leaves.
 
-    Returns how many copies it added, less those that it removed.
+    Returns how many copies it added, less those that it removed, and how many lists it emptied.
     """
-    added = 0
-    for first in range(done[shard.number], len(arcs.vertices), PICKED_AT_ONCE):
-        own = shard.picked[: pick(shard, arcs.vertices, first)]
-        for at in range(len(own)):
-            i, last = own[at], len(own) - 1
-            number, far, near = (
-                arcs.vertices[i],
-                own[min(at + 3 * _AHEAD, last)],
-                own[min(at + 2 * _AHEAD, last)],
-            )
-            heap = heap_for(lists, books, number)
-            prefetch(lists.heads, arcs.vertices[far])
-            prefetch(books.published, arcs.vertices[far])
-            prefetch_member(books.touched, arcs.vertices[far])
-            prefetch(arcs.keys, far)
-            prefetch(arcs.copies, far)
-            prefetch_directory(lists, lists.heads[arcs.vertices[near]], arc_of(arcs, near))
-            _prefetch_for(heap, arcs, own[min(at + _AHEAD, last)])
-            if arcs.copies[i] == 0:
-                continue
-            if arcs.copies[i] > 0 and _is_too_long(lists, lists.heads[number], arcs, i, longest):
-                done[shard.number] = _TOO_LONG
-                return added
-            if not has_room(heap, directory_needed(lists, lists.heads[number], arcs.copies[i])):
-                done[shard.number] = i
-                return added
-            _change_one(heap, books, arcs, i)
-            note_arc(books.sums, shard.thread, lists, number, arc_of(arcs, i), arcs.copies[i])
-            added += arcs.copies[i]
-    done[shard.number] = len(arcs.vertices)
-    return added
+    arcs, added, emptied = task.arcs, 0, 0
+    for shards in claims(work):
+        shard, run, stop = shards.start, 0, len(arcs.copies)
+        while run < len(queues.starts) and stop == len(arcs.copies):
+            own, run = receive(queues, work.thread, shard, run)
+            own = own[np.searchsorted(own, task.done[shard]) :]
+            stop, more, empty = _change_own(work.thread, shard, lists, books, task, own)
+            added, emptied = added + more, emptied + empty
+        task.done[shard] = stop
+    return added, emptied
 
 
 @kernel
-def _settle(shard: Shard, lists: Adjacency, books: Bookkeeping, touched: Int64s) -> None:
-    for first in range(0, len(touched), PICKED_AT_ONCE):
-        own = shard.picked[: pick(shard, touched, first)]
-        for at in range(len(own)):
-            number, far = touched[own[at]], touched[own[min(at + 2 * _AHEAD, len(own) - 1)]]
-            heap = heap_for(lists, books, number)
-            prefetch(lists.heads, far)
-            prefetch(books.published, far)
-            prefetch_release(heap, lists.heads[touched[own[min(at + _AHEAD, len(own) - 1)]]])
-            old, new = lists.heads[number], books.published[number]
-            if old > 0 and not _is_same_block(old, new):
-                release(heap, old)
-            lists.heads[number] = new
-            clear_around(books.touched, number)
+def _balance(work: Work, lists: Adjacency, books: Bookkeeping, busy: Busy, merges: bool) -> bool:
+    """Give spread lists their lengths, and leaves to match. False if that needs more room."""
+    heap, had_room = _heap_of(lists, books, work.thread), True
+    for some in claims(work):
+        number = busy.numbers[some.start]
+        for growth in busy.growth:
+            lists.heads[number] += growth[some.start]
+            growth[some.start] = 0
+        for sign in range(1, -2 * merges, -2):
+            head, leaves = lists.heads[number], 0
+            while had_room and is_hashed(head) and count_blocks(lists, head) != leaves:
+                leaves = count_blocks(lists, head)
+                had_room = has_room(heap, directory_needed(lists, head, sign))
+                head = balanced(heap, head, sign * had_room)
+                _set_head(lists, books, number, head)
+    return had_room
+
+
+@kernel
+def _settle(
+    work: Work, queues: Queues, lists: Adjacency, books: Bookkeeping, touched: Int64s
+) -> None:
+    for shards in claims(work):
+        run = 0
+        while run < len(queues.starts):
+            own, run = receive(queues, work.thread, shards.start, run)
+            for at in range(len(own)):
+                own[at] = touched[own[at]]
+            _settle_own(lists, books, own)
+
+
+@inline
+def _settle_own(lists: Adjacency, books: Bookkeeping, numbers: Int64s) -> None:
+    for at, number in enumerate(numbers):
+        heap, far = heap_for(lists, books, number), numbers[min(at + 3 * _AHEAD, len(numbers) - 1)]
+        prefetch(lists.heads, far)
+        prefetch(books.published, numbers[min(at + 2 * _AHEAD, len(numbers) - 1)])
+        prefetch_member(books.touched, far)
+        near = numbers[min(at + _AHEAD, len(numbers) - 1)]
+        prefetch_release(heap, _left_behind(lists, books, near))
+        release(heap, _left_behind(lists, books, number))
+        lists.heads[number] = books.published[number]
+        clear_around(books.touched, number)
+
+
+@inline
+def _left_behind(lists: Adjacency, books: Bookkeeping, number: int) -> int:
+    """While settling: the block that only the readers had, or 0."""
+    old: int = lists.heads[number]
+    return old * ((old > 0) & (not _is_same_block(old, books.published[number])))
 
 
 @kernel

@@ -54,17 +54,28 @@ def include(members: Members, number: int) -> bool:
             return False
         if compare_and_swap(members.bits, at, word, word | bit):
             break
-    if not members.blocks[np.uint64(number >> _BLOCK_SHIFT)]:
-        members.blocks[np.uint64(number >> _BLOCK_SHIFT)] = True
+    _flag_block(members, number, True)
     return True
+
+
+@inline
+def include_in_shard(members: Members, number: int) -> None:
+    """Quicker, while each thread adds only to its own `shard_of`, which has whole words."""
+    members.bits[np.uint64(number >> _WORD_SHIFT)] |= 1 << (number & _BIT_MASK)
+    _flag_block(members, number, True)
 
 
 @inline
 def clear_around(members: Members, number: int) -> None:
     """Remove a number and some near it. Threads empty a set by doing this for all its members."""
     members.bits[np.uint64(number >> _WORD_SHIFT)] = 0
-    if members.blocks[np.uint64(number >> _BLOCK_SHIFT)]:
-        members.blocks[np.uint64(number >> _BLOCK_SHIFT)] = False
+    _flag_block(members, number, False)
+
+
+@inline
+def _flag_block(members: Members, number: int, flag: bool) -> None:
+    if members.blocks[np.uint64(number >> _BLOCK_SHIFT)] != flag:
+        members.blocks[np.uint64(number >> _BLOCK_SHIFT)] = flag
 
 
 class NumberSet:

@@ -5,6 +5,7 @@ of an eighth at most. Each *page* holds blocks of one class, and is *spare* agai
 free. So lists that grow or shrink together do not leave a trail of blocks that no list can use.
 
 Each shard of the lists has an *allocator* of its own, a row of int64, so threads need no lock.
+A thread that frees a block of another allocator *returns* it, to a stack that that one empties.
 A kernel cannot make an array longer. So before each change `has_room` makes sure of enough spare
 pages for any change, and a kernel that finds none returns to Python.
 """
@@ -22,9 +23,9 @@ from graphtide.graph.cells import (
     start_of,
 )
 from graphtide.graph.columns import MACHINE_BYTES, Reservation
+from graphtide.kernels.atomics import compare_and_swap, fetch_add, swap
 from graphtide.kernels.compiling import inline, uncompiled
 from graphtide.kernels.lanes import prefetch
-from graphtide.kernels.threads import compare_and_swap, fetch_add
 from graphtide.protocol.arrays import Int32s, Int64s
 
 CLASSES = 1 << START_SHIFT - CLASS_SHIFT
@@ -41,12 +42,13 @@ _DIRECTORIES = USED + CLASSES  # by order: the first that is free
 _SPARE = _DIRECTORIES + 32
 SPARES = _SPARE + 1  # how many
 WANTED = _SPARE + 2  # cells of a directory for which there was no room
-ALLOCATOR_CELLS = _SPARE + 16
+_RETURNED = _SPARE + 12  # the first such block, in a cache line of its own
+ALLOCATOR_CELLS = _SPARE + 24
 
 # A page's cells: one more than the first free block's word, the first word that was never given
-# out, how many blocks are in use, and its neighbours in its list.
-_FREE, _FRESH, _BLOCKS, _NEXT, _PREVIOUS = range(5)
-PAGE_CELLS = 5
+# out, how many blocks are in use, its neighbours in its list, and its allocator.
+_FREE, _FRESH, _BLOCKS, _NEXT, _PREVIOUS, _OWNER = range(6)
+PAGE_CELLS = 16  # a cache line, since the next page is another thread's
 
 PAGES, DIRECTORY_CELLS = range(2)  # the cells of `Heap.tops`
 FIRST_TOPS = (1, 1 << LEAST_DIRECTORY_ORDER)  # nothing starts at 0, which means "none"
@@ -62,6 +64,8 @@ class Heap(NamedTuple):
     page_order: int  # a page has 2^this words
     tops: Int64s  # how much has been given to any allocator
     allocator: Int64s
+    allocators: Int64s
+    owner: int  # which of them that is
 
 
 def page_order_for(payload: int) -> int:
@@ -187,6 +191,9 @@ def release(heap: Heap, block: int) -> None:
         return
     start, size_class = start_of(block), class_of(block)
     page = start >> heap.page_order
+    if heap.pages[page, _OWNER] != heap.owner:
+        _return(heap, block, heap.pages[page, _OWNER])
+        return
     if _is_full(heap, page, words_in(size_class)):
         _link(heap, page, size_class)
     heap.lists.words[start] = heap.pages[page, _FREE]
@@ -196,6 +203,25 @@ def release(heap: Heap, block: int) -> None:
     if heap.pages[page, _BLOCKS] == 0:
         _unlink(heap, page, size_class)
         _add_spare(heap, page)
+
+
+@inline
+def _return(heap: Heap, block: int, owner: int) -> None:
+    words, start = heap.lists.words, start_of(block)
+    while True:
+        following = heap.allocators[owner, _RETURNED]
+        words[start], words[start + 1] = following, following >> 32
+        if compare_and_swap(heap.allocators, owner * ALLOCATOR_CELLS + _RETURNED, following, block):
+            return
+
+
+@inline
+def _free_returned(heap: Heap) -> None:
+    words, block = heap.lists.words, swap(heap.allocator, _RETURNED, 0)
+    while block:
+        following = np.int64(words[start_of(block) + 1]) << 32 | np.int64(words[start_of(block)])
+        release(heap, block)
+        block = following
 
 
 @inline
@@ -226,10 +252,13 @@ def _take(tops: Int64s, which: int, amount: int, limit: int) -> int:
 @inline
 def has_room(heap: Heap, directory_order: int) -> bool:
     """Get ready for one change, which needs a directory of this order unless that is 0."""
+    if heap.allocator[_RETURNED]:
+        _free_returned(heap)
     while heap.allocator[SPARES] < SPARE_PAGES:
         page = _take(heap.tops, PAGES, 1, len(heap.lists.words) >> heap.page_order)
         if page == 0:
             return False
+        heap.pages[page, _OWNER] = heap.owner
         _add_spare(heap, page)
     if directory_order and not heap.allocator[_DIRECTORIES + directory_order]:
         cells = 1 << directory_order

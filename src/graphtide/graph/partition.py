@@ -19,9 +19,9 @@ from typing import Protocol
 
 import numpy as np
 
-from graphtide.graph.arcs import EITHER_SIDE, Arcs, Filter
+from graphtide.graph.arcs import EITHER_SIDE, Arcs, Filter, removals_of
 from graphtide.graph.buckets import IdTable, look_up
-from graphtide.graph.cells import Adjacency
+from graphtide.graph.cells import Adjacency, length_of
 from graphtide.graph.changes import WORKER_BITS, Changes
 from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.entries import TAG_BITS
@@ -70,10 +70,12 @@ RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
 
 _AHEAD = 16
 _RECORDS_AT_ONCE = 1 << 10
+_RECORDS_SCANNED = 1 << 13  # at once, where each takes only a nanosecond
+_HUBS_AT_ONCE = 1 << 16
 _FLAGS_AT_ONCE = 1 << 20
 _LEAST_ARCS_KEPT = 1 << 20  # for deltas, in one window
 _SWEEP_SLACK = 64
-_LEAST_SWEPT = 1 << 15  # numbers, after each window
+_SWEPT_AT_ONCE = 1 << 15  # numbers, and at least so many after each window
 _SWEPT_FOR_A_CHANGE = 8  # numbers, so idle vertices never come to much more than an eighth
 
 
@@ -243,12 +245,16 @@ class Partition:
         degrees, vertices = self.hubs.degrees.array, self.hubs.vertices.array
         slots = np.flatnonzero(degrees >= least_degree)
         slots = slots[(vertices[slots] != 0) & (self.flags[vertices[slots]] & OWNED != 0)]
-        slots = slots[np.argsort(-degrees[slots])[:count]]
+        if len(slots) > count:
+            slots = slots[np.argpartition(-degrees[slots], count)[:count]]
+        slots = slots[np.argsort(-degrees[slots])]
         return dict(zip(self.ids[vertices[slots]].tolist(), degrees[slots].tolist(), strict=True))
 
     def count_edge_ends(self) -> int:
-        """The degrees of the owned vertices, added up. It reads no list, so where a short one has
-        merged the copies of an edge, they count once."""
+        """The degrees of the owned vertices, added up. Among several workers it reads every head
+        but no list, so where a short one has merged the copies of an edge, they count once."""
+        if self.workers == 1:
+            return self.arc_count
 
         def in_short_lists(some: slice) -> int:
             counted = np.flatnonzero((self.flags[some] & (OWNED | HUB)) == OWNED)
@@ -259,12 +265,16 @@ class Partition:
 
     def fullness(self) -> dict[str, float]:
         """The fraction that is used of each limit that no amount of memory would lift."""
-        hubs = self.hubs.vertices.array
+        hubs = self.hub_slots
+        of_hubs = hubs.vertices, self.hubs.degrees.array, self.lists.heads, self.flags
+        found = self.pool.share(len(hubs.vertices), _HUBS_AT_ONCE, _find_largest, *of_hubs)
+        of_parts = int(self.lengths(hubs.vertices[hubs.parts]).max(initial=0)), 0
+        longest, degree = map(max, zip(of_parts, *found, strict=True))
         return {
             "vertices": len(self.index) / MAX_VERTICES,
             "arcs": max(self.lists.fullness, self.hubs.links.fullness),
-            "neighbours": int(self.lists.lengths(hubs).max()) / MAX_NEIGHBOURS,
-            "degree": int(self.hubs.degrees.array[self.hubs.owned].max(initial=0)) / MAX_DEGREE,
+            "neighbours": longest / MAX_NEIGHBOURS,
+            "degree": degree / MAX_DEGREE,
         }
 
     def reserve(self, vertices: int) -> None:
@@ -323,10 +333,11 @@ class Partition:
     def change_arcs(self, arcs: Arcs, changes: Changes) -> None:
         """Change lists, and note it. The caller keeps them symmetric."""
         self._tell_watchers(arcs.vertices)
+        emptied = self.lists.emptied
         self.lists.change(arcs)
         for recorder in self.recorders:
             recorder.arcs_changed(arcs)
-        self.sweep_for(int(np.count_nonzero(arcs.copies < 0)))
+        self.sweep_for(self.lists.emptied - emptied)
         changes.note_arcs(self.hubs.arcs_into(arcs), self.most_arcs_kept)
 
     def set_features(self, numbers: Int64s, features: Float32s | None) -> None:
@@ -409,7 +420,7 @@ class Partition:
 
     def _idle_in_next_slice(self) -> Int64s:
         first, count = self._swept_to, len(self.ids)
-        some = slice(first, min(count, first + max(_LEAST_SWEPT, count // 64)))
+        some = slice(first, min(count, first + _SWEPT_AT_ONCE))
         self._swept_to, self._unswept = some.stop % count, max(0, self._unswept + first - some.stop)
         idle = first + np.flatnonzero(self.lists.heads[some] == 0)
         idle = idle[(self.ids[idle] != FREE) & (self.flags[idle] & SPLIT == 0)]
@@ -437,7 +448,7 @@ class Partition:
         """Work on a record takes many times its memory, so it is done a slice at a time."""
         size = max(1, RECORDS_IN_A_SLICE * self.pool.cores // self.lists.arc_size)
         removals = None
-        if any(self.pool.share(len(records), RECORDS_IN_A_SLICE, _remove_any_vertex, records)):
+        if any(self.pool.share(len(records), _RECORDS_SCANNED, _remove_any_vertex, records)):
             # Removing vertices first comes to the same, if what they would have undone is skipped.
             places = np.flatnonzero(ops_of(records) == Op.REMOVE_VERTEX)
             self._remove_vertices(records[places, VERTEX], changes, is_symmetric)
@@ -463,7 +474,9 @@ class Partition:
             # A removal gives out no number. With number 0 it finds nothing to remove.
             ids = records[missing >> 1, missing & 1]
             new_ids = ids[ops_of(records.take(missing >> 1, axis=0)) != Op.REMOVE_EDGE]
-            self.sweep_for(len(self.add_vertices(new_ids)))
+            known = len(self.index)
+            self.add_vertices(new_ids)
+            self.sweep_for(len(self.index) - known)
             ends[missing] = self.index.find(ids)
         featured = ends.take(2 * np.flatnonzero(sets_features))
         self.set_features(featured, features)
@@ -487,16 +500,16 @@ class Partition:
         if has_mirrors:
             changes.introduced.append(pairs.take(np.flatnonzero(pairs != 0)))
         self.change_arcs(arcs, changes)
-        are_counted &= arcs.copies[:: 1 + has_mirrors] == 0
-        self.missed_removals += int(np.count_nonzero(are_counted))
+        counting = _count_missed, are_counted, arcs.copies.reshape(-1, 1 + has_mirrors)
+        self.missed_removals += sum(self.pool.share(len(records), _RECORDS_SCANNED, *counting))
 
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
         numbers = distinct(self.index.find(ids))
         if not is_symmetric:
             every = np.flatnonzero(self.lists.heads)
             self.change_arcs(self.search_for_arcs_from(numbers, every).negated(), changes)
-        for inbound in map(Arcs.negated, self.lists.arcs_in_slices(numbers)):
-            self.change_arcs(Arcs.join(inbound, inbound.reversed()), changes)
+        for inbound in self.lists.arcs_in_slices(numbers):
+            self.change_arcs(removals_of(inbound, self.pool), changes)
         owned = numbers[self.flags[numbers] & OWNED != 0]
         self.set_features(owned, None)
         self.sweep_for(len(owned))
@@ -507,8 +520,7 @@ class Partition:
         for listed in self.lists.arcs_in_slices(split):
             outranked = listed.select(priorities[listed.vertices] > priorities[listed.neighbours])
             is_here = flags[outranked.neighbours] & OWNED != 0
-            dropped = outranked.select(~is_here).negated()
-            self.change_arcs(Arcs.join(dropped, dropped.reversed()), changes)
+            self.change_arcs(removals_of(outranked.select(~is_here), self.pool), changes)
             if not is_symmetric:
                 self.change_arcs(outranked.select(is_here).negated(), changes)
         if not is_symmetric:
@@ -526,12 +538,35 @@ class Partition:
 
 
 @kernel
+def _find_largest(
+    work: Work, hubs: Int64s, degrees: Int64s, heads: Int64s, flags: Bytes
+) -> tuple[int, int]:
+    """The longest list and the highest degree of the owned. No list is longer than its degree."""
+    longest = degree = 0
+    for slots in claims(work):
+        for slot in slots:
+            if degrees[slot] > longest and flags[hubs[slot]] & OWNED:
+                longest = max(longest, length_of(heads[hubs[slot]]))
+                degree = max(degree, degrees[slot])
+    return longest, degree
+
+
+@kernel
 def _remove_any_vertex(work: Work, records: Int64s) -> bool:
     found = False
     for some in claims(work):
         for i in some:
             found |= records[i, DETAIL] >> OP_SHIFT & OP_MASK == Op.REMOVE_VERTEX
     return found
+
+
+@kernel
+def _count_missed(work: Work, are_counted: Bools, copies: Int64s) -> int:
+    missed = 0
+    for some in claims(work):
+        for i in some:
+            missed += are_counted[np.uint64(i)] & (copies[np.uint64(i), 0] == 0)
+    return missed
 
 
 @kernel

@@ -5,13 +5,14 @@ owner. When all have sent, each owner `receive`s its part of every run. It gets 
 and the items of one run in the order that they were in. An item is `width` words.
 """
 
-from typing import NamedTuple
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch
-from graphtide.kernels.threads import Pool, Work, claims, shard_of
+from graphtide.kernels.threads import Pool, T, Work, claims, shard_of
 from graphtide.protocol.arrays import Int32s, Int64s
 
 RUN = 1 << 14
@@ -52,11 +53,18 @@ def empty_queues(items: int, runs: int, owners: int, width: int, threads: int) -
 
 def scatter(pool: Pool, vertices: Int64s, grain: int) -> Queues:
     """The indexes of these vertices, by `shard_of`. Up to `grain` have one owner. 0 has none."""
-    count, size = len(vertices), min(max(-(-len(vertices) // pool.cores), _LEAST_RUN), RUN)
-    owners, size = pool.cores if count > pool.grain(grain) else 1, pool.grain(size)
+    return scatter_by(pool, len(vertices), grain, _scatter, vertices)[0]
+
+
+def scatter_by(
+    pool: Pool, count: int, grain: int, sender: Callable[..., T], *arguments: Any
+) -> tuple[Queues, list[T]]:
+    """Likewise, by a kernel that takes the queues last, and `send`s each range that it claims."""
+    size = pool.grain(min(max(-(-count // pool.cores), _LEAST_RUN), RUN))
+    owners = pool.cores if count > pool.grain(grain) else 1
     queues = empty_queues(count, -(-count // size), owners, 1, pool.cores)
-    pool.share(count, size, _scatter, vertices, queues, per_thread=size if owners > 1 else count)
-    return queues
+    per_thread = size if owners > 1 else count
+    return queues, pool.share(count, size, sender, *arguments, queues, per_thread=per_thread)
 
 
 @kernel

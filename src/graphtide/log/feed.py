@@ -34,7 +34,7 @@ from graphtide.protocol.batches import Batches
 from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Batch, Op, decode, padding_bytes
+from graphtide.protocol.updates import Op, decode, padding_bytes
 
 MAX_HELD_BYTES = 64 << 20
 MAX_OFFERED_BYTES = 12 << 20  # a window may take less: see `graphtide.dataflow.exchange.intake`
@@ -195,13 +195,13 @@ class LogFeed:
         with self._changed:
             return list(self._stretch.audits)
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
+    def peek(self, position: int) -> list[Batches]:
         """The batches held up to `position`, which was offered, in order of position."""
         stretch = self._stretch
         with self._changed:
-            return _one_by_one(stretch.up_to(position))
+            return stretch.up_to(position)
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def take(self, position: int) -> list[Batches]:
         """As `peek`, and hold them no longer."""
         stretch = self._stretch
         taken = []
@@ -217,7 +217,7 @@ class LogFeed:
         if taken:
             freed_bytes = sum(each.cost_bytes for each in taken)
             self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
-        return _one_by_one(batches)
+        return batches
 
     async def run(self) -> None:
         """Fill the feed from wherever it was last told to seek, until cancelled."""
@@ -343,10 +343,6 @@ class LogFeed:
                 if step.position > stretch.offered:
                     stretch.offered = step.position
                     self._changed.notify_all()
-
-
-def _one_by_one(held: list[Batches]) -> list[tuple[int, Batch]]:
-    return [each for batches in held for each in batches]
 
 
 def _grouped(placements: Iterable[tuple[int, Placement]], most_bytes: int) -> Iterator[_Group]:

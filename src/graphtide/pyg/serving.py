@@ -29,6 +29,7 @@ from graphtide.log.messages import Identity
 from graphtide.log.writer import identity_of
 from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput, Unavailable
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
@@ -72,10 +73,12 @@ class _Feed:
     def marks(self) -> list[Audit]:
         return []
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
-        return [each for each in self.unpublished if self._position < each[0] <= position]
+    def peek(self, position: int) -> list[Batches]:
+        return [
+            Batches.of([each]) for each in self.unpublished if self._position < each[0] <= position
+        ]
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def take(self, position: int) -> list[Batches]:
         batches, self._position = self.peek(position), position
         return batches
 

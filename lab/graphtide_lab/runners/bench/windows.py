@@ -18,13 +18,14 @@ import msgspec
 import numpy as np
 
 from graphtide.dataflow.in_process import run_together
-from graphtide.dataflow.ports import EmptyFeed, Offer
+from graphtide.dataflow.ports import UNLIMITED, EmptyFeed, Offer
 from graphtide.dataflow.warmup import compile_for, compile_kernels
 from graphtide.dataflow.worker import Start, Worker
 from graphtide.kernels.threads import Pool
 from graphtide.model.files import load_model
 from graphtide.model.weights import Model
 from graphtide.node.tuning import keep_freed_memory, share_interpreter_promptly
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.updates import Batch, check
 from graphtide_lab.checkers.replay import Checked, quiet_vertices, replaying
 from graphtide_lab.runners.bench.figures import MIB
@@ -87,6 +88,7 @@ class _Log(EmptyFeed):
         writers = [*range(scenario.writers), *self._giants]
         self._streams = {writer: open_stream(scenario, writer) for writer in writers}
         self._batches: list[tuple[int, Batch]] = []
+        self._cuts: list[Batches] = []
         self._writes: list[tuple[int, ...]] = []
         self.ticks: dict[int, list[int]] = {writer: [] for writer in writers}
 
@@ -100,6 +102,8 @@ class _Log(EmptyFeed):
             for writer in [*range(self._scenario.writers), *apart]:
                 self._append(writer, self._streams[writer].batch(tick))
                 self.ticks[writer].append(tick)
+            self._cuts.append(Batches.of(self._batches))  # as the log's feed holds them
+            self._batches = []
 
     def _append(self, writer: int, changes: Changes) -> None:
         position, updates = len(self._writes) + 1, changes.as_updates(self._scenario.market)
@@ -109,12 +113,12 @@ class _Log(EmptyFeed):
     def offer(self) -> Offer:
         return Offer(len(self._writes), behind=False)
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
-        return [each for each in self._batches if each[0] <= position]
+    def peek(self, position: int) -> list[Batches]:
+        return [some for cut in self._cuts if (some := cut.between(0, position))]
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def take(self, position: int) -> list[Batches]:
         taken = self.peek(position)
-        del self._batches[: len(taken)]
+        self._cuts = [some for cut in self._cuts if (some := cut.between(position, UNLIMITED))]
         return taken
 
 

@@ -12,6 +12,7 @@ from graphtide.graph.image import Image
 from graphtide.graph.snapshots import Save
 from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import Batch
 from graphtide_lab.runners.simulator.network import Network, Runner
@@ -48,15 +49,14 @@ class _Feed:
     def marks(self) -> list[Audit]:
         return [mark for mark in self._log.marks if mark.position > self._taken]
 
-    def peek(self, position: int) -> list[tuple[int, Batch]]:
+    def peek(self, position: int) -> list[Batches]:
         if not self._taken <= position <= self._held:
             raise AssertionError(f"position {position} was not offered")
         positions = range(self._taken + 1, position + 1)
-        return [
-            (p, self._log.batches[p - 1]) for p in positions if p % self._workers == self._index
-        ]
+        own = [(p, self._log.batches[p - 1]) for p in positions if p % self._workers == self._index]
+        return [Batches.of(own[first : first + 2]) for first in range(0, len(own), 2)]
 
-    def take(self, position: int) -> list[tuple[int, Batch]]:
+    def take(self, position: int) -> list[Batches]:
         batches, self._taken = self.peek(position), position
         return batches
 

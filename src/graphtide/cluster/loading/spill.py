@@ -16,6 +16,7 @@ from graphtide.dataflow.exchange.routing import Routed, join_batches, merge, rou
 from graphtide.graph.records import ATTRIBUTES, columns_for, with_attributes
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Bytes, Int64s
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.partition import Partitioner
 from graphtide.protocol.updates import Batch
 
@@ -40,14 +41,14 @@ class Spill:
         for batch in joined(batches, 4 * self._widths.attributes):
             self._keep(batch, 0)
 
-    def write_from_log(self, batches: list[tuple[int, Batch]]) -> None:
+    def write_from_log(self, runs: list[Batches]) -> None:
         """Likewise for batches with their positions, which `read_in_order` gives back.
 
         Removals of vertices are written once, as a segment that is in every bucket.
         """
-        if batches:
-            positions = np.repeat([at for at, _ in batches], [len(each.op) for _, each in batches])
-            whole, _ = join_batches([each for _, each in batches], self._widths)
+        if batches := join_batches(runs, self._widths):
+            whole = batches.updates
+            positions = batches.positions.repeat(np.diff(batches.ends, prepend=0))
             removals, others, positions = take_removals(whole, positions, self._widths)
             removals = with_attributes(removals, self._widths.attributes)
             self._append(Routed(removals, others.features[:0]), self._segments)

@@ -11,15 +11,13 @@ are read and routed again. The check needs no round of its own.
 """
 
 from collections.abc import Sequence
-from functools import partial
-from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.dataflow.counters import Counters
-from graphtide.dataflow.exchange.routing import Routed, Router, join_batches, owner_of, rows_set_by
+from graphtide.dataflow.exchange.routing import Routed, Router, owner_of, rows_set_by
 from graphtide.dataflow.exchange.tables import Broadcast, Table
 from graphtide.dataflow.ports import UNLIMITED, Feed, Garbled
 from graphtide.graph.index import Index
@@ -36,7 +34,9 @@ from graphtide.graph.records import (
 )
 from graphtide.graph.vertex_cut import are_among
 from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Batch, Op
 
@@ -44,7 +44,9 @@ Sums = NDArray[np.uint64]  # [..., 2]: a count of records and their checksum, wh
 Words = NDArray[np.uint32]  # features or attributes, bit for bit and in one dimension
 
 _COUNT, _CHECKSUM = range(2)
-_AT_ONCE = 1 << 17  # updates or records; handing a smaller task to a thread costs too much
+_UPDATES_AT_ONCE = 1 << 11
+_RECORDS_AT_ONCE = 1 << 12
+_PADDING = 8  # after each thread's sums, so that no two write to one cache line
 _ODD = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -70,12 +72,8 @@ class CheckedRouter(Router):
 
     def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
         """The router's tables, after one with the sums for each worker that is due any record."""
-        batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._promised_to]
+        sums = self._sum_batches(self._batches_between(feed, self._promised_to, reach))
         self._promised_to = max(self._promised_to, reach)
-        updates = sum(len(batch.op) for _, batch in batches)
-        grain = 1 + len(batches) * _AT_ONCE // (1 + updates)
-        parts = self._graph.pool.map(len(batches), grain, lambda it: self._sum_batches(batches[it]))
-        sums = sum(parts, np.zeros((self._graph.workers, 2), np.uint64))
         is_due = sums[:, _COUNT] > 0
         return [Table(sums[is_due], is_due.astype(np.int64)), *super().route(feed, reach)]
 
@@ -100,26 +98,25 @@ class CheckedRouter(Router):
                 f" do not match the checksum of the {promised[_COUNT]} that the log holds"
             )
 
-    def _sum_batches(self, batches: list[tuple[int, Batch]]) -> Sums:
-        graph, sums = self._graph, np.zeros((self._graph.workers, 2), np.uint64)
-        taken, multipliers = _Taken.of(batches, graph), graph.partitioner.multipliers
-        _sum_updates(taken, self._shapes, multipliers, self._positions, sums)
-        return sums
+    def _sum_batches(self, batches: Batches) -> Sums:
+        graph, taken = self._graph, _Taken.of(batches, self._graph)
+        sums = np.zeros((graph.pool.cores, graph.workers + _PADDING, 2), np.uint64)
+        grain = 1 + len(batches) * _UPDATES_AT_ONCE // (1 + len(batches.updates.op))
+        arguments = taken, self._shapes, graph.partitioner.multipliers, self._positions, sums
+        pool = Pool() if taken.removed.size else graph.pool  # there is only one `removed_at`
+        pool.share(len(batches), grain, _sum_updates, *arguments)
+        return sums[:, : graph.workers].sum(axis=0)  # type: ignore[no-any-return]
 
     def _sum_routed(self, routed: Routed, after: int, end: int) -> Sums:
         records = np.require(routed.records, np.int64, ["C", "W", "A"])
         words = np.require(routed.features, np.float32, ["C", "W", "A"]).view(np.uint32).ravel()
-        pool, shapes = self._graph.pool, self._shapes
-        slices = pool.map(
-            len(records), _AT_ONCE, lambda it: (it, _count_features(records[it], shapes.features))
-        )
-        firsts = accumulate((count for _, count in slices), initial=0)
-        parts = pool.run(
-            partial(_sum_records, records, some.start, some.stop, words[at:], shapes, after, end)
-            for (some, _), at in zip(slices, firsts, strict=False)
-        )
-        sums: Sums = np.array(parts, np.uint64).reshape(-1, 2).sum(axis=0)
-        return sums
+        pool, size = self._graph.pool, self._graph.pool.grain(_RECORDS_AT_ONCE)
+        firsts = np.zeros(1 + -(-len(records) // size), np.int64)
+        pool.share(len(records), size, _count_features, records, self._shapes.features, firsts[1:])
+        sums = np.zeros((len(firsts), 2), np.uint64)
+        arguments = records, words, firsts.cumsum(), self._shapes, (after, end), sums
+        pool.share(len(records), size, _sum_records, *arguments)
+        return sums.sum(axis=0)  # type: ignore[no-any-return]
 
 
 class _Shapes(NamedTuple):
@@ -137,15 +134,15 @@ class _Taken(NamedTuple):
     features: Words
     attributes: Words
     positions: Int64s  # by batch
-    bounds: Int64s  # batch b is the updates from bounds[b] up to bounds[b + 1]
+    bounds: Int64s  # [batches + 1, 3]: where each begins in those three
     is_cut: Bools  # [2, updates], by src and dst: its owner keeps nothing of the edge; or empty
     removed: Int64s  # [2, updates]: a number above 0 for an end that any batch removes; or empty
     removed_at: Int64s  # working space, by that number
 
     @staticmethod
-    def of(batches: list[tuple[int, Batch]], graph: Partition) -> "_Taken":
-        updates, ends = join_batches([batch for _, batch in batches], graph.widths)
-        ids, removals = (updates.src, updates.dst), updates.src[updates.op == Op.REMOVE_VERTEX]
+    def of(batches: Batches, graph: Partition) -> "_Taken":
+        updates = batches.updates
+        ids, removals = (updates.src, updates.dst), updates.src[updates.op == int(Op.REMOVE_VERTEX)]
         is_cut, removed = np.zeros((2, 0), np.bool_), np.zeros((2, 0), np.int64)
         if graph.split_ranks:
             ranks = np.array([graph.split_ranks.ranks(each) for each in ids])
@@ -160,8 +157,8 @@ class _Taken(NamedTuple):
             updates,
             updates.features.view(np.uint32).ravel(),
             updates.attributes.view(np.uint32),
-            np.array([position for position, _ in batches], np.int64),
-            np.concatenate([[0], ends]),
+            batches.positions,
+            batches.bounds * (1, graph.widths.unit, 1),
             is_cut,
             removed,
             np.full(len(removals) + 1, -1),
@@ -199,7 +196,23 @@ def _promise(
 
 @kernel
 def _sum_updates(
+    work: Work,
     taken: _Taken,
+    shapes: _Shapes,
+    multipliers: tuple[np.uint64, ...],
+    graphs_at: Int64s,
+    sums: Sums,
+) -> None:
+    own = sums[work.thread, : len(graphs_at)]
+    for batches in claims(work):
+        for batch in batches:
+            _sum_batch(taken, batch, shapes, multipliers, graphs_at, own)
+
+
+@inline
+def _sum_batch(
+    taken: _Taken,
+    batch: int,
     shapes: _Shapes,
     multipliers: tuple[np.uint64, ...],
     graphs_at: Int64s,
@@ -208,47 +221,47 @@ def _sum_updates(
     """Add up each worker's records. Going backwards, it meets a removal before what that undoes."""
     updates, removed, removed_at = taken.updates, taken.removed, taken.removed_at
     has_cuts, has_removals = taken.is_cut.size > 0, removed.size > 0
-    feature, attribute = len(taken.features), len(taken.attributes)
-    for batch in range(len(taken.positions) - 1, -1, -1):
-        position, removals, of_removals = taken.positions[batch], 0, np.uint64(0)
-        for i in range(taken.bounds[batch + 1] - 1, taken.bounds[batch] - 1, -1):
-            op, src, dst = np.int64(updates.op[i]), updates.src[i], updates.dst[i]
-            detail, row_hash = position << POSITION_SHIFT | op << OP_SHIFT, np.uint64(0)
-            if op == Op.REMOVE_VERTEX:
-                removed_at[removed[0, i]], removals = position, removals + 1
-                of_removals += _hash(row_hash, src, 0, detail)
-                continue
-            if op == Op.SET_FEATURES:
-                count = shapes.features[src >> TYPE_SHIFT]
-                feature -= count
-                row_hash = _hash_row(taken.features, feature, count, shapes)
-            elif attribute:
-                count = shapes.attributes[updates.kind[i]]
-                attribute -= count
-                row_hash = _hash_row(taken.attributes, attribute, count, shapes)
-            is_edge = op <= Op.REMOVE_EDGE
-            if has_removals and (
-                removed_at[removed[0, i]] == position
-                or (is_edge and removed_at[removed[1, i]] == position)
-            ):
-                continue
-            detail |= (src == dst) << LOOP_SHIFT | np.int64(updates.kind[i]) << 1
-            if not (is_edge and has_cuts and taken.is_cut[0, i]):
-                owner = owner_of(src, multipliers, len(sums))
-                _promise(sums, graphs_at, owner, position, 1, _hash(row_hash, src, dst, detail | 1))
-            if is_edge and not (has_cuts and taken.is_cut[1, i]):
-                owner = owner_of(dst, multipliers, len(sums))
-                _promise(sums, graphs_at, owner, position, 1, _hash(row_hash, dst, src, detail))
-        for owner in range(len(sums) if removals else 0):
-            _promise(sums, graphs_at, owner, position, removals, of_removals)
+    feature, attribute = taken.bounds[batch + 1, 1], taken.bounds[batch + 1, 2]
+    position, removals, of_removals = taken.positions[batch], 0, np.uint64(0)
+    for i in range(taken.bounds[batch + 1, 0] - 1, taken.bounds[batch, 0] - 1, -1):
+        op, src, dst = np.int64(updates.op[i]), updates.src[i], updates.dst[i]
+        detail, row_hash = position << POSITION_SHIFT | op << OP_SHIFT, np.uint64(0)
+        if op == Op.REMOVE_VERTEX:
+            removed_at[removed[0, i]], removals = position, removals + 1
+            of_removals += _hash(row_hash, src, 0, detail)
+            continue
+        if op == Op.SET_FEATURES:
+            count = shapes.features[src >> TYPE_SHIFT]
+            feature -= count
+            row_hash = _hash_row(taken.features, feature, count, shapes)
+        elif attribute:
+            count = shapes.attributes[updates.kind[i]]
+            attribute -= count
+            row_hash = _hash_row(taken.attributes, attribute, count, shapes)
+        is_edge = op <= Op.REMOVE_EDGE
+        if has_removals and (
+            removed_at[removed[0, i]] == position
+            or (is_edge and removed_at[removed[1, i]] == position)
+        ):
+            continue
+        detail |= (src == dst) << LOOP_SHIFT | np.int64(updates.kind[i]) << 1
+        if not (is_edge and has_cuts and taken.is_cut[0, i]):
+            owner = owner_of(src, multipliers, len(sums))
+            _promise(sums, graphs_at, owner, position, 1, _hash(row_hash, src, dst, detail | 1))
+        if is_edge and not (has_cuts and taken.is_cut[1, i]):
+            owner = owner_of(dst, multipliers, len(sums))
+            _promise(sums, graphs_at, owner, position, 1, _hash(row_hash, dst, src, detail))
+    for owner in range(len(sums) if removals else 0):
+        _promise(sums, graphs_at, owner, position, removals, of_removals)
 
 
 @kernel
-def _count_features(records: Int64s, by_type: Int64s) -> int:
-    count = 0
-    for i in range(len(records)):
-        count += rows_set_by(records, i, by_type)
-    return count
+def _count_features(work: Work, records: Int64s, by_type: Int64s, counts: Int64s) -> None:
+    for some in claims(work):
+        count = 0
+        for i in some:
+            count += rows_set_by(records, i, by_type)
+        counts[some.start // work.grain] = count
 
 
 @inline
@@ -264,26 +277,28 @@ def _hash_attributes(records: Int64s, i: int, shapes: _Shapes) -> np.uint64:
 
 @kernel
 def _sum_records(
+    work: Work,
     records: Int64s,
-    start: int,
-    stop: int,
     features: Words,
+    first_features: Int64s,
     shapes: _Shapes,
-    after: int,
-    end: int,
-    _thread: int,
-) -> tuple[int, np.uint64]:
+    window: tuple[int, int],
+    sums: Sums,
+) -> None:
     """A record counts only if it is beyond `after`, up to `end`, and in the order of positions."""
-    feature, count, checksum = 0, 0, np.uint64(0)
-    previous = records[max(0, start - 1), DETAIL] >> POSITION_SHIFT
-    for i in range(np.uint64(start), np.uint64(stop)):
-        detail, row_hash = records[i, DETAIL], _hash_attributes(records, i, shapes)
-        if detail >> OP_SHIFT & OP_MASK == Op.SET_FEATURES:
-            width = min(rows_set_by(records, i, shapes.features), len(features) - feature)
-            row_hash += _hash_row(features, feature, width, shapes)
-            feature += width
-        position = detail >> POSITION_SHIFT
-        count += (after < position) & (previous <= position) & (position <= end)
-        checksum += _hash(row_hash, records[i, VERTEX], records[i, NEIGHBOUR], detail)
-        previous = position
-    return count, checksum
+    after, end = window
+    for some in claims(work):
+        block, count, checksum = some.start // work.grain, 0, np.uint64(0)
+        feature = first_features[block]
+        previous = records[max(0, some.start - 1), DETAIL] >> POSITION_SHIFT
+        for i in range(np.uint64(some.start), np.uint64(some.stop)):
+            detail, row_hash = records[i, DETAIL], _hash_attributes(records, i, shapes)
+            if detail >> OP_SHIFT & OP_MASK == Op.SET_FEATURES:
+                width = min(rows_set_by(records, i, shapes.features), len(features) - feature)
+                row_hash += _hash_row(features, feature, width, shapes)
+                feature += width
+            position = detail >> POSITION_SHIFT
+            count += (after < position) & (previous <= position) & (position <= end)
+            checksum += _hash(row_hash, records[i, VERTEX], records[i, NEIGHBOUR], detail)
+            previous = position
+        sums[block, _COUNT], sums[block, _CHECKSUM] = count, checksum

@@ -16,7 +16,7 @@ import numpy as np
 from graphtide.graph.records import ATTRIBUTES, columns_for
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Int32s, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Batch, Op
 
@@ -40,8 +40,12 @@ def record_bytes(widths: Widths) -> int:
 
 def most_intake_bytes(batch: Batch, widths: Widths) -> int:
     """The most of an intake that it can take."""
-    undoing_bytes = _UNDOING_BYTES * batch.op.tobytes().count(Op.REMOVE_VERTEX)
+    undoing_bytes = _UNDOING_BYTES * _count(batch, Op.REMOVE_VERTEX)
     return 2 * len(batch.op) * record_bytes(widths) + batch.features.nbytes + undoing_bytes
+
+
+def _count(batch: Batch, op: Op) -> int:
+    return int(np.count_nonzero(batch.op == np.uint8(op)))
 
 
 class Shares(NamedTuple):
@@ -59,12 +63,12 @@ class Shares(NamedTuple):
 
     def cover(self, batches: Sequence[Batch], widths: Widths) -> bool:
         """Whether the batches would fit even if they were all for one worker."""
-        records = 2 * sum(len(batch.op) for batch in batches)
+        additions = 2 * sum(len(batch.op) - _count(batch, Op.REMOVE_EDGE) for batch in batches)
         size_bytes = sum(most_intake_bytes(batch, widths) for batch in batches)
         least_bytes, least_additions = self.by_worker.min(axis=1).tolist()
-        return bool(size_bytes <= least_bytes and records <= least_additions)
+        return bool(size_bytes <= least_bytes and additions <= least_additions)
 
-    def count_fitting(self, updates: Batch, owners: Int64s, widths: Widths) -> int:
+    def count_fitting(self, updates: Batch, owners: Int32s, widths: Widths) -> int:
         """How many of the first updates fit. `owners` is [2, updates], and negative for nobody."""
         of_features = 4 * widths.unit * widths.spans
         left = self.by_worker.copy(), int(self.by_worker[_BYTES].min()), self.in_all_bytes
@@ -74,7 +78,7 @@ class Shares(NamedTuple):
 @kernel
 def _count_fitting(
     updates: Batch,
-    owners: Int64s,
+    owners: Int32s,
     of_record: int,
     of_features: Int64s,
     left: Int64s,

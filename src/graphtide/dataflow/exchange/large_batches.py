@@ -10,7 +10,6 @@ applies it before any record that it holds.
 
 import hashlib
 from collections.abc import Iterator
-from itertools import takewhile
 from typing import Any
 
 import numpy as np
@@ -18,9 +17,10 @@ from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.checksums import CheckedRouter, Sums
 from graphtide.dataflow.exchange.intake import Shares, most_intake_bytes, record_bytes
-from graphtide.dataflow.exchange.routing import Routed
+from graphtide.dataflow.exchange.routing import Routed, join_batches
 from graphtide.dataflow.exchange.tables import Broadcast, Table
 from graphtide.dataflow.ports import Feed, Garbled
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.updates import Batch, decode, pack, slices_of
 
@@ -37,17 +37,21 @@ class SlicingRouter(CheckedRouter):
 
     def limit(self, feed: Feed, reach: int, shares: Shares) -> int:
         """As the router's, but it stops before a large batch, or at one that is the next."""
-        held, widths = feed.peek(reach), self._graph.widths
-        most_bytes = max(shares.least_intake_bytes, SLICE_BYTES)
-        count = len([*takewhile(lambda it: most_intake_bytes(it[1], widths) <= most_bytes, held)])
-        if count == len(held):
+        widths, most_bytes = self._graph.widths, max(shares.least_intake_bytes, SLICE_BYTES)
+
+        def is_large(batch: Batch) -> bool:
+            return most_intake_bytes(batch, widths) > most_bytes
+
+        suspects = (each for run in feed.peek(reach) if is_large(run.updates) for each in run)
+        large = next((each for each in suspects if is_large(each[1])), None)
+        if large is None:
             return super().limit(feed, reach, shares)
-        position, _ = held[count]
+        position, _ = large
         if position <= self._routed_to:
             return min(reach, self._routed_to)
         if position > self._released_to + 1:
             return super().limit(feed, position - 1, shares)
-        self._to_send = held[count]
+        self._to_send = large
         return position
 
     def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
@@ -84,13 +88,14 @@ class SlicingRouter(CheckedRouter):
         """They are made twice, since there is no memory to keep those that have been checked."""
         graph = self._graph
         size = max(1, SLICE_BYTES // (2 * record_bytes(graph.widths)))
-        slices = [[(position, each)] for each in slices_of(batch, graph.schema, size)]
+        parts = (Batches.of([(position, each)]) for each in slices_of(batch, graph.schema, size))
+        slices = [join_batches([each], graph.widths) for each in parts]
         for each in slices:
             made = self._sum_routed(self._own_records(each), position - 1, position)
             self._require(made, super()._sum_batches(each)[graph.worker], position - 1)
         return map(self._own_records, slices)
 
-    def _sum_batches(self, batches: list[tuple[int, Batch]]) -> Sums:
+    def _sum_batches(self, batches: Batches) -> Sums:
         if self._to_send and batches:
             return self._sum_whole(*self._to_send)
         return super()._sum_batches(batches)

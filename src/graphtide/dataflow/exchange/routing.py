@@ -12,11 +12,9 @@ any other change of the list they are routed again.
 from bisect import bisect_right
 from collections.abc import Sequence
 from functools import partial
-from itertools import starmap
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.intake import Shares
 from graphtide.dataflow.exchange.removals import NO_RECORDS, has_removals, take_removals
@@ -43,13 +41,16 @@ from graphtide.graph.vertex_cut import are_among
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.threads import Pool, Work, claims
-from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.arrays import Float32s, Int32s, Int64s
+from graphtide.protocol.batches import Batches
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import MAX_VERTEX_TYPES, TYPE_SHIFT
 from graphtide.protocol.updates import Batch, Op
 
 _NOBODY = -1
-_UPDATES_AT_ONCE = 1 << 15
+_UPDATES_AT_ONCE = 1 << 11
+_RECORDS_AT_ONCE = 1 << 13
+_RECORDS_FOR_NUMPY = 1 << 15
 _RECORDS, _FEATURES = range(2)
 _PADDING = 8  # after each block's cursors, so that no two threads write to one cache line
 
@@ -68,15 +69,15 @@ class Routed(NamedTuple):
     def is_sound(self, widths: Widths, pool: Pool | None = None) -> bool:
         """Whether kernels may see it. Anything that was received must be asked first."""
         records = np.require(self.records, np.int64, ["C", "W", "A"])
+        given = records, np.require(self.features, np.float32, ["C", "W", "A"]).ravel()
         found = (pool or Pool()).share(
-            len(records), _UPDATES_AT_ONCE, _inspect, records, widths.spans
+            len(records), _RECORDS_AT_ONCE, _inspect, *given, widths.spans
         )
         return (
             all(rows >= 0 for rows in found)
             and sum(found) == len(self.features)
             and widths.are_known(records[:, :DETAIL])
             and bool(np.isfinite(records[:, ATTRIBUTES:].view(np.float32)).all())
-            and bool(np.isfinite(self.features).all())
         )
 
 
@@ -96,25 +97,25 @@ class Router:
         """Drop what is held, and route the batches after `position` again. All workers must."""
         self._routed_to = self._released_to = position
         self._held = Routed.empty(self._graph.widths)
+        self._joined: dict[tuple[int, int], Batches] = {}  # within one call of `route`
 
     def limit(self, feed: Feed, reach: int, shares: Shares) -> int:
         """How far towards `reach` the batches can be routed without exceeding a share."""
         held, widths = feed.peek(reach), self._graph.widths
-        batches = [batch for _, batch in held]
-        if shares.cover(batches, widths):
+        if shares.cover([each.updates for each in held], widths):
             return reach
-        joined, ends = join_batches(batches, widths)
-        fitting = shares.count_fitting(joined, self._receivers(joined), widths)
-        if fitting == len(joined.op):
+        joined = join_batches(held, widths)
+        fitting = shares.count_fitting(joined.updates, self._receivers(joined.updates), widths)
+        if fitting == len(joined.updates.op):
             return reach
-        too_much, _ = held[ends.searchsorted(fitting, side="right")]
+        too_much = int(joined.positions[joined.ends.searchsorted(fitting, side="right")])
         return min(reach, max(too_much - 1, self._released_to + 1, self._routed_to))
 
     def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
         """What `hold` takes, for each worker, of the batches up to `reach` not yet routed."""
         is_due = self._positions < reach
-        batches = [(at, batch) for at, batch in feed.peek(reach) if at > self._routed_to]
-        self._routed_to = max(self._routed_to, reach)
+        batches = self._batches_between(feed, self._routed_to, reach)
+        self._routed_to, self._joined = max(self._routed_to, reach), {}
         tables, removals = self._deal_batches(batches)
         return [*(table.only_for(is_due) for table in tables), Broadcast(removals)]
 
@@ -136,11 +137,16 @@ class Router:
         self._released_to = end
         return due
 
-    def _deal_batches(self, batches: list[tuple[int, Batch]]) -> tuple[list[Table], Int64s]:
+    def _batches_between(self, feed: Feed, after: int, reach: int) -> Batches:
+        if (after, reach) not in self._joined:
+            due = [each.between(after, reach) for each in feed.peek(reach)]
+            self._joined[after, reach] = join_batches(due, self._graph.widths)
+        return self._joined[after, reach]
+
+    def _deal_batches(self, batches: Batches) -> tuple[list[Table], Int64s]:
         """The tables of records and of features, and the removals of vertices."""
-        graph, positions = self._graph, np.array([position for position, _ in batches], np.int64)
-        joined, ends = join_batches([batch for _, batch in batches], graph.widths)
-        removals = NO_RECORDS
+        graph, removals = self._graph, NO_RECORDS
+        joined, positions, ends = batches.updates, batches.positions, batches.ends
         if has_removals(joined):
             positions = positions.repeat(np.diff(ends, prepend=0))
             removals, joined, positions = take_removals(joined, positions, graph.widths)
@@ -148,13 +154,13 @@ class Router:
         addressed = _Addressed.of(joined, positions, ends, self._receivers(joined), graph.widths)
         return _deal(addressed, graph.workers, graph.pool), removals
 
-    def _own_records(self, batches: list[tuple[int, Batch]]) -> Routed:
+    def _own_records(self, batches: Batches) -> Routed:
         """What this worker would be sent of the batches."""
         graph, (tables, removals) = self._graph, self._deal_batches(batches)
         own = Routed._make(table.split()[graph.worker] for table in tables)
         return _merged([Routed(removals, graph.widths.zeros()), own], graph.widths, graph.pool)
 
-    def _receivers(self, updates: Batch) -> Int64s:
+    def _receivers(self, updates: Batch) -> Int32s:
         """[2, updates]: who gets a record for the src, and who for the dst."""
         graph = self._graph
         owners = _owners(updates, graph.workers, graph.partitioner, graph.pool)
@@ -213,10 +219,11 @@ def _merged(parts: Sequence[Routed], widths: Widths, pool: Pool) -> Routed:
     parts, columns = [part for part in parts if len(part.records)], empty.records.shape[1]
     if not parts:
         return empty
+    if len(parts) == 1 and parts[0].records.shape[1] == columns:
+        whole = np.require(parts[0].records, np.int64, ["C", "W", "A"])
+        if all(pool.share(len(whole), _RECORDS_AT_ONCE, _are_in_order, whole)):
+            return parts[0]
     positions = np.concatenate([positions_of(part.records) for part in parts])
-    is_whole = len(parts) == 1 and parts[0].records.shape[1] == columns
-    if is_whole and (positions[:-1] <= positions[1:]).all():
-        return parts[0]
     features = _merged_features(parts, positions, widths)
     order, places = np.argsort(positions, kind="stable"), positions  # which are done with
     places[order] = np.arange(len(order))
@@ -224,7 +231,7 @@ def _merged(parts: Sequence[Routed], widths: Widths, pool: Pool) -> Routed:
     for part in parts:
         own, places = np.split(places, [len(part.records)])
         put = partial(_put, np.ascontiguousarray(part.records), own, records)
-        pool.map(len(own), _UPDATES_AT_ONCE, put)
+        pool.map(len(own), _RECORDS_FOR_NUMPY, put)
     return Routed(records, features)
 
 
@@ -259,13 +266,13 @@ class _Addressed(NamedTuple):
     updates: Batch
     positions: Int64s  # by batch
     ends: Int64s  # by batch: where its updates end
-    owners: Int64s  # [2, updates]: of src and of dst
+    owners: Int32s  # [2, updates]: of src and of dst
     spans: Int64s  # as in `Widths`
     attributes: Int64s  # [updates, columns], as a record has them
 
     @staticmethod
     def of(
-        updates: Batch, positions: Int64s, ends: Int64s, owners: Int64s, widths: Widths
+        updates: Batch, positions: Int64s, ends: Int64s, owners: Int32s, widths: Widths
     ) -> "_Addressed":
         packed = np.zeros((len(updates.op), columns_for(widths.attributes)), np.int64)
         if widths.attributes:
@@ -275,22 +282,19 @@ class _Addressed(NamedTuple):
         return _Addressed(updates, positions, ends, owners, widths.spans, packed)
 
 
-def join_batches(batches: list[Batch], widths: Widths) -> tuple[Batch, Int64s]:
-    """The batches as one, and where each ends."""
-
-    def joined(column: int, dtype: type) -> NDArray[Any]:
-        # `np.concatenate` would give up the interpreter lock for each batch.
-        parts: list[Any] = [np.ascontiguousarray(batch[column], dtype) for batch in batches]
-        return np.frombuffer(bytearray().join(parts), dtype)
-
+def join_batches(runs: Sequence[Batches], widths: Widths) -> Batches:
+    """As one run, which may be empty, with its columns as kernels take them."""
+    none = Batches(np.zeros(0, np.int64), np.zeros((1, 3), np.int64), Batch._make(np.zeros((6, 0))))
+    joined = Batches.join([each for each in runs if len(each)] or [none])
     types = (np.uint8, np.int64, np.int64, np.uint8, np.float32, np.float32)
-    op, src, dst, kind, features, attributes = starmap(joined, enumerate(types))
-    ends = np.array([len(batch.op) for batch in batches], np.int64).cumsum()
-    return Batch(op, src, dst, kind, features.reshape(-1, widths.unit), attributes), ends
+    pairs = zip(joined.updates, types, strict=True)
+    updates = Batch._make(np.require(column, dtype, ["C", "W", "A"]) for column, dtype in pairs)
+    updates = updates._replace(features=updates.features.reshape(-1, widths.unit))
+    return Batches(joined.positions, joined.bounds, updates)
 
 
-def _owners(batch: Batch, workers: int, partitioner: Partitioner, pool: Pool) -> Int64s:
-    owners = np.zeros((2, len(batch.op)), np.int64)
+def _owners(batch: Batch, workers: int, partitioner: Partitioner, pool: Pool) -> Int32s:
+    owners = np.zeros((2, len(batch.op)), np.int32)
     if workers > 1:
         arguments = (batch, partitioner.multipliers, workers, owners)
         pool.share(len(batch.op), _UPDATES_AT_ONCE, _find_owners, *arguments)
@@ -325,7 +329,7 @@ def owner_of(vertex_id: int, multipliers: tuple[np.uint64, ...], workers: int) -
 
 @kernel
 def _find_owners(
-    work: Work, batch: Batch, multipliers: tuple[np.uint64, ...], workers: int, owners: Int64s
+    work: Work, batch: Batch, multipliers: tuple[np.uint64, ...], workers: int, owners: Int32s
 ) -> None:
     for some in claims(work):
         for i in some:
@@ -404,11 +408,24 @@ def rows_set_by(records: Int64s, i: int, spans: Int64s) -> int:
 
 
 @kernel
-def _inspect(work: Work, records: Int64s, spans: Int64s) -> int:
-    """How many rows of features the records set; or -1 if any has a negative number."""
+def _inspect(work: Work, records: Int64s, features: Float32s, spans: Int64s) -> int:
+    """How many rows of features the records set; or -1 if any number is not one of a batch."""
     rows = signs = 0
     for some in claims(work):
         for i in some:
             signs |= records[i, VERTEX] | records[i, NEIGHBOUR] | records[i, DETAIL]
             rows += rows_set_by(records, i, spans)
+        of_each = len(features) // len(records) + 1
+        for at in range(some.start * of_each, min(some.stop * of_each, len(features))):
+            signs |= -np.int64(not np.isfinite(features[np.uint64(at)]))  # type: ignore[assignment]
     return -1 if signs < 0 else rows
+
+
+@kernel
+def _are_in_order(work: Work, records: Int64s) -> bool:
+    is_so = True
+    for some in claims(work):
+        for i in range(max(1, some.start), some.stop):
+            position = records[np.uint64(i), DETAIL] >> POSITION_SHIFT
+            is_so &= records[np.uint64(i - 1), DETAIL] >> POSITION_SHIFT <= position
+    return is_so
