@@ -194,7 +194,7 @@ class _Gate:
                 await asyncio.sleep(_ENQUIRY_INTERVAL_S)
             else:
                 await happens_within(self._open, 2 * _ENQUIRY_INTERVAL_S)
-            if self.holds_back(write):
+            if self._holds_back(write):
                 wait.left_s -= loop.time() - since_s
                 write.hold_back(loop.time(), self._why_held(write))
                 if loop.time() >= write.refuse_at_s or wait.left_s <= 0:
@@ -203,7 +203,12 @@ class _Gate:
             wait.left_s = max(end_s - loop.time(), min(wait.left_s, MAX_HELD_S))
         return True
 
-    def holds_back(self, write: "_Write") -> bool:
+    def calls_back(self, write: "_Write") -> bool:
+        """Whether a write that was let through had better not be stored after all."""
+        is_overdrawn = self._share.used_bytes > max(self._share.limit_bytes, len(write.record))
+        return is_overdrawn or self._holds_back(write)
+
+    def _holds_back(self, write: "_Write") -> bool:
         """Whether the sequencer's last answer says that it would not be accepted."""
         return self._told_to_wait or self._lacks_room(write)
 
@@ -377,7 +382,7 @@ class LogWriter:
     async def _save(self, write: _Write) -> int:
         stored: tuple[Location, int] | None = None
         now = asyncio.get_running_loop().time
-        wait = Wait(is_held=lambda: self._gate.holds_back(write))
+        wait = Wait(is_held=lambda: self._gate.calls_back(write))
         while await self._gate.lets_through(write, wait):
             hold_s = self._gate.hold_s if write.is_streamed else 0.0
             try:

@@ -60,7 +60,8 @@ STORED_LIFE_S = 15.0  # after which an uncommitted record batch may be trimmed
 ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large record batch
 CROWDED_WAIT_S = 2.0  # instead, among many writers, while it may be queued behind others
 SILENCE_S = 0.5  # a shard that has announced nothing for so long has no such queue
-MAX_PACED_S = 2.0  # a record batch that would wait longer for its turn gets no ticket
+FULL_QUEUE_S = 1.5  # of the pacer's. Writers are then told to store no more
+LONGEST_QUEUE_S = 2.5  # and now even what they have stored gets no ticket
 MAX_QUEUED = 20_000  # requests
 MAX_QUEUED_CLAIMS = 250_000  # in all of them
 MAX_PER_CUT = 7_000  # outcomes; even with the longest names, so many fit in a record
@@ -335,7 +336,7 @@ class Leader:
         return ANY_ROOM
 
     def _is_queue_full(self) -> bool:
-        return self._admission.pacer.queue_s > MAX_PACED_S
+        return self._admission.pacer.queue_s > FULL_QUEUE_S
 
     def _usage(self) -> Usage:
         return Usage(
@@ -467,7 +468,7 @@ class Leader:
         else:
             pacer = self._admission.pacer
             if stored.ticket is None:
-                if self._is_queue_full():
+                if pacer.queue_s > LONGEST_QUEUE_S:
                     return Outcome(Verdict.WAIT)
                 stored.ticket = pacer.draw_ticket(stored.location.size_bytes)
             verdict = Verdict.PACED

@@ -11,6 +11,7 @@ while its writer waits, and what has been stored is seldom refused.
 
 import math
 from collections import deque
+from typing import NamedTuple
 
 WINDOW_S = 1.2  # shorter ones would spend more of their time on what every window costs
 QUEUE_S = 0.5  # of the workers' time, that all writers together may have stored and waiting
@@ -22,6 +23,14 @@ _CREDIT_S = 0.1  # that builds up while nobody waits
 _CALM_S = 8.0  # without a wait, after which pacing ends
 _LONG_WINDOW_S = 1.0
 _RETRY_S = 30.0  # after pacing has been given up, since it did not shorten the windows
+_MOST_WINDOWS = 40
+
+
+class _Window(NamedTuple):
+    """As the sequencer sees it: from one report of progress to the next."""
+
+    took_s: float
+    size_bytes: int
 
 
 class Pacer:
@@ -29,8 +38,10 @@ class Pacer:
 
     def __init__(self) -> None:
         self.bytes_per_s = 0.0  # 0 while writes are not paced
-        self._steps: deque[tuple[float, int]] = deque()  # when workers reached so many bytes
-        self._long_windows: deque[tuple[float, int]] = deque(maxlen=16)  # in a row: time and bytes
+        self._applied_bytes: int | None = None
+        self._busy_since_s = 0.0  # when the workers last moved on, or had nothing to do
+        self._windows: deque[_Window] = deque(maxlen=_MOST_WINDOWS)  # of the last `_SPAN_S` of work
+        self._long_windows: deque[_Window] = deque(maxlen=_MOST_WINDOWS)  # in a row
         self._issued_bytes = 0
         self._served_bytes = 0.0
         self._flowed_s = 0.0
@@ -50,18 +61,17 @@ class Pacer:
         return max(0.0, ticket - self._served_bytes) / self.bytes_per_s if self.bytes_per_s else 0.0
 
     def note_workers(self, applied_bytes: int, backlog_bytes: int, now_s: float) -> None:
-        steps = self._steps
-        if not steps or applied_bytes < steps[-1][1]:  # the best replica has fallen silent
-            self._steps = deque([(now_s, applied_bytes)])
-        elif applied_bytes > steps[-1][1] and now_s > steps[-1][0]:
-            self._note_window(now_s - steps[-1][0], applied_bytes - steps[-1][1], now_s)
-            steps.append((now_s, applied_bytes))
-            while steps[1][0] <= now_s - _SPAN_S:
-                steps.popleft()
+        before, self._applied_bytes = self._applied_bytes, applied_bytes
+        if before is not None and applied_bytes > before and now_s > self._busy_since_s:
+            window = _Window(now_s - self._busy_since_s, applied_bytes - before)
+            rate = self._mean_rate_with(window)
+            if self._is_in_vain_after(window):
+                self._given_up_s = now_s
+                self._end()
             if now_s - self._waited_s < _CALM_S and now_s - self._given_up_s > _RETRY_S:
-                self._follow((applied_bytes - steps[0][1]) / (now_s - steps[0][0]), backlog_bytes)
-        elif not backlog_bytes:  # an idle time says nothing of their rate
-            steps.clear()
+                self._follow(rate, backlog_bytes)
+        if applied_bytes != before or not backlog_bytes:
+            self._busy_since_s = now_s
         if not backlog_bytes:  # nobody waits for workers that have nothing to do
             self._served_bytes = max(self._served_bytes, self._issued_bytes)
 
@@ -80,29 +90,42 @@ class Pacer:
 
     def note_outage(self) -> None:
         """No replica is whole."""
-        self._steps.clear()
+        self._applied_bytes = None
         self._end()
 
     def _end(self) -> None:
         """Pace no more, until writes have been stopped again."""
         self.bytes_per_s, self._waited_s = 0.0, -math.inf
 
-    def _note_window(self, window_s: float, size_bytes: int, now_s: float) -> None:
-        """Some windows are long however little they hold, and the rate would fall without end."""
-        if window_s < _LONG_WINDOW_S or not self.bytes_per_s:
+    def _mean_rate_with(self, window: _Window) -> float:
+        windows = self._windows
+        windows.append(window)
+        span_s = sum(each.took_s for each in windows)
+        while span_s - windows[0].took_s >= _SPAN_S:
+            span_s -= windows.popleft().took_s
+        return sum(each.size_bytes for each in windows) / span_s
+
+    def _is_in_vain_after(self, window: _Window) -> bool:
+        """Some windows are long however little they hold, and the pace would fall without end.
+
+        That shows when two in a row take about as long as an earlier one of twice their size.
+        """
+        if window.took_s < _LONG_WINDOW_S or not self.bytes_per_s:
             self._long_windows.clear()
-            return
-        earlier = list(self._long_windows)[:-1]
-        self._long_windows.append((window_s, size_bytes))
-        last_two = list(self._long_windows)[-2:]
-        for then_s, then_bytes in earlier:
-            if all(2 * size < then_bytes and took_s > 0.8 * then_s for took_s, size in last_two):
-                self._given_up_s = now_s
-                self._end()
+            return False
+        self._long_windows.append(window)
+        windows = list(self._long_windows)
+        most_bytes = max(each.size_bytes for each in windows[-2:])
+        least_s = min(each.took_s for each in windows[-2:])
+        return any(
+            each.size_bytes > 2 * most_bytes and 0.8 * each.took_s < least_s
+            for each in windows[:-2]
+        )
 
     def _follow(self, rate: float, backlog_bytes: int) -> None:
         if not self.bytes_per_s:
             self._served_bytes = self._issued_bytes
-        gain = min(max(_LEAST_GAIN, rate * WINDOW_S / max(1, backlog_bytes)), _MOST_GAIN)
+        gain = math.sqrt(rate * WINDOW_S / max(1, backlog_bytes))  # half way, since rates are noisy
+        gain = min(max(_LEAST_GAIN, gain), _MOST_GAIN)
         kept = self.bytes_per_s if gain == _MOST_GAIN else 0.0  # they had too little to do
         self.bytes_per_s = max(rate * gain, kept, LEAST_BYTES_PER_S)
