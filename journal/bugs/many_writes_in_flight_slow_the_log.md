@@ -1,4 +1,4 @@
-# With 1,200 writes in flight, less was saved, and refusals came late (partly open)
+# With 1,200 writes in flight, less was saved, and refusals came late
 
 **How it showed.** Forty clients in one process kept 30 writes of 20,000 rows each in flight, on full cores. In three runs, 58, 38 and 111% as much was
 saved as with 16 in flight, and a refusal took up to 11 s. At `4293658` it was 62%. Nothing was lost or doubled.
@@ -15,7 +15,7 @@ What is over 5 s is spent on requests to the log, which the allowance leaves out
 **Test.** The last five of `tests/log/test_congestion.py`, and `tests/log/test_many_writes.py`. That runs the real writers and sequencer against a model of
 the servers and workers, on a clock that jumps. It gives 56% and 8.0 s without the first fix, and 92% and 5.4 s with both.
 
-**Still open.** `tests/e2e/test_many_writes.py` runs that load on real processes, with the clients on the cluster's two cores, and is expected to fail.
+**Open after that.** `tests/e2e/test_many_writes.py` runs that load on real processes, with the clients on the cluster's two cores, and was expected to fail.
 The model cannot stand in for it: it has no real servers, charges nothing for the clients' CPU, and counts until the last write is applied.
 With both fixes it failed six runs of seven. In four the flood saved 56 to 68% as much, where it asks for 70%. In two a refusal took 7.0 and 7.2 s, where it asks for under 7.
 How much of that is the cluster's doing is not known. Workers that are behind take writes in bursts, up to 7 s apart, so its count over 10 s ranged from 445 to 975 with no flood at all.
@@ -30,6 +30,9 @@ The clients use 6 of 42 core-seconds, and their event loop stalls for up to 1.2 
 
 **Tried.** Taking writes again once the backlog is 2 s of the workers' recent work, however old it is. Two of those runs had it, and gave 108% and 50%, so it was not kept.
 Not tried: counting answered requests towards the 5 s, and pacing writes at the workers' rate in place of stopping them.
+
+**Second fix.** Both of those: see [pacing writes](../pacing-writes.md). In six runs of the test's load, the flood saved 74 to 99% as much, and the slowest refusal took 4.0 to 5.1 s.
+The test is no longer expected to fail. Its margin is thin, since the flood's clients take 5 of the 30 core-seconds where the others take 2.
 
 **Cost.** A write that has waited for the workers has that much less time in the queue. Among more than eight writers, one whose appends go unanswered
 is refused after 5 s of rests, like those that are queued behind it.

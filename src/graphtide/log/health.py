@@ -4,10 +4,12 @@ Each log node publishes a report several times a second, on itself and on the no
 So a node whose server is down is still reported on.
 
 Only snapshots let the log be trimmed, so writes must stop while the next ones still fit. A log node
-knows those that it has, and workers report how much larger the next will be.
+knows those that it has, and workers report how much larger the next will be. Well before that,
+the sequencer asks for snapshots that are not yet due.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import Literal
@@ -19,11 +21,13 @@ from graphtide.log.nats.streams import COPIES
 from graphtide.protocol.events import happens_within
 
 LEFT_FOR_LOG_BYTES = 64 << 20  # of a disk, that snapshots leave free
+LEAST_WORTH_TRIMMING_BYTES = 256 << 20
 REPORT_LIFE_S = 2.0
 GROWTH_LIFE_S = 30.0  # while other workers report: in an outage, the last reports stand
 
 _SUBJECT = "log.health"
 _GROWTH_SUBJECT = "log.growth"
+_TRIMMING_SUBJECT = "log.trimming"
 _REPORT_WAIT_S = 0.3
 _QUORUM = COPIES // 2 + 1
 
@@ -102,6 +106,7 @@ class LogHealth:
         self.is_known = False  # whether there has been a verdict
         self.refusal: str | None = None  # why writes must be refused, if they must
         self.backlog_bytes = 0  # of batches whose growth no worker has reported yet
+        self._spare_bytes = math.inf  # that a quorum of disks have beyond their needs
         self._disks: dict[str, tuple[DiskSpace, float]] = {}
         self._growth: dict[tuple[int, int], tuple[Growth, float]] = {}
 
@@ -121,6 +126,12 @@ class LogHealth:
         }
         if len(recent) >= _QUORUM:
             self.is_known, self.refusal = True, _refusal(recent)
+            spare = sorted(disk.free_bytes - disk.needed_bytes for disk in recent.values())
+            self._spare_bytes = spare[-_QUORUM]
+
+    def wants_snapshots(self, log_bytes: int) -> bool:
+        """Once the log has a third of its room. The rest is for what comes while they are saved."""
+        return log_bytes >= max(LEAST_WORTH_TRIMMING_BYTES, self._spare_bytes / 2)
 
     def _with_growth(self, node: str, disk: DiskSpace) -> DiskSpace:
         """Growth counts once for each copy, since all may be on one disk."""
@@ -157,6 +168,18 @@ def watching_growth(log: Log, on_growth: Callable[[Growth], None]) -> AbstractCo
     """Call `on_growth` with each report, for as long as the block runs."""
     decoder = msgspec.msgpack.Decoder(Growth)
     return log.subscription(_GROWTH_SUBJECT, lambda each: on_growth(decoder.decode(each.body)))
+
+
+def ask_for_snapshots(log: Log, position: int) -> None:
+    """In place of all that are from before this position."""
+    log.publish(_TRIMMING_SUBJECT, b"%d" % position)
+
+
+def hearing_snapshot_requests(
+    log: Log, note: Callable[[int], None]
+) -> AbstractContextManager[None]:
+    """Call `note` with the position of each, for as long as the block runs."""
+    return log.subscription(_TRIMMING_SUBJECT, lambda each: note(int(each.body)), is_hint=True)
 
 
 async def gather_reports(log: Log) -> HealthReport:

@@ -52,6 +52,13 @@ def test_no_write_is_taken_until_a_report_says_that_there_is_room(tmp_path, monk
         asyncio.run(scenario())
 
 
+def test_snapshots_are_wanted_once_the_log_has_a_third_of_the_room_on_two_disks():
+    health, gib = LogHealth(), 1 << 30
+    disks = (DiskSpace(free * gib, gib) for free in (2, 41, 900))
+    health.note(HealthReport(dict(zip(NODES, disks, strict=True))), 0)
+    assert [health.wants_snapshots(size * gib) for size in (19, 20)] == [False, True]
+
+
 def test_writes_stop_while_the_next_snapshot_still_fits_and_go_on_once_it_is_saved(tmp_path):
     async def until(log, growth_bytes, is_refused):
         while True:

@@ -28,7 +28,14 @@ from graphtide.log.cuts import (
     read_log_start,
 )
 from graphtide.log.graph_outline import GraphOutline, watching_outline
-from graphtide.log.health import Growth, HealthReport, LogHealth, watching_growth, watching_reports
+from graphtide.log.health import (
+    Growth,
+    HealthReport,
+    LogHealth,
+    ask_for_snapshots,
+    watching_growth,
+    watching_reports,
+)
 from graphtide.log.messages import (
     NODES_SUBJECT,
     READERS_SUBJECT,
@@ -156,6 +163,7 @@ class Sequencer:
         async with asyncio.TaskGroup() as tasks:
             chores = [
                 tasks.create_task(self._keep_trimmed(admission)),
+                tasks.create_task(self._keep_room()),
                 tasks.create_task(self._count_workers(admission)),
                 tasks.create_task(self._import_bookmarks(leader)),
                 tasks.create_task(GarbageCollector(Registry(self._log)).run()),
@@ -273,6 +281,14 @@ class Sequencer:
                 logger.info("trimming is put off: %s", error)
             else:
                 admission.trimmed_bytes = log_start.stored_bytes
+
+    async def _keep_room(self) -> None:
+        """While the disks are filling, ask for the snapshots that would free half of the log."""
+        while True:
+            await asyncio.sleep(self._config.trim_interval_s)
+            start, state = await read_log_start(self._log), self._state
+            if self._health.wants_snapshots(state.stored_bytes - start.stored_bytes):
+                ask_for_snapshots(self._log, (start.position + state.position) // 2)
 
     async def _import_bookmarks(self, leader: Leader) -> None:
         await import_bookmarks(self._log)

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from graphtide.log.connection import Log
+from graphtide.log.health import hearing_snapshot_requests
 from graphtide.node.worker.config import WorkerConfig
 from graphtide.snapshots.copies import BUCKET, reporting_holdings
 from graphtide.snapshots.manifest import Snapshot
@@ -52,9 +53,13 @@ class CopyWatch:
         self._interval_s = max(LEAST_LOOK_INTERVAL_S, snapshots.layout.workers / _LOOKS_PER_S)
         self._endangered: Snapshot | None = None
         self._pause_s = self._next_try_s = 0.0
+        self._requested = 0
 
     async def run(self, has_bucket: bool) -> NoReturn:
-        with reporting_holdings(self._log, BUCKET, self._seen) if has_bucket else nullcontext():
+        with (
+            reporting_holdings(self._log, BUCKET, self._seen) if has_bucket else nullcontext(),
+            hearing_snapshot_requests(self._log, self._note_request),
+        ):
             async with asyncio.TaskGroup() as tasks:
                 if self._snapshots.layout.workers == 1:
                     tasks.create_task(self._keep_caching())
@@ -76,6 +81,14 @@ class CopyWatch:
         self._pause_s = min(2 * self._pause_s + self._interval_s, _LONGEST_PAUSE_S)
         self._endangered, self._next_try_s = None, now_s + self._pause_s
         return snapshot.blob
+
+    def take_request(self) -> int:
+        """If the log has asked for room since the last call, the position to be saved. Else 0."""
+        position, self._requested = self._requested, 0
+        return position
+
+    def _note_request(self, position: int) -> None:
+        self._requested = position
 
     async def _look(self) -> None:
         self.newest = newest = await self._snapshots.newest(self._partition)
