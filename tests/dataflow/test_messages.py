@@ -1,6 +1,7 @@
 """Attention, variances and weighted messages in a whole dataflow: giants, threads and bugs."""
 
 from dataclasses import replace
+from inspect import isgeneratorfunction
 
 import numpy as np
 import pytest
@@ -133,11 +134,13 @@ def as_if_it_did_not_attend(monkeypatch, owner, method):
         while exchange := blindly(next, steps, None):
             yield exchange
 
-    monkeypatch.setattr(owner, method, rounds if owner is Layer else lambda *a: blindly(right, *a))
+    monkeypatch.setattr(
+        owner, method, rounds if isgeneratorfunction(right) else lambda *a: blindly(right, *a)
+    )
 
 
 def keep_a_hubs_logits_when_its_query_changes(monkeypatch):
-    as_if_it_did_not_attend(monkeypatch, HubUpdate, "__init__")
+    as_if_it_did_not_attend(monkeypatch, Layer, "_begin_update")
 
 
 def compute_parts_before_the_query_has_arrived(monkeypatch):
@@ -145,8 +148,10 @@ def compute_parts_before_the_query_has_arrived(monkeypatch):
 
 
 def go_on_without_the_top_bin(monkeypatch):
-    apply = HubUpdate._apply
-    monkeypatch.setattr(HubUpdate, "_apply", lambda *given: [apply(*given), given[0]._lost.fill(0)])
+    push = HubUpdate._push
+    monkeypatch.setattr(
+        HubUpdate, "_push", lambda *given: [push(*given), given[0]._marks.lost_list.fill(0)]
+    )
 
 
 @pytest.mark.parametrize(

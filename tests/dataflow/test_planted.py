@@ -15,7 +15,11 @@ import pytest
 from graphtide.dataflow.exchange.multicast import Multicast, Order
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.exchange.routing import Router
-from graphtide.dataflow.operators.hubs import HubAggregates, HubUpdate
+from graphtide.dataflow.operators.deltas import Deltas
+from graphtide.dataflow.operators.hub_aggregates import HubAggregates
+from graphtide.dataflow.operators.hub_marks import HubMarks
+from graphtide.dataflow.operators.hub_outputs import HubOutputs
+from graphtide.dataflow.operators.hubs import HubUpdate
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.operators.scan import empty_scratch
 from graphtide.dataflow.ports import UNLIMITED
@@ -96,7 +100,23 @@ def free_a_slot_before_readers_have_moved_on(update, hubs, changed):
 
 
 def take_a_reused_slot_for_a_published_one(publish, reader, position, view):
-    publish(reader, position, view._replace(is_hub=np.ones_like(view.is_hub)))
+    np.maximum(view.hubs.versions[1:], 1, out=view.hubs.versions[1:])
+    publish(reader, position, view)
+
+
+def keep_the_embedding_of_a_demoted_hub(publish, outputs, given_up):
+    return publish(outputs, given_up[:0])
+
+
+def write_over_published_embeddings(publish, outputs, given_up):
+    published = publish(outputs, given_up)
+    outputs._edition = published.edition
+    return published
+
+
+def use_the_marks_of_the_last_update(begin, marks, slots):
+    marks._stamp = 0
+    return begin(marks, slots)
 
 
 def introduce_nothing_to_one_worker(introductions, changes):
@@ -134,10 +154,10 @@ def leave_the_last_row_in_the_undo_log(settle, rows):
     settle(rows)
 
 
-def never_raise_a_bound(apply, hubs, *arguments):
-    before = hubs.state.bounds.copy()
-    apply(hubs, *arguments)
-    np.minimum(before, hubs.state.bounds, out=hubs.state.bounds)
+def never_raise_a_bound(apply, deltas, receivers, *arguments):
+    before = receivers.state.bounds.copy()
+    apply(deltas, receivers, *arguments)
+    np.minimum(before, receivers.state.bounds, out=receivers.state.bounds)
 
 
 def bound_a_segment_without_its_second_leaf(rescan, hubs, inputs, slots):
@@ -269,13 +289,16 @@ def test_the_trials_pass_without_a_bug(setup):
         (Hubs, "update", link_hubs_only_when_they_are_promoted, DELTAS),
         (Hubs, "update", free_a_slot_before_readers_have_moved_on, DELTAS),
         (Reader, "publish", take_a_reused_slot_for_a_published_one, DELTAS),
+        (HubOutputs, "publish", keep_the_embedding_of_a_demoted_hub, DELTAS),
+        (HubOutputs, "publish", write_over_published_embeddings, DELTAS),
+        (HubMarks, "begin", use_the_marks_of_the_last_update, DELTAS),
         (Changes, "introductions", introduce_nothing_to_one_worker, DELTAS),
         (Partition, "apply", forget_what_came_before_a_top_up, SCANS),
         (Lists, "change", remove_from_a_published_list_in_place, DELTAS),
         (Rows, "publish", overwrite_without_an_undo_log, SCANS),
         (Rows, "write", overwrite_one_row_without_an_undo_log, SCANS),
         (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
-        (HubAggregates, "apply", never_raise_a_bound, DELTAS),
+        (Deltas, "_apply", never_raise_a_bound, DELTAS),
         (HubAggregates, "rescan", bound_a_segment_without_its_second_leaf, CROWDED),
         (HubAggregates, "rescan", set_the_gates_at_the_maxima, DELTAS),
         (Reader, "publish", keep_the_memo_of_the_last_edition, DELTAS),

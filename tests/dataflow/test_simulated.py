@@ -10,15 +10,16 @@ import pytest
 from graphtide.dataflow import vertex_cuts
 from graphtide.dataflow.exchange import multicast, rounds, routing, tables
 from graphtide.dataflow.operators import hubs as hubs_module
-from graphtide.dataflow.operators.hubs import HubAggregates, HubUpdate
+from graphtide.dataflow.operators.deltas import Deltas
+from graphtide.dataflow.operators.hubs import HubUpdate
 from graphtide.dataflow.operators.layer import Layer
 from graphtide.dataflow.serving import reader
 from graphtide.dataflow.worker import Tuning
 from graphtide.graph import index as index_module
 from graphtide.graph import lists, snapshots
-from graphtide.graph.arcs import Arcs
 from graphtide.graph.vertex_cut import Outdated
 from graphtide_lab.runners.simulator.trial import Setup, Trial, Violation, run_trial
+from tests.lab.chaos.planted.queued import Queued
 
 DELTAS_ONLY = Setup(
     workers=3, width=16, depth=2, vertices=40, batches=8, tuning=Tuning(2, 1e9), crashes=0
@@ -96,6 +97,8 @@ def shrink_pieces(monkeypatch, slice_bytes=500):
     monkeypatch.setattr(rounds, "HELD_BYTES", 4 * slice_bytes)
     monkeypatch.setattr(rounds, "WORTH_SENDING_BYTES", slice_bytes // 2)
     monkeypatch.setattr(hubs_module, "EARLY_ROWS", 4)
+    monkeypatch.setattr("graphtide.dataflow.operators.deltas.QUEUED_DELTAS", 50)
+    monkeypatch.setattr("graphtide.dataflow.operators.layer.FLOODED_LENGTH", 200)
     monkeypatch.setattr(multicast, "_BYTES_FOR_A_THREAD", 0)
     monkeypatch.setattr(tables, "MAX_CHUNK_BYTES", 2 * slice_bytes)
     monkeypatch.setattr(routing, "_UPDATES_AT_ONCE", 50)
@@ -136,21 +139,19 @@ def test_the_tighter_containers_of_large_replicas(monkeypatch):
 @pytest.mark.parametrize("seed", range(10))
 def test_a_planted_delta_is_caught(monkeypatch, times, seed):
     """The victim is a hub that takes deltas: any other is scanned in that window."""
-    apply, planted = HubAggregates.apply, []
+    apply, planted = Deltas._apply, []
 
-    def faulty(hubs, inputs, state, changed, pushes):
-        rows, undo, slots = inputs.versions[:3]
-        old, new = undo[slots[pushes.neighbours] - 1], rows[pushes.neighbours]
-        is_large = (np.abs(old - new) > 0.1).any(axis=1)
-        is_taken = state.takes_deltas[pushes.vertices]  # which are slots
-        copies = np.ones(len(pushes.copies), int)
-        if (victims := np.flatnonzero(is_taken & is_large)).size and not planted:
-            planted.append(victims[0])
-            copies[victims[0]] = times
-        pushes = Arcs(*(column.repeat(copies) for column in pushes[:3]))
-        return apply(hubs, inputs, state, changed, pushes)
+    def faulty(deltas, receivers, queues, runs, count):
+        if count and not planted:
+            queued, (rows, undo, slots) = Queued(receivers, queues, runs), receivers.versions[:3]
+            old, new = undo[slots[queued.senders] - 1], rows[queued.senders]
+            is_large = (np.abs(old - new) > 0.1).any(axis=1)
+            if (victims := np.flatnonzero(queued.are_pushes & queued.are_taken & is_large)).size:
+                planted.append(victims[0])
+                queues, runs, count = queued.with_one_repeated(victims[0], times)
+        apply(deltas, receivers, queues, runs, count)
 
-    monkeypatch.setattr(HubAggregates, "apply", faulty)
+    monkeypatch.setattr(Deltas, "_apply", faulty)
     with pytest.raises(Violation, match="are wrong at position"):  # by a read, not by an audit
         Trial(seed, replace(DELTAS_ONLY, batches=20)).run()
     assert planted

@@ -66,7 +66,7 @@ def aggregators(worker, ids):
     return [
         *(layer.rows.array[vertices].tobytes() for layer in worker.layers),
         *(column[slots].tobytes() for layer in worker.layers for column in layer.hubs.totals),
-        worker.layers[-1].hub_outputs.array[slots].tobytes(),
+        worker.layers[-1].hub_outputs.latest(slots).tobytes(),
     ]
 
 
@@ -147,7 +147,7 @@ def test_a_flipped_value_is_reported_and_repaired(layer, state):
         "maxima": (victim.hubs.totals.maxima, slot),
         "outputs": (victim.outputs.array, vertex)
         if layer == 0
-        else (victim.hub_outputs.array, slot),
+        else (victim.hub_outputs.unpublished.rows, 2 * slot + [0, 1]),
         "mirrored": (victim.rows.array, vertex),
     }[state]
     array[row, 3] += 1
@@ -230,7 +230,7 @@ def test_an_edge_on_a_celebrity_costs_the_same_for_any_following(followers):
 
 def test_a_window_that_turns_out_dense_has_applied_no_delta():
     replica = marketplace(Tuning(hub_order=2))  # so that nearly every vertex is a hub
-    popular = np.arange(10)  # few rows, with a large share of the arcs
+    popular = np.arange(1000)
     deltas, dense_passes = total(replica, "deltas"), total(replica, "dense_passes")
     write(replica, Op.SET_FEATURES, popular, 0, np.ones((len(popular), 16)))
     assert total(replica, "dense_passes") - dense_passes == 2 * len(MODEL.layers)

@@ -119,9 +119,9 @@ def _check_outputs(layer: Layer, vertices: Int64s, owned: Int64s, parts: Int64s)
     """Compute everything again. `owned` and `parts` are slots of hubs."""
     slots = np.append(owned, parts)
 
-    def state(some: slice) -> list[Floats]:
-        outputs = [] if layer.outputs else [layer.hub_outputs.array]
-        return [column.take(slots[some], axis=0) for column in (*layer.hubs.totals, *outputs)]
+    def state(some: slice) -> list[Floats | Int64s]:
+        outputs = [] if layer.outputs else [layer.hub_outputs.latest(slots[some])]
+        return [column[slots[some]] for column in layer.hubs.totals] + outputs
 
     def count_changed(some: slice) -> int:
         pairs = zip(before, state(some), strict=True)

@@ -22,7 +22,6 @@ from graphtide.graph.footprint import Doublings, Footprint, HubPrices
 from graphtide.graph.snapshots import saving_bytes
 from graphtide.protocol.arrays import Int64s
 
-_ARC_BYTES = 24  # without its attributes
 _FREED_BYTES = 8  # for each vertex that gives up the place of its features
 _SLOT_BYTES = 4  # for each vertex, to find a row that a dump has kept
 _TOUCHED_BYTES = 8  # for each vertex whose list changes
@@ -69,10 +68,10 @@ def _undo_bytes(worker: Worker) -> int:
 
 
 def _working_bytes(worker: Worker, hub_lengths: Int64s) -> int:
-    graph, entries = worker.graph, int(hub_lengths.sum())
-    pushes = int(min(1, max(layer.hubs.dense_fraction for layer in worker.layers)) * entries)
+    graph = worker.graph
+    queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(int(hub_lengths.sum()))
     attribute_bytes = 4 * graph.widths.attributes
-    of_hubs = len(hub_lengths) * _hub_bytes(worker)[0] + (_ARC_BYTES + attribute_bytes) * pushes
+    of_hubs = len(hub_lengths) * _hub_bytes(worker)[0] + queues_bytes * min(2, graph.workers)
     of_hubs += 2 * attribute_bytes * graph.most_arcs_kept  # in parts, and joined
     of_vertices = _TOUCHED_BYTES * len(graph.ids) + _SENDING_BYTES * graph.owned_count
     stages = _EXCHANGE_STAGES + worker.grid.has_carriers if graph.workers > 1 else 0

@@ -95,10 +95,10 @@ class VertexCuts:
         counts = np.bincount(
             arcs.vertices if arcs else graph.leaving[:0], minlength=len(graph.hub_slots.vertices)
         )
-        hubs = graph.hub_slots.vertices[graph.hub_slots.owned]
+        hubs = graph.hub_slots.vertices[owned := graph.slots_of_hubs()]
         is_wanted = graph.lengths(hubs) > self._giant_length
         if len(graph.split_ranks) < _ROOM_FOR_BUSY:
-            is_wanted |= counts[graph.hub_slots.owned] > busy
+            is_wanted |= counts[owned] > busy
         ids = graph.ids[hubs[is_wanted & (graph.flags[hubs] & SPLIT == 0) & (graph.workers > 1)]]
         ids = ids[: LONGEST_LIST - len(graph.split_ranks)]
         self.wanted = np.append(ids, self._judge_listed(counts, busy)) if judges else ids

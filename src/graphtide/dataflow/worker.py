@@ -73,7 +73,7 @@ class Tuning(NamedTuple):
     """Thresholds that change the cost of an answer, never its bits."""
 
     hub_order: int | None = None  # by default, according to the width of the rows
-    dense_fraction: float = 0.04
+    dense_fraction: float = 0.2
     memo_bytes: int = MEMO_BYTES  # for each core
     most_direct: int = MOST_DIRECT  # workers; the same for all of a replica
     giant_length: int | None = None  # by default, according to the number of workers
@@ -294,7 +294,7 @@ class Worker:
 
     def _agree(self, feed: Feed) -> Generator[Round, None, Plan]:
         self.on_phase("route")
-        is_dense = self.layers[-1].hubs.is_dense
+        is_dense = self.layers[-1].density.is_dense
         cuts, intake = self.vertex_cuts.announce(), self.budget.intake(self.graph)
         standing = Standing(self._trust, is_dense, self.dump_id, *cuts, *intake)
         audit, self._audit = self._audit, None
@@ -362,15 +362,13 @@ class Worker:
         if self.dump and self._view:
             self.dump.outlast(self._view, self._changes.touched)
             self.dump = None if self.dump.has_ended else self.dump
-        weights, hub_outputs = (
-            self.layers[-1].inputs.weights,
-            self.layers[-1].hub_outputs.array.copy(),
-        )
+        weights, hub_outputs = self.layers[-1].inputs.weights, self.layers[-1].hub_outputs
         with self.reader.exclusive():
             versions = [layer.rows.publish() for layer in self.layers]
-            table, lists, slots, is_hub = self.graph.publish()
+            table, lists, slots = self.graph.publish()
+            hubs = hub_outputs.publish(self.graph.slots_given_up)
             inputs = Inputs(weights, lists, versions[-1])
-            view = View(0, table, inputs, slots, is_hub, hub_outputs, self._blank_embeddings)
+            view = View(0, table, inputs, slots, hubs, self._blank_embeddings)
             self.reader.publish(self.position, view)
         self._audit_reader.publish(self.position, view)
         self._view = view
@@ -418,5 +416,5 @@ class Worker:
             graph.owned_count,
             graph.vertex_count - graph.owned_count,
         )
-        counters.arcs, counters.hubs = graph.arc_count, len(graph.hub_slots.owned)
+        counters.arcs, counters.hubs = graph.arc_count, graph.hub_count
         counters.split = len(graph.split_owned)

@@ -13,19 +13,21 @@ from collections.abc import Iterator
 import numpy as np
 
 from graphtide.graph.arcs import Arcs, Filter
-from graphtide.graph.cells import Adjacency, block_at, count_blocks, entry_at, length_of
-from graphtide.graph.columns import Column, distinct, places_in
+from graphtide.graph.cells import entry_at, length_of
+from graphtide.graph.columns import Column, places_in
 from graphtide.graph.entries import NUMBER_SHIFT, TAG_BITS, copy_attributes
 from graphtide.graph.lists import Lists
+from graphtide.graph.number_sets import Members, NumberSet, include, prefetch_member
 from graphtide.graph.views import HUB, OWNED, SPLIT
+from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
 
 _LINKS_ORDER = 7
-_ARCS_AT_ONCE = 1 << 14
-_HUBS_AT_ONCE = 64
+_ARCS_AT_ONCE = 1 << 11
+_BLOCKS_FOR_A_THREAD = 128
 
 
 class Hubs:
@@ -36,12 +38,29 @@ class Hubs:
         self.vertices = Column(np.int64)  # by slot; 0 if it is free or being given up
         self.degrees = Column(np.int64)  # by slot, set by whoever adds up the hub's aggregates
         self.links = Lists(_LINKS_ORDER, pool, hash_key, lists.attribute_width)  # by slot
-        self.sources = Column(np.bool_)  # by vertex: whether it has had an arc into a hub
+        self.sources = NumberSet()  # the vertices that have had an arc into a hub
+        self.owned_set, self.part_set = NumberSet(), NumberSet()  # see `HubSet`
+        self.by_vertex = (self.slots, self.sources, self.owned_set, self.part_set)
+        self.owned_count = 0
+        self._is_owned = Column(np.bool_)  # by slot
         self._lists, self._flags, self._pool, self._hash_key = lists, flags, pool, hash_key
         self._free = self._demoted = np.zeros(0, np.int64)
-        self.owned: Int64s = self._free  # the slots of the hubs that this worker owns
-        self.parts: Int64s = self._free  # and of the split vertices that it does not
         self._extend_to(1)
+
+    @property
+    def owned(self) -> Int64s:
+        """The slots of the hubs that this worker owns. It looks at every slot."""
+        return np.flatnonzero(self._is_owned.array)
+
+    @property
+    def parts(self) -> Int64s:
+        """And of the split vertices that it does not."""
+        return self.slots.array[self.part_set.numbers(self._pool)].astype(np.int64)
+
+    @property
+    def given_up(self) -> Int64s:
+        """The slots that `settle` will free."""
+        return self.slots.array[self._demoted].astype(np.int64)
 
     def arcs_into(self, arcs: Arcs) -> Arcs:
         """Those that lead to hubs and have copies, with slots in place of vertices."""
@@ -55,10 +74,10 @@ class Hubs:
     def update(self, into_hubs: Arcs) -> Int64s:
         """Follow all changes since the last call. Returns the vertices that were rehashed."""
         are_links = np.empty(len(into_hubs.keys), np.bool_)
-        noting = (self._flags.array, into_hubs.keys, self.sources.array, are_links)
+        noting = (self._flags.array, into_hubs.keys, self.sources.members, are_links)
         self._pool.share(len(are_links), _ARCS_AT_ONCE, _note_sources, *noting)
-        if (links := into_hubs.select(are_links)).copies.size:
-            self.links.change(links)
+        if are_links.any():
+            self.links.change(into_hubs.select(are_links))
         rehashed, promoted, demoted = self._switch()
         if len(demoted):
             self._unlink(demoted)
@@ -73,22 +92,25 @@ class Hubs:
         self._switch()
         self.links = Lists(_LINKS_ORDER, self._pool, self._hash_key, self._lists.attribute_width)
         self._extend_to(len(self.vertices.array))
-        self.sources.array[:] = False
+        self.sources.members.bits.fill(0)
         for arcs in self._survey(self.vertices.array[self.vertices.array != 0]):
             self._link(arcs)
 
     def settle(self) -> None:
         """Readers have moved on: free the slots of the vertices that are hubs no longer."""
-        if len(self._demoted):
-            demoted = distinct(self._demoted[self._flags.array[self._demoted] & HUB == 0])
+        if len(demoted := self._demoted):
             self._free = np.append(self._free, self.slots.array[demoted])
             self.slots.array[demoted], self._demoted = 0, demoted[:0]
 
     def _survey(self, hubs: Int64s) -> Iterator[Arcs]:
-        """Flag these hubs' neighbours as sources. Returns the arcs into them from other hubs."""
-        lists, sources = self._lists.adjacency, self.sources.array
-        self._pool.share(len(hubs), _HUBS_AT_ONCE, _flag_neighbours, lists, hubs, sources)
-        return self._lists.arcs_in_slices(hubs, Filter(self._flags.array, HUB, HUB))
+        """Note these hubs' neighbours as sources. Returns the arcs into them from other hubs."""
+        walk, flags = walk_blocks(self._pool, self._lists.adjacency, hubs), self._flags.array
+        are_linked = np.zeros(len(hubs), np.bool_)
+        noting = (_note_neighbours, walk, flags, self.sources.members, are_linked)
+        self._pool.share(walk.steps, walk.grain, *noting, per_thread=_BLOCKS_FOR_A_THREAD)
+        if not are_linked.any():
+            return iter(())
+        return self._lists.arcs_in_slices(hubs[are_linked], Filter(flags, HUB, HUB))
 
     def _link(self, arcs: Arcs) -> None:
         if len(arcs.copies):
@@ -96,10 +118,10 @@ class Hubs:
             self.links.change(arcs._replace(vertices=slots))
 
     def _unlink(self, demoted: Int64s) -> None:
-        slots, by_slot = self.slots.array[demoted].astype(np.int64), self.vertices.array.copy()
-        by_slot[slots] = demoted
+        demoted = demoted[np.argsort(self.slots.array[demoted])]
+        slots = self.slots.array[demoted].astype(np.int64)
         for gone in self.links.arcs_in_slices(slots):
-            gone = gone._replace(vertices=by_slot[gone.vertices])
+            gone = gone._replace(vertices=demoted[slots.searchsorted(gone.vertices)])
             self._link(Arcs.join(gone, gone.reversed()).negated())
 
     def _switch(self) -> tuple[Int64s, Int64s, Int64s]:
@@ -110,15 +132,26 @@ class Hubs:
         should_be = self._lists.are_hashed(rehashed) | (flags[rehashed] & SPLIT != 0)
         is_hub = flags[rehashed] & HUB != 0
         promoted, demoted = rehashed[should_be & ~is_hub], rehashed[is_hub & ~should_be]
+        if len(mirrors := rehashed[flags[rehashed] & OWNED == 0]):
+            self.part_set.remove(mirrors)
+            self.part_set.add(mirrors[flags[mirrors] & SPLIT != 0])
         flags[promoted] |= HUB
         flags[demoted] ^= HUB
         self._give_slots(promoted[self.slots.array[promoted] == 0])
         self.vertices.array[self.slots.array[promoted]] = promoted
         self.vertices.array[self.slots.array[demoted]] = 0
-        self._demoted = np.append(self._demoted, demoted)
-        kinds = flags[self.vertices.array] & (OWNED | SPLIT)
-        self.owned, self.parts = np.flatnonzero(kinds & OWNED), np.flatnonzero(kinds == SPLIT)
+        self._demoted = np.append(self._demoted[flags[self._demoted] & HUB == 0], demoted)
+        for vertices, sign in ((promoted, 1), (demoted, -1)):
+            if len(vertices):
+                self._enrol(vertices, sign)
         return rehashed, promoted, demoted
+
+    def _enrol(self, vertices: Int64s, sign: int) -> None:
+        """In the owned hubs, or out of them. A mirror may be a hub too, but keeps no aggregates."""
+        owned = vertices[self._flags.array[vertices] & OWNED != 0]
+        (self.owned_set.add if sign > 0 else self.owned_set.remove)(owned)
+        self._is_owned.array[self.slots.array[owned]] = sign > 0
+        self.owned_count += sign * len(owned)
 
     def _give_slots(self, vertices: Int64s) -> None:
         reused, self._free = self._free[: len(vertices)], self._free[len(vertices) :]
@@ -127,33 +160,39 @@ class Hubs:
         self.slots.array[vertices] = np.append(reused, unused)
 
     def _extend_to(self, slots: int) -> None:
-        for by_slot in (self.vertices, self.degrees, self.links):
+        for by_slot in (self.vertices, self.degrees, self.links, self._is_owned):
             by_slot.extend_to(slots)
 
 
-@inline
-def _flag(sources: Bools, vertex: int) -> None:
-    if not sources[np.uint64(vertex)]:  # looking first leaves the cache line shared
-        sources[np.uint64(vertex)] = True
-
-
 @kernel
-def _note_sources(work: Work, flags: Bytes, keys: Int64s, sources: Bools, are_hubs: Bools) -> None:
+def _note_sources(
+    work: Work, flags: Bytes, keys: Int64s, sources: Members, are_hubs: Bools
+) -> None:
     for some in claims(work):
         for i in some:
+            prefetch_member(sources, keys[i] >> TAG_BITS)
             are_hubs[i] = flags[keys[i] >> TAG_BITS] & HUB != 0
-            _flag(sources, keys[i] >> TAG_BITS)
+        for i in some:
+            include(sources, keys[i] >> TAG_BITS)
 
 
 @kernel
-def _flag_neighbours(work: Work, lists: Adjacency, hubs: Int64s, sources: Bools) -> None:
-    for some in claims(work):
-        for i in some:
-            head = lists.heads[hubs[i]]
-            for index in range(count_blocks(lists, head)):
-                block = block_at(lists, head, index)
-                for cell in range(length_of(block)):
-                    _flag(sources, entry_at(lists, block, cell) >> NUMBER_SHIFT)
+def _note_neighbours(
+    work: Work, walk: Walk, flags: Bytes, sources: Members, are_linked: Bools
+) -> None:
+    for steps in claims(work):
+        blocks, places = find_blocks(walk, work.thread, steps, EVERY_LIST)
+        for i in range(len(blocks)):
+            kinds = 0
+            for cell in range(length_of(blocks[i])):
+                neighbour = entry_at(walk.lists, blocks[i], cell) >> NUMBER_SHIFT
+                prefetch_member(sources, neighbour)
+                kinds |= flags[np.uint64(neighbour)]
+            if kinds & HUB:
+                are_linked[places[i]] = True
+        for block in blocks:
+            for cell in range(length_of(block)):
+                include(sources, entry_at(walk.lists, block, cell) >> NUMBER_SHIFT)
 
 
 @inline

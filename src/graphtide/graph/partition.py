@@ -50,6 +50,7 @@ from graphtide.graph.views import (
     HUB,
     OWNED,
     SPLIT,
+    HubSet,
     HubSlots,
     Lookup,
     Neighbours,
@@ -164,19 +165,29 @@ class Partition:
     def hub_slots(self) -> HubSlots:
         """Right from `classify` until the next change."""
         hubs = self.hubs
-        return HubSlots(hubs.vertices.array, hubs.slots.array, hubs.owned, hubs.parts)
+        return HubSlots(hubs.vertices.array, hubs.slots.array, hubs.degrees.array)
 
     @property
     def neighbours(self) -> Neighbours:
         """Likewise."""
         hubs, touched = self.hubs, self.lists.touched.members
-        by_vertex = (self.flags, hubs.slots.array, hubs.sources.array, touched)
+        by_vertex = (self.flags, hubs.slots.array, hubs.sources.members, touched)
         return Neighbours(self.adjacency, hubs.links.adjacency, *by_vertex)
 
     @property
     def vertex_count(self) -> int:
         """Mirrors included."""
         return len(self.index)
+
+    @property
+    def hub_count(self) -> int:
+        """Of those that are owned."""
+        return self.hubs.owned_count
+
+    @property
+    def slots_given_up(self) -> Int64s:
+        """Those of the hubs that have been demoted since `settle`."""
+        return self.hubs.given_up
 
     @property
     def arc_count(self) -> int:
@@ -223,6 +234,16 @@ class Partition:
             return owned.compress(wanted(owned)) if wanted else owned
 
         return np.concatenate(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, among))
+
+    def hub_set(self, *, are_parts: bool) -> HubSet:
+        """Right from `classify` until the next change."""
+        hubs = self.hubs
+        members = (hubs.part_set if are_parts else hubs.owned_set).members
+        return HubSet(members, hubs.vertices.array, hubs.slots.array)
+
+    def slots_of_hubs(self, *, are_parts: bool = False) -> Int64s:
+        """Those of a `hub_set`. It looks at every slot."""
+        return self.hubs.parts if are_parts else self.hubs.owned
 
     def numbers_of(self, ids: Int64s) -> Int64s:
         """0 for an id that is not known here. It uses the pool."""
@@ -287,7 +308,7 @@ class Partition:
         if len(self.widths.of_types) > 1 and len(ids):
             self._prepare_rows(ids, are_distinct)
         numbers = owned = self.index.add_missing(ids, are_distinct=are_distinct)
-        of_hubs = (self.hubs.slots, self.hubs.sources)
+        of_hubs = self.hubs.by_vertex
         for by_number in (*self._columns, self.lists, self.raw_features, *of_hubs):
             by_number.extend_to(len(self.ids))
         if self.workers > 1:  # or else the masters are never written, and take no memory
@@ -359,10 +380,6 @@ class Partition:
             changes.rehashed = self.hubs.update(into_hubs)
         changes.touched = self.lists.touched.numbers(self.pool)
 
-    def note_degrees(self, hubs: Int64s, degrees: Int64s) -> None:
-        """Whoever adds up these vertices' aggregates knows them."""
-        self.hubs.degrees.array[self.hubs.slots.array[hubs]] = degrees
-
     def encode_again(self, numbers: Int64s) -> None:
         """Compute these owned vertices' first rows from their features."""
         self.raw_features.encode_again(numbers)
@@ -372,10 +389,7 @@ class Partition:
 
     def publish(self) -> PublishedGraph:
         """For readers. No read may be running. `settle` must follow."""
-        hubs = self.hub_slots
-        return PublishedGraph(
-            self.index.table, self.lists.publish(), hubs.slots, hubs.vertices != 0
-        )
+        return PublishedGraph(self.index.table, self.lists.publish(), self.hubs.slots.array)
 
     def settle(self, changes: Changes) -> None:
         """Readers have moved on, so reuse what only their last view was made of."""
@@ -411,7 +425,8 @@ class Partition:
     def release(self, numbers: Int64s) -> None:
         """Forget these idle vertices. No read may be running."""
         self._count_owned(numbers[self.flags[numbers] != 0], -1)
-        self.flags[numbers], self.hubs.sources.array[numbers] = 0, False
+        self.flags[numbers] = 0
+        self.hubs.sources.remove(numbers)
         self.index.release(numbers)
 
     def sweep_for(self, changes: int) -> None:

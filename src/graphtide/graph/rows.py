@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.graph.columns import room_for
+from graphtide.graph.columns import give_back, room_for
 from graphtide.kernels.compiling import brief_kernel, inline, kernel
 from graphtide.kernels.lanes import (
     LANES,
@@ -35,6 +35,9 @@ _AHEAD = 24
 SLOTS_AT_ONCE = 64  # that a thread takes, so that threads seldom meet at the counter
 _ROWS_AT_ONCE = 1 << 14
 _WRITES_FOR_THREADS = 1 << 11
+_FORGOTTEN_AT_ONCE = 1 << 12
+_USUALLY_CHANGED = 1 / 32  # of the rows, in one window
+KEPT_UNDO_BYTES = 32 << 20  # for each core. Beyond this, the memory of a large window is given back
 
 
 class Versions(NamedTuple):
@@ -57,7 +60,12 @@ def has_undo(versions: Versions) -> bool:
 @inline
 def published_address(versions: Versions, vertex: int) -> int:
     """Where the vertex's row is as it was last published."""
-    slot = versions.slots[np.uint64(vertex)]
+    return address_in(versions, vertex, versions.slots[np.uint64(vertex)])
+
+
+@inline
+def address_in(versions: Versions, vertex: int, slot: int) -> int:
+    """The same, given what `slots` has for the vertex."""
     return address_of(versions.undo, slot - 1) if slot else address_of(versions.rows, vertex)
 
 
@@ -149,11 +157,12 @@ class Rows:
         if len(new):
             self._pool.map(len(new), _ROWS_AT_ONCE, lambda some: np.copyto(new[some], self._blank))
 
-    def claim_memory(self, changing: int) -> None:
-        """Touch the undo log for so many rows, so that the first windows wait for no fresh page."""
-        undo = self.versions.undo[len(self.changed) : min(changing, self._length)]
+    def claim_memory(self) -> None:
+        """Touch the start of the undo log, so that the first windows wait for no fresh page."""
+        undo = self.versions.undo[len(self.changed) : int(self._length * _USUALLY_CHANGED)]
         self._pool.map(len(undo), _ROWS_AT_ONCE, lambda some: undo[some].fill(0))
-        self.versions.slots[: self._length] |= 0  # the first window writes to every page of it
+        slots = self.versions.slots  # the first window writes to every page of it
+        self._pool.map(self._length, 64 * _ROWS_AT_ONCE, lambda at: np.add(slots[at], 0, slots[at]))
         self.versions.changed[: len(undo)] |= 0
         self._most_logged = max(self._most_logged, len(undo))
 
@@ -185,7 +194,12 @@ class Rows:
     def settle(self) -> None:
         """Empty the undo log. Reads may run, since they look at it only while `has_undo`."""
         changed = self._to_settle
-        self._pool.share(len(changed), 4 * _ROWS_AT_ONCE, _forget, changed, self.versions.slots)
+        self._pool.share(len(changed), _FORGOTTEN_AT_ONCE, _forget, changed, self.versions.slots)
+        kept = max(len(changed), KEPT_UNDO_BYTES * self._pool.cores // self._blank.nbytes)
+        if self._most_logged > kept + kept // 2:
+            for log in (self.versions.undo, self.versions.changed):
+                give_back(log[kept : self._most_logged])
+            self._most_logged = kept
 
     def _move(self, capacity: int) -> None:
         """All arrays move together, so a reader that holds the old ones has a whole frozen copy."""

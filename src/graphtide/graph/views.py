@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from graphtide.graph.buckets import IdTable
 from graphtide.graph.cells import Adjacency
 from graphtide.graph.number_sets import Members
-from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
+from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 
 OWNED, HUB, SPLIT = 1, 2, 4  # a vertex's flags
 
@@ -38,8 +38,15 @@ class HubSlots(NamedTuple):
 
     vertices: Int64s  # by slot; 0 if it is free
     slots: Int32s  # by vertex
-    owned: Int64s  # the slots of the hubs that this worker owns
-    parts: Int64s  # and of the split vertices that it does not
+    degrees: Int64s  # by slot. The operator that adds up the hubs' aggregates writes these
+
+
+class HubSet(NamedTuple):
+    """Some of the hubs: those that are owned, or the *parts* of split vertices that are not."""
+
+    members: Members  # by vertex
+    vertices: Int64s  # as in `HubSlots`
+    slots: Int32s
 
 
 class Neighbours(NamedTuple):
@@ -49,18 +56,17 @@ class Neighbours(NamedTuple):
     links: Adjacency  # by slot: those of a hub's neighbours that are hubs
     flags: Bytes
     slots: Int32s
-    sources: Bools  # false only for a vertex that has no hub for a neighbour
+    sources: Members  # it lacks only vertices that have no hub for a neighbour
     touched: Members  # whose lists have changed since the last publication
 
 
 class PublishedGraph(NamedTuple):
     """What other threads may read while the partition changes, until the next is published.
 
-    The table may have later ids, whose numbers are beyond the lists or have empty ones. A slot
-    counts only if `is_hub` has it. Only the lists of vertices that are not hubs may be read.
+    The table may have later ids, whose numbers are beyond the lists or have empty ones. Slots may
+    be later too. Only the lists of vertices that are not hubs may be read.
     """
 
     table: IdTable
     lists: Adjacency
     slots: Int32s  # by vertex
-    is_hub: Bools  # by slot

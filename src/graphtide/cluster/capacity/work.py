@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 
 from graphtide.dataflow.exchange.grid import Grid
-from graphtide.dataflow.worker import Tuning
 from graphtide.graph.partition import HUB_ORDER
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.model.cost import Cost
@@ -22,6 +21,7 @@ FEATURE_FRACTION = 0.12  # of all updates
 
 _DEGREE_CLASSES = 400
 _NEARLY_ALL = 1 - 1e-9
+_DELTAS_IN_A_SCAN = 0.04  # for each arc, in the engine whose costs were fitted
 
 
 class Demand(NamedTuple):
@@ -69,7 +69,7 @@ def work_by_layer(demand: Demand, workers: int, window_s: float) -> list[WorkerL
         sent = changed * (layer is None or layer.sent_bytes > 0)
         # The part of each class's arcs that carry a change. Buyers and listings are neighbours.
         carried = np.r_[np.average(sent[1:], weights=arcs[1:]), np.full(len(arcs) - 1, sent[0])]
-        hub_scans = np.minimum(1, (carried + of_edge) / Tuning().dense_fraction)
+        hub_scans = np.minimum(1, (carried + of_edge) / _DELTAS_IN_A_SCAN)
         hub_scans = np.maximum(hub_scans, changed * bool(layer and layer.attends))
         of_rows = of_rows + degrees * (of_edge - np.log1p(-np.minimum(carried, _NEARLY_ALL)))
         computed = -np.expm1(-of_rows) * (not is_last)

@@ -1,219 +1,315 @@
-"""Following a change along its arcs: to hubs as deltas, and to other vertices as a dirty flag.
+"""Following changes along their arcs to hubs, as deltas.
 
 In a window, a hub's aggregates go from the old arcs and old rows to the new ones in two steps. Arcs
 that came or went are applied with the old rows. Then each changed row is *pushed*, as new minus
 old, along the arcs that exist now. A delta costs the same whatever the hub's degree.
+
+Any thread finds deltas, and queues them for the thread that owns the hub's slot. When the queues
+are full, the owners apply what they have, and the search goes on. So a window of any size needs
+the same memory. A queued delta is two words, and then the address of the arc's attributes, if any.
+
+    | the sender's `Versions.slots`: 31 | the hub's slot: 31 | kind: 2 |   | the hub's entry: 64 |
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.dataflow.operators import hub_state
-from graphtide.dataflow.operators.aggregators import relation_of
-from graphtide.dataflow.operators.aggregators.messages import bytes_read, message_from
-from graphtide.dataflow.operators.hub_aggregates import apply_delta, finish_delta, prefetch_state
-from graphtide.dataflow.operators.scan import Inputs
-from graphtide.graph.arcs import Arcs, Filter, arc_of, is_wanted
-from graphtide.graph.cells import (
-    Adjacency,
-    attributes_at,
-    block_at,
-    count_blocks,
-    entry_at,
-    length_of,
-    prefetch_list,
+from graphtide.dataflow.counters import Counters
+from graphtide.dataflow.operators.aggregators.messages import bytes_read, tag_of
+from graphtide.dataflow.operators.hub_aggregates import (
+    apply_delta,
+    finish_delta,
+    prefetch_state,
 )
-from graphtide.graph.entries import (
-    COPY_BITS,
-    MAX_COPIES,
-    NUMBER_SHIFT,
-    TAG_BITS,
-    Arc,
-    copy_attributes,
+from graphtide.dataflow.operators.hub_marks import DUE, LOST, SCANNED, Marks, extend_list
+from graphtide.dataflow.operators.hub_state import HubState
+from graphtide.graph.arcs import Arcs
+from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of
+from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
+from graphtide.graph.number_sets import Members, is_member
+from graphtide.graph.partition import Partition
+from graphtide.graph.rows import Versions, address_in
+from graphtide.graph.views import HubSet
+from graphtide.graph.walks import (
+    Walk,
+    find_blocks,
+    most_cells_at_once,
+    walk_blocks,
+    walk_short_lists,
 )
-from graphtide.graph.number_sets import Members, include, is_member
-from graphtide.graph.records import TAG_MASK
-from graphtide.graph.rows import published_address
-from graphtide.graph.views import HUB, OWNED, Neighbours
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.lanes import (
-    CACHE_LINE_BYTES,
-    address_of,
-    prefetch,
-    prefetch_at,
-    prefetch_row,
-)
-from graphtide.kernels.threads import PICKED_AT_ONCE, Shard, Work, claims, fetch_add, pick
+from graphtide.kernels.lanes import CACHE_LINE_BYTES, address_of, prefetch, prefetch_at
+from graphtide.kernels.queues import RUN, Queues, empty_queues, receive, send
+from graphtide.kernels.threads import Work, claims, fetch_add
 from graphtide.model.aggregation import Aggregation
-from graphtide.protocol.arrays import Bools, Int64s
+from graphtide.protocol.arrays import Int32s, Int64s
 
-_AHEAD = 12
+QUEUED_DELTAS = 1 << 18  # for each core, before they are applied
+
+WENT, CAME, PUSHED = 1, 2, 3  # a delta's kinds: it has an old message, a new one, or both
+SLOT_SHIFT, UNDO_SHIFT = 2, 33
+FIELD_MASK = (1 << 31) - 1
+
+_AHEAD = 32
 _OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
+_RUN_SHIFT = 40  # one counter has the runs above this bit, and their items below it
+_ARCS_AT_ONCE = 1 << 11
+_DELTAS_AT_ONCE = 256  # first halves, before their second halves
+_DELTAS_FOR_A_THREAD = 1 << 10
+_STEPS_FOR_AN_OWNER = 128
+_OWNERS_FOR_A_CORE = 8  # so that a giant's owner does not hold up the rest
+_LEAST_OWNERS, _MOST_OWNERS = 64, 256  # of a large window: an owner's hubs should fit the cache
+_SLOTS_TOGETHER = 16  # so that no two threads write to one cache line
 
 
-class HubState(NamedTuple):
-    """One layer's state. By slot."""
+class Receivers(NamedTuple):
+    """Some hubs of one layer, and all that their deltas are made of."""
 
-    kept: hub_state.HubState
-    takes_deltas: Bools  # in this window
-    lost: Bools
+    hubs: HubSet
+    state: HubState
+    marks: Marks
+    aggregation: Aggregation
+    lists: Adjacency
+    versions: Versions
+
+
+class _Outbox(NamedTuple):
+    queues: Queues
+    hubs: HubSet
+    sent: Int64s  # [1]: see `_RUN_SHIFT`
+    limit: int  # of items, beyond which no thread claims more work
+
+
+class Deltas:
+    """The queues of one update at a time."""
+
+    def __init__(self, graph: Partition, counters: Counters) -> None:
+        self._graph, self._counters, cores = graph, counters, graph.pool.cores
+        self._limit, self._width = QUEUED_DELTAS * cores, 2 + bool(graph.widths.attributes)
+        self._room = self._limit + cores * (RUN + most_cells_at_once(graph.adjacency))
+
+    def size_bytes(self, deltas: int) -> int:
+        """What the queues take in a window with so many."""
+        boxed = min(deltas, RUN) * self._graph.pool.cores
+        return 8 * self._width * (min(deltas, self._room) + 2 * boxed)
+
+    def apply_arcs(self, receivers: Receivers, arcs: Arcs) -> None:
+        """Those that came or went, by slot. Each hub gets its own in order."""
+        pool = self._graph.pool
+        grain = pool.grain(_ARCS_AT_ONCE)
+        size = min(self._limit, grain * len(self._queues.starts))
+        for first in range(0, len(arcs.copies), size):
+            count = min(size, len(arcs.copies) - first)
+            outbox = self._outbox(receivers.hubs, count // 4)
+            pool.share(count, grain, _queue_arcs, arcs, first, receivers.versions.slots, outbox)
+            self._apply(receivers, outbox.queues, -(-count // grain), count)
+
+    def push(self, receivers: Receivers, changed: Int64s) -> None:
+        """These vertices' rows, which are in place."""
+        pool, view = self._graph.pool, self._graph.neighbours
+        walk = walk_short_lists(pool, view.lists, changed, len(receivers.hubs.vertices))
+        self._push_along(receivers, walk, changed, view.sources)
+        if len(hubs := walk.hashed):
+            links = walk_blocks(pool, view.links, receivers.hubs.slots[hubs].astype(np.int64))
+            self._push_along(receivers, links, hubs, view.sources)
+
+    @cached_property
+    def _queues(self) -> Queues:
+        cores = self._graph.pool.cores
+        owners = max(_LEAST_OWNERS, cores, min(_OWNERS_FOR_A_CORE * cores, _MOST_OWNERS))
+        return empty_queues(self._room, self._room // _ARCS_AT_ONCE, owners, self._width, cores)
+
+    def _outbox(self, hubs: HubSet, steps: int) -> _Outbox:
+        owners = min(1 + steps // self._graph.pool.grain(_STEPS_FOR_AN_OWNER), self._queues.owners)
+        queues = self._queues._replace(owners=owners)
+        return _Outbox(queues, hubs, np.zeros(1, np.int64), self._limit)
+
+    def _push_along(
+        self, receivers: Receivers, walk: Walk, senders: Int64s, sources: Members
+    ) -> None:
+        first = 0
+        while first < walk.steps:
+            outbox = self._outbox(receivers.hubs, walk.steps)
+            arguments = (walk, first, senders, sources, receivers.versions.slots, outbox)
+            share = self._graph.pool.share
+            first += max(share(walk.steps - first, walk.grain, _queue_pushes, *arguments))
+            self._apply(receivers, outbox.queues, *divmod(int(outbox.sent[0]), 1 << _RUN_SHIFT))
+
+    def _apply(self, receivers: Receivers, queues: Queues, runs: int, count: int) -> None:
+        if count:
+            pool, owners = self._graph.pool, queues.owners
+            each = max(1, owners * _DELTAS_FOR_A_THREAD // count)
+            queues = queues._replace(starts=queues.starts[:runs])
+            applied = pool.share(owners, 1, _apply_queued, receivers, queues, per_thread=each)
+            self._counters.deltas += sum(applied)
 
 
 @inline
-def _hub_candidates(view: Neighbours, vertex: int) -> tuple[Adjacency, int]:
-    """Lists, and the head of one that includes all of the vertex's neighbours that are hubs."""
-    if view.flags[vertex] & HUB:
-        return view.links, view.links.heads[view.slots[vertex]]
-    return view.lists, view.lists.heads[vertex]
-
-
-@inline
-def _prefetch_lists(lists: Adjacency, vertices: Int64s, i: int, stop: int) -> None:
-    prefetch(lists.heads, vertices[min(i + 2 * _AHEAD, stop - 1)])
-    prefetch_list(lists, lists.heads[vertices[min(i + _AHEAD, stop - 1)]], 64)
-
-
-@inline
-def _keep_sources(view: Neighbours, changed: Int64s, some: range, kept: Int64s) -> range:
-    """Copy to the same part of `kept` those that may have a hub for a neighbour."""
-    stop = some.start
-    for i in some:
-        prefetch(view.sources, changed[min(i + 4 * _AHEAD, some.stop - 1)])
-        kept[np.uint64(stop)] = changed[i]
-        stop += view.sources[np.uint64(changed[i])]
-    return range(some.start, stop)
-
-
-@inline
-def _list_pushes(
-    lists: Adjacency, block: int, sender: int, targets: Filter, pushes: Arcs, room: range
-) -> int:
-    """Reverse a block's arcs from targets, into these places. Returns the first that is left."""
-    at = room.start
-    for cell in range(length_of(block)):
-        if at == room.stop:
-            break
-        entry = entry_at(lists, block, cell)
-        pushes.vertices[at], pushes.copies[at] = entry >> NUMBER_SHIFT, entry & MAX_COPIES
-        pushes.keys[at] = sender << TAG_BITS | (entry ^ _OTHER_SIDE) >> COPY_BITS & TAG_MASK
-        copy_attributes(attributes_at(lists, block, cell), pushes.attributes, at)
-        at += is_wanted(targets, entry)
-    return at
+def _address(outbox: _Outbox, thread: int, count: int) -> None:
+    """The deltas in the thread's box have their hubs' numbers. Give them slots, and owners."""
+    queues, slots = outbox.queues, outbox.hubs.slots
+    box, addressees = queues.boxes[thread], queues.addressees[thread]
+    for i in range(count):  # alone in their loop, many of these cache misses overlap
+        addressees[i] = slots[
+            np.uint64(box[np.uint64(i * queues.width)] >> SLOT_SHIFT & FIELD_MASK)
+        ]
+    for i in range(count):
+        at, slot = np.uint64(i * queues.width), np.int64(addressees[i])
+        box[at] = box[at] & ~(FIELD_MASK << SLOT_SHIFT) | slot << SLOT_SHIFT
+        group = np.int64(np.uint64(slot) // np.uint64(_SLOTS_TOGETHER))
+        addressees[i] = (group * 40503 & 0xFFFF) * queues.owners >> 16
 
 
 @kernel
-def find_pushes(
-    work: Work,
-    view: Neighbours,
-    changed: Int64s,
-    kept: Int64s,
-    targets: Filter,
-    pushes: Arcs,
-    count: Int64s,
-) -> None:
-    """List the arcs from changed vertices to target hubs, by slot, for as long as they fit.
-
-    `kept` is working space, as long as `changed`.
-    """
-    for claimed in claims(work):
-        some, found = _keep_sources(view, changed, claimed, kept), 0
-        for i in some:
-            _prefetch_lists(view.lists, kept, i, some.stop)
-            prefetch(view.flags, kept[min(i + _AHEAD, some.stop - 1)])
-            lists, head = _hub_candidates(view, kept[i])
-            for index in range(count_blocks(lists, head)):
-                block = block_at(lists, head, index)
-                for cell in range(length_of(block)):
-                    found += is_wanted(targets, entry_at(lists, block, cell))
-        at = fetch_add(count, 0, found)
-        stop = at + found
-        if stop > len(pushes.copies):
-            return
-        for i in some:
-            lists, head = _hub_candidates(view, kept[i])
-            for index in range(count_blocks(lists, head)):
-                block = block_at(lists, head, index)
-                at = _list_pushes(lists, block, kept[i], targets, pushes, range(at, stop))
-        for at in range(stop - found, stop):
-            pushes.vertices[at] = view.slots[pushes.vertices[at]]
-
-
-@kernel
-def count_deltas(shard: Shard, arcs: Arcs, deltas: Int64s) -> None:
-    """Add to the count of each arc's slot."""
-    for first in range(0, len(arcs.vertices), PICKED_AT_ONCE):
-        for i in shard.picked[: pick(shard, arcs.vertices, first)]:
-            deltas[arcs.vertices[i]] += 1
-
-
-@inline
-def _prefetch_delta(inputs: Inputs, state: HubState, slot: int, arc: Arc) -> None:
-    aggregation = inputs.weights.aggregation
-    sender = published_address(inputs.versions, arc.key >> TAG_BITS)
-    old = message_from(aggregation, sender, 0, arc.key & TAG_MASK)
-    for line in range(0, bytes_read(aggregation), CACHE_LINE_BYTES):
-        prefetch_at(old.row + line)
-    prefetch_state(aggregation, state.kept, slot)
-
-
-@inline
-def _apply(inputs: Inputs, state: HubState, arcs: Arcs, i: int, is_push: bool) -> None:
-    aggregation, lists, versions = inputs.weights.aggregation, inputs.lists, inputs.versions
-    slot, copies = arcs.vertices[i], arcs.copies[i]
-    sender, arc = arcs.keys[i] >> TAG_BITS, arc_of(arcs, i)
-    old, new = published_address(versions, sender), address_of(versions.rows, sender)
-    if not is_push:
-        old, new, copies = (0, old, copies) if copies > 0 else (old, 0, -copies)
-    own, kept = address_of(versions.rows, state.kept.vertices[slot]), state.kept
-    if apply_delta(aggregation, lists, kept, slot, own, arc, old, new, copies):
-        state.lost[slot] |= finish_delta(aggregation, lists, kept, slot, own, arc, old, new, copies)
-
-
-@kernel
-def apply_deltas(
-    shard: Shard, inputs: Inputs, state: HubState, arcs: Arcs, are_pushes: bool
-) -> int:
-    """Apply arcs that came or went, or pushes, in order for each slot. Returns how many it did."""
-    applied, own = 0, shard.picked
-    for first in range(0, len(arcs.vertices), PICKED_AT_ONCE):
-        count = 0
-        for i in own[: pick(shard, arcs.vertices, first)]:
-            own[count] = i
-            count += state.takes_deltas[arcs.vertices[i]]
-        for at in range(count):
-            far, near = own[min(at + 2 * _AHEAD, count - 1)], own[min(at + _AHEAD, count - 1)]
-            prefetch(arcs.keys, own[min(at + 3 * _AHEAD, count - 1)])
-            prefetch(arcs.copies, far)
-            prefetch(inputs.versions.slots, arcs.keys[far] >> TAG_BITS)
-            prefetch_row(inputs.versions.rows, arcs.keys[far] >> TAG_BITS)
-            _prefetch_delta(inputs, state, arcs.vertices[near], arc_of(arcs, near))
-            _apply(inputs, state, arcs, own[at], are_pushes)
-        applied += count
-    return applied
-
-
-@kernel
-def mark_dirty(
-    work: Work,
-    aggregation: Aggregation,
-    view: Neighbours,
-    changed: Int64s,
-    dirty: Members,
-) -> None:
-    """Flag the owned vertices, other than hubs and touched ones, that a changed row reaches."""
-    lists, flags, touched = view.lists, view.flags, view.touched
+def _queue_arcs(work: Work, arcs: Arcs, first: int, undo_slots: Int32s, outbox: _Outbox) -> None:
+    hubs, width, box = outbox.hubs, outbox.queues.width, outbox.queues.boxes[work.thread]
     for some in claims(work):
-        for i in some:
-            _prefetch_lists(lists, changed, i, some.stop)
-            vertex, head = changed[i], lists.heads[changed[i]]
-            if flags[vertex] == OWNED and not is_member(touched, vertex):
-                include(dirty, vertex)
-            for index in range(count_blocks(lists, head) if aggregation.row_width else 0):
-                block = block_at(lists, head, index)
-                for cell in range(length_of(block)):
-                    entry = entry_at(lists, block, cell)
-                    target = entry >> NUMBER_SHIFT
-                    is_reached = relation_of(aggregation, entry ^ _OTHER_SIDE) >= 0
-                    if is_reached & (flags[target] == OWNED) and not is_member(touched, target):
-                        include(dirty, target)
+        count = 0
+        for i in range(first + some.start, first + some.stop):
+            later = min(i + _AHEAD, first + some.stop - 1)
+            prefetch(undo_slots, arcs.keys[later] >> NUMBER_SHIFT - COPY_BITS)
+            prefetch(hubs.vertices, arcs.vertices[later])
+            hub, copies, at = hubs.vertices[arcs.vertices[i]], arcs.copies[i], count * width
+            entry = arcs.keys[i] << COPY_BITS | abs(copies)
+            undo, kind = np.int64(undo_slots[entry >> NUMBER_SHIFT]), CAME if copies > 0 else WENT
+            box[at + width - 1] = address_of(arcs.attributes, i)
+            box[at], box[at + 1] = undo << UNDO_SHIFT | hub << SLOT_SHIFT | kind, entry
+            count += is_member(hubs.members, hub)
+        _address(outbox, work.thread, count)
+        places = range(some.start, some.start + count)
+        send(outbox.queues, work.thread, some.start // work.grain, places)
+
+
+@kernel
+def _send_pushes(outbox: _Outbox, thread: int, count: int) -> None:
+    if count:
+        run, first = divmod(fetch_add(outbox.sent, 0, 1 << _RUN_SHIFT | count), 1 << _RUN_SHIFT)
+        _address(outbox, thread, count)
+        send(outbox.queues, thread, run, range(first, first + count))
+
+
+@inline
+def _is_full(outbox: _Outbox) -> bool:
+    return outbox.sent[0] & (1 << _RUN_SHIFT) - 1 >= outbox.limit  # type: ignore[no-any-return]
+
+
+@kernel
+def _queue_pushes(
+    work: Work,
+    walk: Walk,
+    first: int,
+    senders: Int64s,
+    sources: Members,
+    undo_slots: Int32s,
+    outbox: _Outbox,
+) -> int:
+    """Take steps from the `first` on, until the queues are full. Returns how far it has got."""
+    lists, targets = walk.lists, outbox.hubs.members
+    box, width, count, reached = outbox.queues.boxes[work.thread], outbox.queues.width, 0, 0
+    if _is_full(outbox):
+        return 0
+    for some in claims(work):
+        steps = range(first + some.start, first + some.stop)
+        blocks, places = find_blocks(walk, work.thread, steps, sources)
+        for place in places:
+            prefetch(undo_slots, senders[place])
+        for i in range(len(blocks)):
+            block, sender = blocks[i], senders[places[i]]
+            if count + length_of(block) > RUN:
+                _send_pushes(outbox, work.thread, count)
+                count = 0
+            common = np.int64(undo_slots[sender]) << UNDO_SHIFT | PUSHED
+            for cell in range(length_of(block)):
+                entry, at = entry_at(lists, block, cell), count * width
+                hub, reverse = entry >> NUMBER_SHIFT, entry & (1 << NUMBER_SHIFT) - 1 ^ _OTHER_SIDE
+                box[np.uint64(at)] = common | hub << SLOT_SHIFT
+                box[np.uint64(at + 1)] = sender << NUMBER_SHIFT | reverse
+                if lists.payload:
+                    box[np.uint64(at + 2)] = attributes_at(lists, block, cell)
+                count += is_member(targets, hub)  # adding `width` would be compiled as a branch
+        reached = some.stop
+        if _is_full(outbox) or count >= outbox.limit:
+            break
+    _send_pushes(outbox, work.thread, count)
+    return reached
+
+
+@inline
+def _mark_due(marks: Marks, deltas: Int64s, width: int, space: Int32s) -> int:
+    """And drop the deltas of hubs that will be scanned. Returns how many words are left."""
+    by_slot, kept, new = marks.by_slot, 0, 0
+    for at in range(0, len(deltas), width):
+        slot = np.uint64(deltas[np.uint64(at)] >> SLOT_SHIFT & FIELD_MASK)
+        mark, space[np.uint64(new)] = by_slot[slot], slot
+        by_slot[slot] = max(mark, marks.stamp + DUE)
+        new += mark < marks.stamp
+        if mark != marks.stamp + SCANNED:
+            for word in range(width if kept < at else 0):
+                deltas[np.uint64(kept + word)] = deltas[np.uint64(at + word)]
+            kept += width
+    extend_list(marks.marked_list, space[:new])  # type: ignore[arg-type]
+    return kept
+
+
+@inline
+def _prefetch_delta(receivers: Receivers, deltas: Int64s, at: int) -> None:
+    aggregation, versions = receivers.aggregation, receivers.versions
+    word, entry = deltas[np.uint64(at)], deltas[np.uint64(at + 1)]
+    offset = aggregation.offset_of[tag_of(entry)] if aggregation.has_offsets else 0
+    new = address_of(versions.rows, entry >> NUMBER_SHIFT) + offset
+    old = address_in(versions, entry >> NUMBER_SHIFT, word >> UNDO_SHIFT & FIELD_MASK) + offset
+    prefetch_at(old)
+    prefetch_at(new)
+    for line in range(CACHE_LINE_BYTES, bytes_read(aggregation), CACHE_LINE_BYTES):
+        prefetch_at(old + line)
+        prefetch_at(new + line)
+    prefetch_state(aggregation, receivers.state, word >> SLOT_SHIFT & FIELD_MASK)
+
+
+@inline
+def _unpack(
+    receivers: Receivers, deltas: Int64s, at: int, width: int
+) -> tuple[int, int, Arc, int, int, int]:
+    """The last arguments of `apply_delta`."""
+    versions, word, entry = receivers.versions, deltas[np.uint64(at)], deltas[np.uint64(at + 1)]
+    slot, sender, own = word >> SLOT_SHIFT & FIELD_MASK, entry >> NUMBER_SHIFT, 0
+    old = address_in(versions, sender, word >> UNDO_SHIFT & FIELD_MASK)
+    new = address_of(versions.rows, sender)
+    if word & PUSHED != PUSHED:
+        old, new = (0, old) if word & CAME else (old, 0)
+    if receivers.aggregation.functions is not None:
+        own = address_of(versions.rows, receivers.hubs.vertices[slot])
+    arc = Arc(entry >> COPY_BITS, deltas[np.uint64(at + width - 1)])
+    return slot, own, arc, old, new, entry & MAX_COPIES
+
+
+@kernel
+def _apply_queued(work: Work, receivers: Receivers, queues: Queues) -> int:
+    """Returns how many it applied."""
+    _, state, marks, aggregation, lists, _ = receivers
+    width, space, applied = queues.width, queues.addressees[work.thread], 0
+    for owners in claims(work):
+        run = 0
+        while run < len(queues.starts):
+            deltas, run = receive(queues, work.thread, owners.start, run)
+            words = _mark_due(marks, deltas, width, space)
+            for first in range(-_AHEAD * width, words, _DELTAS_AT_ONCE * width):
+                unfinished = lost = 0
+                for at in range(first, min(first + _DELTAS_AT_ONCE * width, words), width):
+                    if at + _AHEAD * width < words:
+                        _prefetch_delta(receivers, deltas, at + _AHEAD * width)
+                    if at >= 0:
+                        space[np.uint64(unfinished)] = at
+                        delta = _unpack(receivers, deltas, at, width)
+                        unfinished += apply_delta(aggregation, lists, state, *delta)
+                for i in range(unfinished):
+                    delta = _unpack(receivers, deltas, np.int64(space[i]), width)  # type: ignore[arg-type]
+                    is_lost = finish_delta(aggregation, lists, state, *delta)
+                    if is_lost and marks.by_slot[delta[0]] != marks.stamp + LOST:
+                        marks.by_slot[delta[0]], space[lost] = marks.stamp + LOST, delta[0]
+                        lost += 1
+                extend_list(marks.lost_list, space[:lost])
+            applied += words // width
+    return applied

@@ -1,7 +1,8 @@
-"""One layer's incremental aggregators, which it keeps for hubs alone.
+"""Bringing one layer's hubs up to date in a window.
 
-Deltas and scans give the same bits, so each hub takes whichever is cheaper in each window. Between
-windows, a hub's totals are those of its list and the current rows, and no maximum is lost.
+Between windows, a hub's totals are those of its list and the current rows, and no maximum is lost.
+Deltas and scans give the same bits. Hubs take deltas, unless so much has changed that a *dense*
+pass, which scans them all, is cheaper.
 
 Deltas can be applied in any order, so they begin while rows are still arriving. A scan has to wait
 for the last. So deltas get the time in which the threads would be idle, even where a scan would be
@@ -16,14 +17,15 @@ from typing import Any
 import numpy as np
 
 from graphtide.dataflow.counters import Counters
-from graphtide.dataflow.operators import deltas, hub_aggregates
+from graphtide.dataflow.operators.deltas import Deltas, Receivers
+from graphtide.dataflow.operators.hub_aggregates import HubAggregates
+from graphtide.dataflow.operators.hub_marks import DUE, SCANNED, HubMarks
 from graphtide.dataflow.operators.scan import Inputs
-from graphtide.graph.arcs import NO_ARCS, Arcs, Filter
-from graphtide.graph.cells import length_of
-from graphtide.graph.changes import Changes
+from graphtide.graph.arcs import NO_ARCS, Arcs
+from graphtide.graph.number_sets import Members, is_member
 from graphtide.graph.partition import Partition
-from graphtide.kernels.compiling import uncompiled
-from graphtide.kernels.threads import PerThread, Task
+from graphtide.kernels.compiling import brief_kernel
+from graphtide.kernels.threads import Task
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Int64s
 
@@ -31,87 +33,71 @@ EARLY_ROWS = 1 << 15  # for each core: fewer that have arrived are not worth a p
 
 _EARLY_PASSES_AT_ONCE = 4  # so that no task goes on for long after the last row has arrived
 _EARLY_ALLOWANCE = 2.5  # early deltas may cost so many scans, on a worker of several cores
-_ROWS_AT_ONCE = 1024
-_SAMPLED = 4096  # changed rows, to tell early that a window is dense
-_SOURCES_SAMPLED = 1 << 16
-_DELTAS_FOR_THREADS = 1 << 12
-_DELTAS_FOR_SMALL_SHARDS = 1 << 16
-_DELTAS_COUNTED_AT_ONCE = 1 << 17
+_SAMPLED = 2048  # changed rows, and words of the sources, to tell that a window is dense
 # A scan's cost is all in fetching rows, while much of a delta's is the same at any width.
-_WIDTH_EXPONENT, _MOST_LINES = 0.8, 10
-_ONE_HUB_ALLOWANCE = 2  # its deltas have been found already, so it takes more of them than all do
+_WIDTH_EXPONENT, _MOST_LINES = 0.3, 10
+_ATTENTION_FACTOR = 0.5
 
 
-class HubAggregates(hub_aggregates.HubAggregates):
+class Density:
     """With narrow rows, deltas on `dense_fraction` of the arcs cost as much as a scan of all."""
 
-    def __init__(
-        self,
-        aggregation: Aggregation,
-        graph: Partition,
-        scratch: PerThread,
-        counters: Counters,
-        dense_fraction: float,
-    ) -> None:
-        self.is_dense = False  # whether the last update scanned all of its hubs
+    def __init__(self, aggregation: Aggregation, dense_fraction: float) -> None:
+        self.is_dense = False  # whether the layer's last update scanned all of its hubs
         self.last_cost = 0.0  # of all that update's deltas, in scans, as a sample foretold it
-        super().__init__(aggregation, graph, scratch, counters)
-        self.graph = graph
-        lines = min(max(1, aggregation.cache_lines), _MOST_LINES)
-        self.dense_fraction = dense_fraction * lines**_WIDTH_EXPONENT
-        # Of one hub's entries. Attention's delta costs about ten arcs of a scan, at any width.
-        self.hub_fraction = _ONE_HUB_ALLOWANCE * (
-            dense_fraction if aggregation.attends else self.dense_fraction
-        )
+        factor = min(max(1, aggregation.cache_lines), _MOST_LINES) ** _WIDTH_EXPONENT
+        self.fraction = dense_fraction * factor * (_ATTENTION_FACTOR if aggregation.attends else 1)
 
-    def apply(self, inputs: Inputs, state: deltas.HubState, changed: Arcs, pushes: Arcs) -> None:
-        """Apply the deltas of arcs that came or went, and then those of changed rows."""
-        for arcs, are_pushes in ((changed, False), (pushes, True)):
-            if count := len(arcs.copies):
-                arguments = (deltas.apply_deltas, inputs, state, arcs, are_pushes)
-                per_core = 1 + 2 * (count > _DELTAS_FOR_SMALL_SHARDS)
-                applied = self.graph.pool.shard(
-                    count, _DELTAS_FOR_THREADS, *arguments, per_core=per_core
-                )
-                self._counters.deltas += sum(applied)
+
+class HubGroup:
+    """The owned hubs, or the parts, and the memory in which one layer at a time updates them."""
+
+    def __init__(self, graph: Partition, counters: Counters, *, are_parts: bool) -> None:
+        self.graph, self.are_parts = graph, are_parts
+        self.deltas, self.marks = Deltas(graph, counters), HubMarks(graph.pool)
 
 
 class HubUpdate:
-    """Follows one window's arcs and changed rows, for the hubs that pass `targets`, in `slots`.
+    """Follows one window's arcs and changed rows, for one layer and one group of hubs.
 
     After `start_early`, any thread appends to `backlog` each changed row that is in place, once,
-    and `next_task` pushes them. Either way, `finish` does what is left. With attention, the hubs'
-    own rows must be in place from the start.
+    and `next_task` pushes them. Either way, `finish` does what is left. Without `arcs` it is dense.
     """
 
     def __init__(
-        self, hubs: HubAggregates, inputs: Inputs, slots: Int64s, targets: Filter, changes: Changes
+        self,
+        group: HubGroup,
+        hubs: HubAggregates,
+        density: Density,
+        inputs: Inputs,
+        arcs: Arcs | None,
     ) -> None:
         self.backlog: deque[Int64s] = deque(maxlen=0)
-        self._hubs, self._inputs, self._slots, self._targets = hubs, inputs, slots, targets
-        self._graph = graph = hubs.graph
-        hub_vertices = graph.hub_slots.vertices
-        self._arcs = changes.into_hubs  # that are still to be applied; None once all are scanned
+        self._group, self._hubs, self._density, self._inputs = group, hubs, density, inputs
+        self._graph = graph = group.graph
+        self._arcs = arcs  # that are still to be applied; None once all are scanned
         self._has_pushed = False
         self._cost = 0.0  # of the deltas so far, in scans
         # One core has no thread to spare, and leaves what it saves to reads.
         self._early_cost = _EARLY_ALLOWANCE if graph.pool.cores > 1 else 1.0
         self._early_rows = EARLY_ROWS * graph.pool.cores
-        self._heads = inputs.lists.heads.take(hub_vertices)
-        lengths = uncompiled(length_of)(self._heads[slots])
-        self._entries = int(lengths.sum())
-        self._counts = np.zeros(len(self._heads), np.int64)  # of deltas, by slot
-        self._limits = np.full(len(self._heads), -1.0)  # beyond which the hub is scanned
-        self._limits[slots] = hubs.hub_fraction * lengths
-        self._limits[graph.hub_slots.slots[changes.rehashed]] = -1
-        if inputs.weights.aggregation.attends:  # a new query changes every one of a hub's logits
-            self._limits[inputs.versions.slots.take(hub_vertices) != 0] = -1
-        self._lost = np.zeros(len(self._heads), np.bool_)
+        members = graph.hub_set(are_parts=group.are_parts)
+        hubs.extend_to(len(members.vertices))
+        self._marks = group.marks.begin(len(members.vertices))
+        self._scanned = self._marks.marked
+        senders = (inputs.weights.aggregation, inputs.lists, inputs.versions)
+        self._receivers = Receivers(members, hubs.state, self._marks, *senders)
+
+    def scan(self, vertices: Int64s) -> None:
+        """Before any delta: the hubs among these distinct vertices will be scanned instead."""
+        if self._arcs is not None and len(vertices):
+            self._group.marks.mark(self._marks, self._receivers.hubs, vertices, SCANNED)
+            self._scanned = self._marks.marked
 
     def start_early(self) -> None:
         """Unless the last window was far too dense for it. No thread may be writing a row."""
-        if self._arcs is not None and self._hubs.last_cost < self._early_cost:
-            self._apply(NO_ARCS)  # these deltas read published rows, which a writer would move
+        if self._arcs is not None and self._density.last_cost < self._early_cost:
+            self._apply_arcs()  # these deltas read published rows, which a writer would move
             self.backlog = deque()
 
     def next_task(self) -> Task[None] | None:
@@ -123,16 +109,21 @@ class HubUpdate:
         return lambda _: self._push(self._take(_EARLY_PASSES_AT_ONCE * self._early_rows))
 
     def finish(self, changed: Int64s) -> Int64s:
-        """Given all rows that the window has changed. Returns the slots whose totals may differ."""
-        hubs, inputs, slots = self._hubs, self._inputs, self._slots
+        """Given all rows that the window has changed.
+
+        Returns the slots whose totals or own rows may differ, which last until the next update.
+        """
+        hubs, inputs, marks, density = self._hubs, self._inputs, self._marks, self._density
         self._push(self._take(math.inf) if self._has_pushed else changed)
-        hubs.is_dense, hubs.last_cost = self._arcs is None, self._cost
-        if hubs.is_dense:
-            return hubs.rescan(inputs, slots)
-        is_scanned = self._counts > self._limits
-        hubs.repair(inputs, np.flatnonzero(self._lost & ~is_scanned))
-        hubs.rescan(inputs, slots[is_scanned[slots]])
-        return slots.compress((is_scanned | (self._counts > 0))[slots])
+        density.is_dense, density.last_cost = self._arcs is None, self._cost
+        if density.is_dense:
+            slots = self._graph.slots_of_hubs(are_parts=self._group.are_parts)
+            hubs.rescan(inputs, slots)
+            return slots
+        hubs.repair(inputs, marks.lost)
+        hubs.rescan(inputs, self._scanned)
+        self._group.marks.mark(marks, self._receivers.hubs, changed, DUE)
+        return marks.marked
 
     def _take(self, rows: float) -> Int64s:
         """At least so many rows of the backlog, or all."""
@@ -144,52 +135,39 @@ class HubUpdate:
         return np.frombuffer(bytearray().join(taken), np.int64)  # which keeps the GIL
 
     def _push(self, changed: Int64s) -> None:
-        cost = self._foretell_cost(changed)
+        sends = len(changed) > 0 and self._receivers.aggregation.row_width > 0
+        cost = self._foretell_cost(changed) if sends else 0.0
         self._cost += cost
-        pushes = self._find_pushes(changed) if self._arcs is not None and cost <= 1 else None
-        if pushes is None:
+        if self._arcs is None or cost > 1:
             self._arcs = None
-        else:
-            self._apply(pushes)
+            return
+        self._apply_arcs()
+        if sends and len(self._receivers.hubs.vertices) > 1:
+            self._group.deltas.push(self._receivers, changed)
+
+    def _apply_arcs(self) -> None:
+        """Those that came or went, which go before any push."""
+        arcs, self._arcs = self._arcs, NO_ARCS
+        if arcs is not None and len(arcs.copies):
+            self._group.deltas.apply_arcs(self._receivers, arcs)
 
     def _foretell_cost(self, changed: Int64s) -> float:
         """Of these rows' deltas, in scans. It goes by the share of the hubs' sources among them."""
-        if len(changed) <= _SAMPLED:
-            return 0.0
-        sources, step = self._graph.neighbours.sources, 1 + len(changed) // _SAMPLED
-        sample = changed[::step]
-        pushing = np.count_nonzero(sources.take(sample[sample != 0])) * step
-        return float(pushing / max(1, self._hubs.dense_fraction * self._sources))
+        step = 1 + len(changed) // _SAMPLED
+        pushing = step * _count_members(self._graph.neighbours.sources, changed, step)
+        return float(pushing / max(1, self._density.fraction * self._sources)) if pushing else 0.0
 
     @cached_property
     def _sources(self) -> int:
-        """About how many there are."""
-        sources = self._graph.neighbours.sources
-        step = 1 + len(sources) // _SOURCES_SAMPLED
-        return int(np.count_nonzero(sources[::step])) * step
+        """About how many there are. Where a sample misses them all, it errs towards deltas."""
+        bits = self._graph.neighbours.sources.bits
+        step = 1 + len(bits) // _SAMPLED
+        return int(np.bitwise_count(bits[::step].view(np.uint64)).sum()) * step + 64 * (step - 1)
 
-    def _find_pushes(self, changed: Int64s) -> Arcs | None:
-        """None if they are so many that scanning is cheaper."""
-        graph, count = self._graph, np.zeros(1, np.int64)
-        room = int(min(1, self._hubs.dense_fraction) * self._entries)
-        pushes = Arcs.empty(room, graph.widths.attributes)
-        if self._entries and self._inputs.weights.aggregation.row_width:
-            pushers = np.empty_like(changed)
-            arguments = (graph.neighbours, changed, pushers, self._targets, pushes, count)
-            graph.pool.share(len(changed), _ROWS_AT_ONCE, deltas.find_pushes, *arguments)
-        return pushes.first(count[0]) if count[0] <= room else None
 
-    def _apply(self, pushes: Arcs) -> None:
-        """The arcs that came or went go first. A hub that gets too many deltas takes no more."""
-        hubs, changed, self._arcs = self._hubs, self._arcs, NO_ARCS
-        assert changed is not None
-        if len(self._slots) == 0:
-            return
-        for arcs in (changed, pushes):
-            if count := len(arcs.copies):
-                counting = (deltas.count_deltas, arcs, self._counts)
-                self._graph.pool.shard(count, _DELTAS_COUNTED_AT_ONCE, *counting)
-        takers = self._counts <= self._limits
-        hubs.extend_to(len(takers))
-        state = deltas.HubState(hubs.state, takers, self._lost)
-        hubs.apply(self._inputs, state, changed, pushes)
+@brief_kernel
+def _count_members(members: Members, numbers: Int64s, step: int) -> int:
+    count = 0
+    for i in range(0, len(numbers), step):
+        count += is_member(members, numbers[i])
+    return count

@@ -25,23 +25,27 @@ from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.multicast import Multicast, Order
 from graphtide.dataflow.exchange.rounds import Channel, Round
-from graphtide.dataflow.operators import deltas, scan
-from graphtide.dataflow.operators.aggregators import DEGREE, Totals
-from graphtide.dataflow.operators.hubs import HubAggregates, HubUpdate
+from graphtide.dataflow.operators import finishing, scan
+from graphtide.dataflow.operators.aggregators import Totals
+from graphtide.dataflow.operators.hub_aggregates import HubAggregates
+from graphtide.dataflow.operators.hub_outputs import HubOutputs
+from graphtide.dataflow.operators.hubs import Density, HubGroup, HubUpdate
 from graphtide.dataflow.operators.partials import Partials
+from graphtide.dataflow.operators.reach import Reach
 from graphtide.dataflow.recovery import Trust
-from graphtide.graph.arcs import Filter
 from graphtide.graph.changes import Changes
-from graphtide.graph.columns import Column, distinct
-from graphtide.graph.number_sets import NumberSet
+from graphtide.graph.columns import distinct
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Rows
-from graphtide.graph.views import HUB, OWNED, SPLIT
+from graphtide.graph.views import SPLIT
 from graphtide.kernels.threads import PerThread, Work
 from graphtide.model.weights import Model, Weights
 from graphtide.protocol.arrays import Floats, Int64s
 
-_VERTICES_AT_ONCE = 512
+FLOODED_LENGTH = 1 << 12  # a hub with more arcs is scanned once it has changed all its neighbours
+
+_VERTICES_AT_ONCE = 256
+_VERTICES_IN_A_SLICE = 1 << 16  # for each core, when all are computed
 _MOSTLY = 0.25  # with this share of the rows changed, nearly every vertex is reached
 _NONE = np.zeros(0, np.int64)
 
@@ -61,24 +65,28 @@ class Layer:
         outputs: Rows | None,
         counters: Counters,
         dense_fraction: float,
+        groups: tuple[HubGroup, HubGroup],
     ) -> None:
         self.rows = upstream.outputs if upstream and upstream.outputs else graph.features
         self.outputs: Rows | None = outputs
-        self.hub_outputs = Column(np.float32, weights.output_width)
-        self._output_type = (outputs or self.hub_outputs).array.dtype
+        self.hub_outputs = HubOutputs(weights.output_width)
+        self.owned_hubs, self._parts = groups
+        output_type = outputs.array.dtype if outputs else np.dtype(np.float32)
         self._weights, self._graph, self._upstream = weights, graph, upstream
         self._grid, self._counters = grid, counters
         self._scratch = PerThread(
-            scan.empty_scratch(weights, graph.adjacency.short_order, self._output_type)
+            scan.empty_scratch(weights, graph.adjacency.short_order, output_type)
             for _ in range(graph.pool.cores)
         )
         aggregation = weights.aggregation
-        self.hubs = HubAggregates(aggregation, graph, self._scratch, counters, dense_fraction)
+        self.hubs = HubAggregates(aggregation, graph, self._scratch, counters)
+        self.density = Density(aggregation, dense_fraction)
         self.partials = Partials(grid, graph, aggregation)
         step = upstream._weights.update.output_step if upstream else 0.0
         self.multicast = Multicast(grid, graph, self.rows, weights.sent_width, step, counters)
-        self._dirty = NumberSet()
-        self._deferred = _NONE  # the vertices whose outputs are still to be computed
+        self._reach = Reach(graph, aggregation)
+        self._deferred: Int64s | None = _NONE  # whose outputs are still to be computed; or all
+        self._flooded = _NONE  # hubs whose neighbours' outputs all change in this window
         self._unconfirmed = [_NONE]  # those whose input rows were due in the last exchange
 
     @property
@@ -95,31 +103,25 @@ class Layer:
         """Make room for the vertices and hubs that the graph has now."""
         if self.outputs:
             self.outputs.extend_to(len(self._graph.ids))
-            self._dirty.extend_to(len(self._graph.ids))
         else:
             self.hub_outputs.extend_to(len(self._graph.hub_slots.vertices))
 
     def claim_memory(self) -> None:
         """Touch what a busy window will need."""
         self.extend()
-        # Changes spread along arcs, so in a sparse graph they reach few rows.
-        changing = min(2 * self._graph.owned_count, self._graph.arc_count // 8)
-        self.rows.claim_memory(changing if self._upstream else 0)
+        if self._upstream:
+            self.rows.claim_memory()
 
     def run(self, trust: Trust, changes: Changes) -> Iterator[Round]:
         """One window. Unless everything is trusted, it scans every list and applies no delta."""
-        graph, is_incremental = self._graph, trust is Trust.EVERYTHING
+        is_incremental = trust is Trust.EVERYTHING
         may_stream = is_incremental and self.sends_rows
         streamed = self._upstream.take_deferred(may_stream) if self._upstream else _NONE
-        hubs = graph.hub_slots
-        update = self._begin_update(hubs.owned, OWNED, changes)
-        if self.sends_rows or graph.split_ranks:
+        update = self._begin_update(self.owned_hubs, changes)
+        if self.sends_rows or self._graph.split_ranks:
             yield from self._exchange(trust, changes, streamed, update)
-        is_due = np.zeros(len(hubs.vertices), np.bool_)
-        is_due[update.finish(self.rows.changed)] = True
-        is_due[hubs.owned] |= self.rows.have_changed(hubs.vertices[hubs.owned])
-        self._counters.dense_passes += self.hubs.is_dense
-        self.compute_hubs(np.flatnonzero(is_due))
+        self.compute_hubs(update.finish(self.rows.changed))
+        self._counters.dense_passes += self.density.is_dense
         if self.outputs:
             self._reach_others(changes, is_incremental)
 
@@ -131,17 +133,23 @@ class Layer:
     def compute_hubs(self, slots: Int64s) -> None:
         """Compute these hubs' outputs from their totals, and all owned split vertices'."""
         graph, totals = self._graph, self.hubs.totals
-        slots = slots[graph.flags[graph.hub_slots.vertices[slots]] & SPLIT == 0]
-        self._finish(graph.hub_slots.vertices[slots], totals, slots)
         if len(split := graph.split_owned):
-            self._finish(split, self.partials.add_up(totals), np.arange(len(split)))
+            slots = slots[graph.flags[graph.hub_slots.vertices[slots]] & SPLIT == 0]
+            of_split = graph.hub_slots.slots[split].astype(np.int64)
+            self._finish(of_split, self.partials.add_up(totals), np.arange(len(split)))
+        self._finish(slots, totals, slots)
 
     def take_deferred(self, may_stream: bool) -> Int64s:
         """For the next layer: the vertices to pass to `compute_on`. The others are computed now."""
         deferred, self._deferred = self._deferred, _NONE
-        if may_stream and len(deferred) > self.multicast.rows_in_a_slice:
+        if deferred is None:
+            count, size = len(self._graph.ids), _VERTICES_IN_A_SLICE * self._graph.pool.cores
+            for first in range(0, count, size):
+                self.compute(np.arange(first, min(first + size, count)))
+        elif may_stream and len(deferred) > self.multicast.rows_in_a_slice:
             return deferred
-        self.compute(deferred)
+        else:
+            self.compute(deferred)
         return _NONE
 
     def compute_on(self, thread: int, vertices: Int64s) -> None:
@@ -219,47 +227,50 @@ class Layer:
         self._upstream.compute_on(thread, vertices)
         return self.rows.changed_among(vertices)
 
-    def _begin_update(self, slots: Int64s, kind: int, changes: Changes) -> HubUpdate:
-        """For owned hubs, or for parts."""
-        targets = Filter(self._graph.flags, HUB | OWNED | kind, HUB | kind)
-        return HubUpdate(self.hubs, self.inputs, slots, targets, changes)
+    def _begin_update(self, group: HubGroup, changes: Changes) -> HubUpdate:
+        """With attention, the hubs' own rows must be in place."""
+        update = HubUpdate(group, self.hubs, self.density, self.inputs, changes.into_hubs)
+        update.scan(changes.rehashed)
+        if self._upstream:
+            update.scan(self._upstream._flooded)
+        if self._weights.aggregation.attends:  # a new query changes every one of a hub's logits
+            update.scan(self.rows.changed)
+        return update
 
     def _update_parts(self, own: list[Int64s], changes: Changes) -> tuple[Totals, Int64s]:
         """Mirrors are being written meanwhile, but a part has no arc from one."""
-        update = self._begin_update(self._graph.hub_slots.parts, SPLIT, changes)
-        slots = update.finish(np.concatenate(own))
+        slots = self._begin_update(self._parts, changes).finish(np.concatenate(own))
         return self.hubs.totals, slots
 
-    def _finish(self, vertices: Int64s, totals: Totals, rows: Int64s) -> None:
-        if len(vertices) == 0:
+    def _finish(self, slots: Int64s, totals: Totals, rows: Int64s) -> None:
+        if len(slots) == 0:
             return
-        graph = self._graph
-        outputs = np.empty((len(vertices), self._weights.output_width), self._output_type)
-        own = (self._weights, self.rows.versions.rows, graph.ids)
-        arguments = (*own, totals, rows, vertices, self._scratch, outputs)
-        graph.pool.share(len(vertices), _VERTICES_AT_ONCE, scan.compute_from_totals, *arguments)
-        graph.note_degrees(vertices, totals.counts[rows, DEGREE])
-        self._counters.outputs += len(vertices)
+        graph, hubs = self._graph, self._graph.hub_slots
+        own = (self._weights, self.rows.versions.rows, graph.ids, hubs.vertices)
+        arguments = (finishing.Due(*own, totals, slots, rows), self._scratch)
+        share = partial(graph.pool.share, len(slots), _VERTICES_AT_ONCE)
         if self.outputs:
-            self.outputs.write(vertices, outputs)
+            share(finishing.write_hidden_rows, *arguments, self.outputs.versions)
         else:
-            self.hub_outputs.array[graph.hub_slots.slots[vertices]] = outputs
+            outputs = self.hub_outputs.unpublished
+            share(finishing.write_embeddings, *arguments, outputs, hubs.degrees)
+        self._counters.outputs += len(slots)
 
     def _reach_others(self, changes: Changes, is_incremental: bool) -> None:
         """A vertex whose list changed may be introduced, so its row cannot wait to be streamed."""
-        graph, changed = self._graph, self.rows.changed
+        graph, changed, has_peers = self._graph, self.rows.changed, self._graph.workers > 1
+        self._deferred, self._flooded = None, _NONE
         if not is_incremental:
-            self._deferred = graph.owned()
             return
-        neighbours, dirty = graph.neighbours, self._dirty.members
-        if np.count_nonzero(changed) > _MOSTLY * graph.vertex_count:
-            self._dirty.add(np.flatnonzero(graph.flags == OWNED))
-            self._dirty.remove(changes.touched)
-        else:
-            arguments = (self._weights.aggregation, neighbours, changed, dirty)
-            graph.pool.share(len(changed), _VERTICES_AT_ONCE, deltas.mark_dirty, *arguments)
-        self._deferred = self._dirty.numbers(graph.pool, clear=True)
-        self.compute(changes.touched)
+        most = _MOSTLY * graph.vertex_count
+        if len(changed) <= most or np.count_nonzero(changed) <= most:
+            self._deferred = self._reach.find(changed, None if has_peers else changes.touched)
+            if len(hashed := self._reach.hashed):
+                self._flooded = hashed[graph.lengths(hashed) > FLOODED_LENGTH]
+        elif has_peers:
+            self._deferred = self._reach.all_untouched()
+        if has_peers:
+            self.compute(changes.touched)
 
 
 def build_layers(
@@ -273,7 +284,9 @@ def build_layers(
     """The model's layers, each reading what the one before it writes, which starts as `blanks`."""
     layers: list[Layer] = []
     outputs = [*map(graph.new_rows, blanks), None]
+    owned, parts = (HubGroup(graph, counters, are_parts=each) for each in (False, True))
     for weights, rows in zip(model.layers, outputs, strict=True):
         upstream = layers[-1] if layers else None
-        layers.append(Layer(weights, grid, graph, upstream, rows, counters, dense_fraction))
+        shared = (counters, dense_fraction, (owned, parts))
+        layers.append(Layer(weights, grid, graph, upstream, rows, *shared))
     return layers

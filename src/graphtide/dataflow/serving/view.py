@@ -12,13 +12,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.dataflow.operators.hub_outputs import HubRows, published_row
 from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
 from graphtide.graph.buckets import IdTable, look_up
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import aligned_zeros, copy_row, prefetch, prefetch_row
 from graphtide.kernels.threads import Work, claims, compare_and_swap, fence
 from graphtide.model.update import GROUP, type_of
-from graphtide.protocol.arrays import Bools, Float32s, Int32s, Int64s
+from graphtide.protocol.arrays import Float32s, Int32s, Int64s
 
 MEMO_BYTES = 8 << 20  # for each core
 LAST_EDITION = 2**31 - 1
@@ -27,14 +28,13 @@ _EDITION_SHIFT = 32
 
 
 class View(NamedTuple):
-    """The index and the slots go on changing, in ways that `_hub_slot` and `fold` see through."""
+    """The index and the slots go on changing, in ways that `_recall` and `fold` see through."""
 
     edition: int  # counts views from 1: a repair publishes the same position again
     table: IdTable
     inputs: Inputs
     slots: Int32s  # by vertex
-    is_hub: Bools  # by slot
-    hub_outputs: Float32s  # by slot
+    hubs: HubRows
     blanks: Float32s  # by type: the embedding of an id that is not known
 
 
@@ -52,13 +52,6 @@ def empty_memo(width: int, size_bytes: int) -> Memo:
 
 
 @inline
-def _hub_slot(view: View, vertex: int) -> int:
-    """0 unless the vertex was a hub when the view was published."""
-    slot: int = view.slots[vertex]
-    return slot if slot < len(view.is_hub) and view.is_hub[slot] else 0
-
-
-@inline
 def _stamp(view: View, vertex: int) -> int:
     return view.edition << _EDITION_SHIFT | vertex + 1
 
@@ -66,9 +59,9 @@ def _stamp(view: View, vertex: int) -> int:
 @inline
 def _recall(view: View, memo: Memo, vertex: int, embeddings: Float32s, i: int) -> bool:
     """Set `embeddings[i]` if the vertex's is ready, and say whether it was."""
-    slot = _hub_slot(view, vertex)
-    if slot:
-        copy_row(view.hub_outputs, slot, embeddings, i)
+    row = published_row(view.hubs, view.slots[vertex])
+    if row:
+        copy_row(view.hubs.rows, row, embeddings, i)
         return True
     place = vertex & len(memo.stamps) - 1
     if memo.stamps[place] != _stamp(view, vertex):

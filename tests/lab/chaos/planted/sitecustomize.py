@@ -16,27 +16,24 @@ CALLS_PER_MISTAKE = 20
 
 def plant(applications: int) -> None:
     import numpy as np
+    from queued import Queued
 
     from graphtide.dataflow import worker
-    from graphtide.dataflow.operators.hubs import HubAggregates
-    from graphtide.graph.arcs import Arcs
+    from graphtide.dataflow.operators.deltas import Deltas
 
-    apply, calls = HubAggregates.apply, itertools.count()
+    apply, calls = Deltas._apply, itertools.count()
 
-    def with_bug(graph, inputs, takers, arcs):
-        is_on_hub = graph.lists.lengths(graph.hubs.vertices.array[arcs.vertices]) > HUB_ARCS
-        shows = inputs.versions.rows[arcs.neighbours].any(axis=1) & (arcs.copies != 0)
-        victims = np.flatnonzero(is_on_hub & shows & takers[arcs.vertices])
-        times = np.ones(len(arcs.copies), np.int64)
-        if len(victims) and next(calls) % CALLS_PER_MISTAKE == 0:
-            times[victims[0]] = applications
-        return Arcs(*(column.repeat(times) for column in arcs[:3]))
+    def apply_with_bug(deltas, receivers, queues, runs, count):
+        if count:
+            queued = Queued(receivers, queues, runs)
+            is_on_hub = deltas._graph.lengths(receivers.hubs.vertices[queued.slots]) > HUB_ARCS
+            shows = receivers.versions.rows[queued.senders].any(axis=1) & ~queued.are_pushes
+            victims = np.flatnonzero(is_on_hub & shows & queued.are_taken)
+            if len(victims) and next(calls) % CALLS_PER_MISTAKE == 0:
+                queues, runs, count = queued.with_one_repeated(victims[0], applications)
+        apply(deltas, receivers, queues, runs, count)
 
-    def apply_with_bug(hubs, inputs, state, changed, pushes):
-        changed = with_bug(hubs.graph, inputs, state.takes_deltas, changed)
-        return apply(hubs, inputs, state, changed, pushes)
-
-    HubAggregates.apply = apply_with_bug
+    Deltas._apply = apply_with_bug
     # A slow machine makes large windows, which are dense and have no delta to get wrong.
     worker.Tuning = functools.partial(worker.Tuning, dense_fraction=100)
 
