@@ -120,7 +120,8 @@ class HubUpdate:
             slots = self._graph.slots_of_hubs(are_parts=self._group.are_parts)
             hubs.rescan(inputs, slots)
             return slots
-        hubs.repair(inputs, marks.lost)
+        if len(marks.lost):
+            hubs.repair(inputs, marks.lost)
         hubs.rescan(inputs, self._scanned)
         self._group.marks.mark(marks, self._receivers.hubs, changed, DUE)
         return marks.marked
