@@ -289,7 +289,7 @@ class Partition:
         hubs = self.hub_slots
         of_hubs = hubs.vertices, self.hubs.degrees.array, self.lists.heads, self.flags
         found = self.pool.share(len(hubs.vertices), _HUBS_AT_ONCE, _find_largest, *of_hubs)
-        of_parts = int(self.lengths(hubs.vertices[hubs.parts]).max(initial=0)), 0
+        of_parts = int(self.lengths(hubs.vertices[self.hubs.parts]).max(initial=0)), 0
         longest, degree = map(max, zip(of_parts, *found, strict=True))
         return {
             "vertices": len(self.index) / MAX_VERTICES,
