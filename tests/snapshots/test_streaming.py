@@ -177,7 +177,8 @@ def test_a_cache_that_is_old_torn_or_foreign_is_mended_and_never_believed(rig, t
     own = OwnDisk(cache=tmp_path)
     assert same(rig.save(next_source(3_000_000)), rig.fetch(own))
     (old,) = (path.read_bytes() for path in tmp_path.iterdir())
-    assert same(saved := rig.save(next_source(3_000_000)), rig.fetch(own))
+    saved = rig.save(next_source(3_000_000))
+    assert same(rig.fetch(own), saved)
     (cached,) = tmp_path.iterdir()
     sound = cached.read_bytes()
     swapped = sound[PART_BYTES : 2 * PART_BYTES] + sound[:PART_BYTES] + sound[2 * PART_BYTES :]

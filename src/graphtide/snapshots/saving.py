@@ -139,6 +139,10 @@ class Snapshots:
             return f"its upload has stood still for over {_STALLED_AFTER_S:g} s"
         return self._last_save.failure_as_of(newest)
 
+    def forget_save_failure(self) -> None:
+        """For when nothing is left to save, as after a snapshot's missing copies have returned."""
+        self._last_save = _Outcome()
+
     def delete_failure(self, newest: Snapshot | None) -> str | None:
         """Likewise for its last sweep. Whoever has saved since has swept too."""
         return self._last_sweep.failure_as_of(newest)

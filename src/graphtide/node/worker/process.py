@@ -77,7 +77,7 @@ from graphtide.node.worker.warmup import KernelLoader
 from graphtide.protocol.errors import AnotherCluster
 from graphtide.snapshots.holds import Hold, holding_log
 from graphtide.snapshots.saving import Snapshots, open_storage
-from graphtide.snapshots.stores.blobs import Storage
+from graphtide.snapshots.stores.blobs import Storage, StorageError
 
 logger = logging.getLogger(__name__)
 
@@ -100,6 +100,7 @@ class WorkerProcess:
         self._rendezvous = Rendezvous(config.host, config.exchange_port, config.token)
         self._requests = ReplacementRequests()
         self._assignment: Assignment | None = None
+        self._disk = own_disk(config)
         self._loading = Loading()
         self._loading_verdict: FaultTracker | None = None
         self._running: _Running | None = None
@@ -115,7 +116,7 @@ class WorkerProcess:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_common_kernels())
                 tasks.create_task(self._rendezvous.listen())
-                emptying = tasks.create_task(empty_cache_of_spare(own_disk(self._config)))
+                emptying = tasks.create_task(empty_cache_of_spare(self._disk))
                 with answering_as_spare(self._log, (self._config.host, self._rendezvous.port)):
                     assignment, seen = await find_assignment(
                         self._registry, self._config, self._requests
@@ -159,7 +160,7 @@ class WorkerProcess:
         tasks.create_task(self._hold_log(assignment, workers))
 
         snapshots = Snapshots(
-            self._registry, replica.layout, self._storage, partitioner, own_disk(config)
+            self._registry, replica.layout, self._storage, partitioner, self._disk
         )
         model_file = as_accepted(await read_model(self._registry, replica.model))
         model = load_model(model_file, self._description.schema.feature_limit)
@@ -271,14 +272,23 @@ class WorkerProcess:
         compiling = self._thread.insist_on(partial(self._kernels.load_all, model, file))
         partitioner = self._description.partitioner
         start = await fetch_start(
-            self._registry, self._storage, replica.layout, partition, partitioner, self._loading
+            self._registry,
+            self._storage,
+            replica.layout,
+            partition,
+            partitioner,
+            self._loading,
+            self._disk,
         )
         await asyncio.wrap_future(compiling)
         model = model._replace(schema=model.schema.with_removals_of(self._description.schema))
         unmeasured = Tuning(budget=Budget(size_bytes=0))  # a batch at a time, until it is measured
         build = partial(Worker, tuning=unmeasured, partitioner=partitioner, pool=self._thread.pool)
         building = self._thread.submit(partial(build, model, partition, replica.workers, start))
-        worker = await asyncio.wrap_future(building)
+        try:
+            worker = await asyncio.wrap_future(building)
+        except StorageError as error:
+            raise StartOver(f"the rest of its snapshot cannot be read: {error}") from error
         tuning.exempt_from_collection()
         return worker
 

@@ -17,6 +17,7 @@ from graphtide.graph.vertex_cut import Outdated
 from graphtide.log.registry import Registry
 from graphtide.metadata.topology import Layout, read_topology
 from graphtide.protocol.partition import Partitioner, overlapping
+from graphtide.snapshots.own_disk import OwnDisk
 from graphtide.snapshots.saving import Snapshots
 from graphtide.snapshots.stores.blobs import Storage, StorageError
 
@@ -50,9 +51,10 @@ async def fetch_start(
     partition: int,
     partitioner: Partitioner,
     loading: Loading,
+    disk: OwnDisk,
 ) -> Image | Repartition:
     """Waits, for ever if need be, for sound copies."""
-    own = Snapshots(registry, layout, storage, partitioner)
+    own = Snapshots(registry, layout, storage, partitioner, disk)
     while True:
         try:
             start = await _try_to_fetch(registry, storage, own, partition, loading)

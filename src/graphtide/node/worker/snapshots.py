@@ -41,7 +41,7 @@ SAVED_BYTES_PER_S = 8e6  # for each core, on average; three copies of 1 GB take 
 URGENT_BYTES_PER_S = 50e6  # at least, of each copy, in place of a snapshot that has too few
 AMPLE_BYTES_PER_S = 250e6  # a faster save takes too much from the windows and the log's disks
 LONGEST_SAVE_S = 180.0  # at that rate; a larger one goes faster
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # before a save that failed is tried again
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 8.0  # before a save that failed is tried again
 GRACE_PERIODS_OF_TIME = 0.5
 GRACE_PERIODS_OF_RECORDS = 2.0
 SHORT_OF_TIME_LAG_S = 1.2
@@ -195,6 +195,8 @@ class Snapshotter:
             self._newest_known, self._schedule.size_bytes = newest.began, newest.blob.size_bytes
         elif newest is None or newest.is_before(self._driver.worker.position):
             await self._save(gives_way=True)
+        else:
+            self._snapshots.forget_save_failure()
 
     async def _save(self, endangered: Blob | None = None, *, gives_way: bool = False) -> None:
         worker, self._retry_s = self._driver.worker, math.inf
