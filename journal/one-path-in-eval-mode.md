@@ -79,9 +79,10 @@ That question is now free inside `message` and `edge_update`, which without edge
 Torch and PyG are trusted, and it is no sandbox. These are still served, and each takes intent or a model that is broken already:
 
 - state that is changed by `setattr` on the model's own Python module, or that is only the number of keys in a dict; the clock by way of `object.__getattribute__` or a log record;
-- reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`;
-- a cap beyond every trial that is chosen by rounding, with no branch and no comparison in torch, as by `((one + 1e-10) - one) * 1e10`;
-- a `message_and_aggregate` that multiplies by other rows than its `message` does, which equal those in every trial.
+- reading what `torch.empty` left in memory, an address, a tensor's `type()` as text, `is_mps`, `is_contiguous()`, or `type(len(x))`.
+
+The rounding of rows is not served, and is compared only on the example. So a cap that is made by magnifying it, as `(h + 1e-10 - h) * 1e10` does, is served as `model.double()` computes it.
+That is what is promised, but at a hub of 200,000 such a model gave 10,000 in float32, and 20,000 both in float64 and as served.
 
 ## Serving what the call returns
 
@@ -159,3 +160,24 @@ What went wrong on the way:
 
 Sound code that is now refused: any code that asks whether it has an `adj_t`, even in an `assert`; a float32 weight's `.numpy()`; and a branch that only a model of 16 bits takes.
 Each export makes one more copy of the model, and calls it once, or twice if it asks for its device. That time was not measured.
+
+## One program in every form
+
+That left two kinds, known only by reading. A second author wrote 11 cases of them, and all 11 were accepted.
+
+| what was accepted | option | verdict |
+|---|---|---|
+| A `message_and_aggregate` that sends `x[1]` where `message` sends `x[0]`, and the two differ only beyond a cap. | Compare which tensors the two methods use. | Not built. It is one more detector. |
+| | **No exception for those two methods.** | Chosen. It only deletes code. The docs of `7adf3aaf` accept an `adj_t`, and one's own `MessagePassing`, but never name that method. The same model exports with an `edge_index`. |
+| A cap that is chosen by rounding alone, as by `(one + 1e-10 - one) * 1e10`. | Put every constant tensor into the path. | Not built. It would compare what cancels in a regulariser on the side, and miss what PyG computes. |
+| | **Trace the call in the real dtype too, and require the same program.** | Chosen. It sees just the constants that are served, whoever computed them. That call was made already, and now always has an `edge_index`. |
+
+Two constants are alike if they are apart by 1e-5 of their size, or of the largest number in their array, up to 8. Without that bound, a cap of 1e30 in one column would excuse any cap in the next.
+With 16 bits the share is 16 last places, which is 1.6% for float16 and 12.5% for bfloat16.
+
+The first comparison refused HGT in bfloat16. A program lists equal constants once, so rounding can change its length. Constants are now compared where they are used.
+
+Sound code that is now refused: the `message_and_aggregate` that PyG teaches, if the example has an `adj_t`; and a constant that lets the program be simplified in only one dtype, as a factor of `softmax(w).sum()` does when it is exactly 1.
+
+The 45 baselines have the same bytes in float32, and so have those that were translated in float16 and bfloat16. Of 12 sound models that compute constants, such as by `orthogonal`, `spectral_norm` or a product of weights, 10 have the same bytes.
+The other two are now refused: that factor, and weights of `new_full(..., 0.3)` beside loops of 0.3. The source is 9 lines shorter.

@@ -2,6 +2,10 @@
 
 Each file says how a bug showed, who found it, its cause, its fix, its test and what the fix cost. [Known issues](../../docs/known-issues.md) lists those that are open.
 
+## Fixed since `7adf3aaf`
+
+- `export` took models that [compute something else beyond every trial](export_misses_what_no_trial_reaches.md) in their real dtype, or with an `adj_t`: by a branch, by a constant that rounding chooses, or in their own `message_and_aggregate`.
+
 ## Fixed by `7adf3aaf`
 
 Each line says what used to happen. Of those marked *in part*, the file says what became of the rest.

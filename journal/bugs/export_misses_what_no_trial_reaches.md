@@ -16,6 +16,11 @@ code for an `adj_t` that alone clamps a degree, and `h[:1000] + h[-1000:]`.
   By reading, it may also differ by a test for equality or a cast to integers, as in `degree == 1000` or `(degree / 1000).long()`.
 
 **Second fix.** A call in the real dtype, and one with an `adj_t`, must [take the path that was translated](../one-path-in-eval-mode.md#one-path-in-every-form).
-That also refuses a factor that tests rounding, which was served wrongly on every graph. Code that is [written to deceive export](../one-path-in-eval-mode.md#what-it-does-not-do) still can.
+That also refuses a factor that tests rounding, which was served wrongly on every graph.
+
+**What that left.** A cap that is chosen by rounding alone, with no branch or comparison, and a `message_and_aggregate` that sends other rows than its `message`. A second author's 11 cases were all accepted.
+
+**Third fix.** The call in the real dtype must [yield the same program](../one-path-in-eval-mode.md#one-program-in-every-form), and with an `adj_t` a model may have no `message_and_aggregate` of its own.
+Code that is [written to deceive export](../one-path-in-eval-mode.md#what-it-does-not-do) still can.
 
 **Test.** `tests/pyg/test_large_graphs.py`.

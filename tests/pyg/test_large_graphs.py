@@ -65,7 +65,7 @@ def test_a_size_is_not_compared_behind_a_test_of_precision(is_narrow):
 def test_nor_behind_one_that_only_a_model_of_16_bits_passes():
     translate(model_with(lambda m, x, e: m.conv(x, e).to(x.dtype)).half(), graph())
     model = halved_if(lambda x, e: x.dtype == torch.float16 and len(x) > LARGE)
-    with pytest.raises(graphtide.InvalidInput, match=r"something else in torch\.float16"):
+    with pytest.raises(graphtide.InvalidInput, match="compares a size"):
         translate(model.half(), graph())
 
 
@@ -145,16 +145,42 @@ class CappedMessage(Fused):
         return x_j.clamp(max=1e6)
 
 
-@pytest.mark.parametrize("conv", [CappedSum, CappedMessage])
-def test_a_layer_with_a_method_for_each_may_only_multiply_in_them(conv):
+class OtherRows(nn.MessagePassing):
+    def forward(self, x, adj_t):
+        h = self.propagate(adj_t, x=(x, x))
+        return self.propagate(adj_t, x=(h, h.clamp(max=1e6)))
+
+    def message_and_aggregate(self, adj_t, x):
+        return utils.spmm(adj_t, x[1])
+
+
+class OtherMessage(nn.GraphConv):
+    """Which PyG's own method for an adj_t leaves out."""
+
+    def __init__(self):
+        super().__init__(4, 4)
+
+    def forward(self, x, adj_t):
+        weights = x.new_ones(1)
+        return self.propagate(adj_t, x=(x, x), edge_weight=weights)
+
+    def message(self, x_j, edge_weight):
+        return x_j * edge_weight
+
+
+@pytest.mark.parametrize(
+    "conv", [Fused, Weighted, CappedSum, CappedMessage, OtherRows, OtherMessage]
+)
+def test_a_layer_with_a_method_of_its_own_for_one_form_needs_an_edge_index(conv):
     with pytest.raises(graphtide.InvalidInput, match=OF_A_MATRIX):
         translate(conv(), with_a_matrix())
+    translate(conv(), graph())
 
 
 def test_code_that_passes_an_adj_t_on_is_translated():
-    weighted = graph(edge_weight=torch.rand(graph().num_edges)).coalesce()
-    translate(model_with(lambda m, x, e: m.conv(x, e), conv=Weighted()), ToSparseTensor()(weighted))
-    for conv in (Fused("mean"), Weighted(), Unfused(), nn.GCNConv(4, 4)):
+    weighted = ToSparseTensor()(graph(edge_weight=torch.rand(graph().num_edges)).coalesce())
+    translate(model_with(lambda m, x, e: m.conv(x, e), conv=nn.GraphConv(4, 4)), weighted)
+    for conv in (nn.SAGEConv(4, 4), Unfused(), nn.GCNConv(4, 4)):
         translate(model_with(lambda m, x, e: m.conv(x, e).relu(), conv=conv), with_a_matrix())
 
 
@@ -171,18 +197,18 @@ def test_long_slices_from_both_ends_are_not_combined(function):
         translate(model_with(lambda m, x, e: function(m, m.conv(x, e))), graph())
 
 
+ROUNDS = [
+    lambda m: torch.ones(()) + 1e-10 == 1,
+    lambda m: (m.head.bias + 1e-12 == m.head.bias).any(),
+    lambda m: m.head.bias.detach().numpy().itemsize == 4,
+]
+
+
 @pytest.mark.parametrize("example", [graph, with_a_matrix])
-@pytest.mark.parametrize(
-    "is_narrow",
-    [
-        lambda m: torch.ones(()) + 1e-10 == 1,
-        lambda m: (m.head.bias + 1e-12 == m.head.bias).any(),
-        lambda m: m.head.bias.detach().numpy().itemsize == 4,
-    ],
-)
+@pytest.mark.parametrize("is_narrow", ROUNDS)
 def test_a_size_is_not_compared_behind_a_test_of_rounding(is_narrow, example):
     model = model_with(lambda m, x, e: m.conv(x, e) / (2 if is_narrow(m) and len(x) > LARGE else 1))
-    with pytest.raises(graphtide.InvalidInput, match=r"something else in torch\.float32"):
+    with pytest.raises(graphtide.InvalidInput, match="compares a size"):
         translate(model, example())
 
 
@@ -211,7 +237,48 @@ def test_an_answer_does_not_choose_without_a_branch(answer):
         translate(model, with_a_matrix())
 
 
-def test_a_factor_that_tests_rounding_does_not_pass_for_the_models_own_noise():
-    model = model_with(lambda m, x, e: m.conv(x, e) * (1 + (torch.ones(()) + 1e-10 == 1)))
+@pytest.mark.parametrize("head", [lambda h, e: h, lambda h, e: h[e].prod(0).sum(1)])
+@pytest.mark.parametrize("is_narrow", ROUNDS)
+def test_a_factor_that_tests_rounding_does_not_pass_for_the_models_own_noise(is_narrow, head):
+    model = model_with(lambda m, x, e: head(m.conv(x, e) * (1 + is_narrow(m)), e))
     with pytest.raises(graphtide.InvalidInput, match=r"something else in torch\.float32"):
         translate(model, graph())
+
+
+def kept(one):
+    """About 1 in float64, and 0 in float32."""
+    return (one + 1e-10 - one) * 1e10
+
+
+@pytest.mark.parametrize("example", [graph, with_a_matrix])
+@pytest.mark.parametrize(
+    "capped",
+    [
+        lambda m, h: h.clamp(max=1e6 + 1e6 * kept(torch.ones(()))),
+        lambda m, h: h.minimum(1e6 + 1e6 * kept(m.head.bias.exp())),
+        lambda m, h: h.minimum(1e6 + 1e6 * kept(torch.ones_like(h))),
+        lambda m, h: h.minimum(torch.tensor([1e30, 1e30, 1e30, 1e6]) + 1e6 * kept(torch.ones(4))),
+        lambda m, h: h - (h * (1e-9 * kept(torch.ones(()))) - 1e-3).relu(),
+    ],
+)
+def test_rounding_alone_does_not_choose_a_cap(capped, example):
+    model = model_with(lambda m, x, e: capped(m, m.conv(x, e)), conv=nn.GraphConv(4, 4))
+    with pytest.raises(graphtide.InvalidInput, match=r"something else in torch\.float32"):
+        translate(model, example())
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16, torch.bfloat16])
+def test_constants_that_are_only_rounded_are_translated(dtype):
+    def forward(m, x, e):
+        weight = m.head.weight @ m.head.weight.softmax(0)
+        return m.conv(x, e) @ (weight - weight.mean()) * m.head.bias.sigmoid()
+
+    torch.manual_seed(0)
+    translate(model_with(forward).to(dtype), graph())
+
+
+def test_so_are_two_that_rounding_makes_equal():
+    def forward(m, x, e):
+        return m.conv(x, e).relu() * m.head.bias.exp() + x * (m.head.bias.exp() + 1e-10)
+
+    translate(model_with(forward), graph())

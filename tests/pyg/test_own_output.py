@@ -141,6 +141,11 @@ def by_size_of_numbers(m, x, e):
     return m.conv(x, e) * m.head.bias.detach().numpy().itemsize
 
 
+def by_rounding(m, x, e):
+    number = m.head.bias.abs().sum() + 1
+    return m.conv(x, e) * (1 + (number + 1e-10 == number))
+
+
 def by_what_a_copy_loses(m, x, e):
     """Only the run of the model itself tells."""
     return m.conv(x, e) * getattr(m.head.bias, "factor", 1)
@@ -160,6 +165,8 @@ NOT_THE_SAME = [
     (by_dtype, {}, "asks for its dtype"),
     (by_dtype_then_scores, {}, "asks for its dtype"),
     (by_size_of_numbers, {}, "something else in torch.float32"),
+    (lambda m, x, e: by_size_of_numbers(m, x, e)[e].prod(0).sum(1), {}, "else in torch.float32"),
+    (by_rounding, {}, "something else in torch.float32"),
     (by_what_a_copy_loses, {}, "from its own output"),
     (lambda m, x, e: by_what_a_copy_loses(m, x, e)[e].prod(0).sum(1), {}, "from its own output"),
 ]

@@ -1,6 +1,6 @@
 """Trials for what ordinary ones do not show: a GPU, the model's dtype, labels, extreme graphs."""
 
-from itertools import product
+from itertools import product, repeat
 from typing import Any
 
 import numpy as np
@@ -8,11 +8,13 @@ import torch
 from msgspec import Struct, structs
 from torch import Tensor
 
-from graphtide.model.program import Aggregate, Apply, Program
+from graphtide.model.program import Aggregate, Apply, Constant, Program
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.pyg import calling, trials
+from graphtide.pyg.reference import PLAIN_MAGNITUDE, TOLERANCE
 from graphtide.pyg.subject import SIZES, Run, Subject
+from graphtide.pyg.tracing.builder import with_inputs
 from graphtide.pyg.tracing.gate import Line
 from graphtide.pyg.tracing.paths import Path
 from graphtide.pyg.tracing.picks import Pick
@@ -37,7 +39,7 @@ _ON_A_GPU = _BY_SETTING.format("device", "on a GPU")
 _IN_ITS_DTYPE = _BY_SETTING.format("dtype", "in its own than in the float64 that is served")
 _BY_PRECISION = (
     "its own code does something else in {} than in the float64 that is served. Do the same at any "
-    "precision, or export model.double()"
+    "precision, or export model.double(), with any tensors that it makes in float64 too"
 )
 _BY_LABELS = (
     "its embeddings depend on the example's {}, which it would not be given. To serve it with "
@@ -53,7 +55,7 @@ _CANCELS = (
 def probe(subject: Subject, program: Program, trial: Trial, run: Run, limit: float) -> None:
     """Raises `InvalidInput` if one of them tells the model from the program of this run."""
     paths = _check_other_settings(subject, program, trial, run)
-    _check_its_precision(subject, trial, run, paths)
+    _check_its_precision(subject, program, trial, run, paths)
     _check_labels(subject, trial, run)
     _check_a_lone_edge(subject, program, trial, run)
     _check_weights_of_zero(subject, program, run, limit)
@@ -87,27 +89,44 @@ def _check_other_settings(
 
 
 def _check_its_precision(
-    subject: Subject, trial: Trial, run: Run, paths: dict[Setting, Path]
+    subject: Subject, program: Program, trial: Trial, run: Run, paths: dict[Setting, Path]
 ) -> None:
-    """However the model learns its real precision, it must take a path that was translated."""
+    """In its real dtype, it must take a path that was translated, and yield the same program."""
     dtype = calling.dtype_of(subject.original, subject.example)
     rounding = max(_LAST_PLACES * torch.finfo(dtype).eps, _ROUNDING)
+    reason, choices = _BY_PRECISION.format(dtype), subject.layout.choices
     for is_on_a_gpu in {each.is_on_a_gpu for each in paths}:
-        path = subject.path_in_its_dtype(trial, is_on_a_gpu)
+        traced = subject.trace(trial, setting=Setting(is_on_a_gpu), widens=False)
+        path = traced.tracer.path
         partings = [subject.parting(path, x, trial, its, rounding) for its, x in paths.items()]
         if all(partings) and (move := partings[-1]):
-            line = Line(move.code, move.line)
-            raise run.tracer.refusal(Refused(_BY_PRECISION.format(dtype), line=line))
+            raise run.tracer.refusal(Refused(reason, line=Line(move.code, move.line)))
+        wide, narrow = map(_with_constants_in_place, (program, subject.program(traced)))
+        if not _are_alike(wide, narrow, max(rounding, TOLERANCE)):
+            raise run.tracer.refusal(Refused(reason))
+    subject.layout.choices = choices  # whose tables are not rounded
 
 
-def _are_alike(one: Any, other: Any) -> bool:
-    """Whether two programs differ by no more than constants that were made in float32."""
+def _with_constants_in_place(program: Program) -> tuple[object, ...]:
+    """Its other operations. A program lists equal constants once, and rounding makes more equal."""
+    operations, new = list[object](), dict[int, Any]()
+    for value, each in enumerate(program.operations):
+        new[value] = each if isinstance(each, Constant) else len(operations)
+        if not isinstance(each, Constant):
+            operations.append(with_inputs(each, new))
+    return tuple(operations)
+
+
+def _are_alike(one: Any, other: Any, rounding: float = _ROUNDING) -> bool:
+    """Whether two programs differ only in constants, and by no more than this share."""
     if isinstance(one, Struct) and type(one) is type(other):
-        return _are_alike(structs.astuple(one), structs.astuple(other))
+        return _are_alike(structs.astuple(one), structs.astuple(other), rounding)
     if isinstance(one, tuple) and isinstance(other, tuple):
-        return len(one) == len(other) and all(map(_are_alike, one, other))
+        return len(one) == len(other) and all(map(_are_alike, one, other, repeat(rounding)))
     if isinstance(one, np.ndarray | float) and np.shape(one) == np.shape(other):
-        return np.allclose(one, other, rtol=0, atol=_ROUNDING * np.abs(one).max(initial=0))
+        # Small numbers of a matrix are what is left of large terms. A huge cap excuses no other.
+        least = rounding * min(np.abs(one).max(initial=0), PLAIN_MAGNITUDE)
+        return bool((np.isclose(one, other, rounding, 0) | np.isclose(one, other, 0, least)).all())
     return type(one) is type(other) and not isinstance(one, np.ndarray) and bool(one == other)
 
 

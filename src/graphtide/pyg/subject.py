@@ -39,7 +39,8 @@ _AS_IT_IS = Setting()
 _MOST_OWN_NUMBERS = 1 << 25  # in the messages of what the model itself is run on
 _BY_A_MATRIX = (
     "its own code does something else with an adj_t than with an edge_index, and only the latter "
-    "can be translated. Only pass the adj_t on to PyG, or give the example an edge_index"
+    "can be translated. Only pass the adj_t on to PyG, with no message_and_aggregate of your own, "
+    "or give the example an edge_index"
 )
 
 
@@ -178,14 +179,11 @@ class Subject:
         rows = _MOST_OWN_NUMBERS // self._widest(run) // 2
         return trials.part_of_the_example(self.layout, rows, self.keeps_counts)
 
-    def _tracer(
-        self, trial: Trial, setting: Setting, model: torch.nn.Module | None = None
-    ) -> Tracer:
+    def _tracer(self, trial: Trial, setting: Setting, model: torch.nn.Module) -> Tracer:
         counts = {type or "": count for type, count in trial.counts.items()}
         dtype = calling.dtype_of(self.original, self.example)
-        model = self._model if model is None else model
         tracer = Tracer(model, counts, self._order, dtype, self._state, setting)
-        tracer.path.may_fuse = bool(self.example.matrices)
+        tracer.widens = model is self._model
         return tracer
 
     def _run(self, tracer: Tracer, call: Callable[[], object], may_draw: bool = False) -> object:
@@ -197,11 +195,12 @@ class Subject:
         call = self.invocation.of(
             self._model, trials.as_matrices(self.example, trial), trial.counts
         )
-        return self._run(self._tracer(trial, _AS_IT_IS), call, may_draw)
+        return self._run(self._tracer(trial, _AS_IT_IS, self._model), call, may_draw)
 
     def _run_beside(self, trial: Trial, traced: Tracer, setting: Setting) -> object:
         """With an adj_t, and along the path that the `traced` call with an edge_index has taken."""
-        tensors, tracer = trials.as_matrices(self.example, trial), self._tracer(trial, setting)
+        tensors = trials.as_matrices(self.example, trial)
+        tracer = self._tracer(trial, setting, self._model)
         tracer.guard(x for (_, name), x in tensors.items() if name in ("x", "edge_index"))
         result = self._run(tracer, self.invocation.of(self._model, tensors, trial.counts))
         if move := self.parting(tracer.path, traced.path, trial, setting):
@@ -217,15 +216,6 @@ class Subject:
         # Only the first call runs a function that has an `lru_cache`.
         return path.parting_from(self._call(trial, setting)[0].path, rounding)
 
-    def path_in_its_dtype(self, trial: Trial, is_on_a_gpu: bool) -> Path:
-        """That of a call that rounds as the user's does. Its result is not used."""
-        model = calling.for_inference(self.original, self.example.data, widens=False)
-        tensors = calling.moved(trials.as_matrices(self.example, trial), model, self.example)
-        tracer = self._tracer(trial, Setting(is_on_a_gpu), model)
-        tracer.widens = False
-        self._run(tracer, self.invocation.of(model, tensors, trial.counts, self._offered(tensors)))
-        return tracer.path
-
     def optional_labels(self) -> list[str]:
         return calling.Method(self._model, self.invocation.method).optional_labels(self.example)
 
@@ -234,7 +224,7 @@ class Subject:
         tensors = trials.as_matrices(self.example, trial)
         tensors |= {slot: x.roll(shift, 0) for slot, x in tensors.items() if slot.name in labels}
         call = self.invocation._replace(labels=labels).of(self._model, tensors, trial.counts)
-        return self._run(self._tracer(trial, _AS_IT_IS), call)
+        return self._run(self._tracer(trial, _AS_IT_IS, self._model), call)
 
     def trace_in_any_order(self, trial: Trial) -> Run:
         """Where types are equally large, only the edges tell which of them a table is for."""
@@ -248,17 +238,20 @@ class Subject:
                 failures.append(failure)
         raise min(failures, key=lambda each: OTHER_TYPE in str(each))  # which blames the order
 
-    def _call(self, trial: Trial, setting: Setting) -> tuple[Tracer, object]:
+    def _call(self, trial: Trial, setting: Setting, widens: bool = True) -> tuple[Tracer, object]:
         """The tracer that has watched the model, and the result that is to be served."""
-        tracer = self._tracer(trial, setting)
-        tensors = {slot: tensor.clone() for slot, tensor in trial.tensors.items()}
+        model, tensors = self._model, {slot: x.clone() for slot, x in trial.tensors.items()}
+        if not widens:  # so it rounds as the user's call does
+            model = calling.for_inference(self.original, self.example.data, widens=False)
+            tensors = calling.moved(tensors, model, self.example)
+        tracer = self._tracer(trial, setting, model)
         for slot, tensor in tensors.items():
             tracer.mark(tensor, self._symbol(tracer, trial, slot, tensor))
         for edge_type in self.example.matrices:
             if (weights := tensors.get(Slot(edge_type, "edge_weight"))) is not None:
                 tracer.weights_of_matrices[id(tensors[Slot(edge_type, "edge_index")])] = weights
-        for name, table, _ in self._tables:
-            if name not in self._plain_tables:
+        for name, table, _ in calling.tables_of(model):
+            if self._tables and name not in self._plain_tables:
                 tracer.mark(table, Table(name))
         invocation, offered = self.invocation, self._offered(tensors)
         for name, tensor in offered.items():
@@ -267,7 +260,7 @@ class Subject:
             type: Count(count, tracer.sizes.counts, True, owner=number)
             for number, (type, count) in enumerate(trial.counts.items())
         }
-        call = invocation.of(self._model, tensors, counts, offered)
+        call = invocation.of(model, tensors, counts, offered)
         return tracer, invocation.chosen(self._run(tracer, call))
 
     def _offered(self, tensors: dict[Slot, Tensor]) -> dict[str, Tensor]:
@@ -279,14 +272,20 @@ class Subject:
         x, edge_index = tensors[Slot(None, "x")], tensors[Slot(None, "edge_index")]
         return {name: x.new_ones(edge_index.shape[1]) for name in names}
 
-    def trace(self, trial: Trial, is_random: bool = True, setting: Setting = _AS_IT_IS) -> Run:
-        tracer, result = self._call(trial, setting)
+    def trace(
+        self,
+        trial: Trial,
+        is_random: bool = True,
+        setting: Setting = _AS_IT_IS,
+        widens: bool = True,
+    ) -> Run:
+        tracer, result = self._call(trial, setting, widens)
         is_resized = trial.counts != self.example.counts
         picks = embeddings(tracer, result, list(trial.counts.items()), is_random, is_resized)
         outputs: Any = {tracer.builder.domains[pick.rows.value]: pick for pick in picks}
         numbers = {id(leaf): number for number, leaf in enumerate(leaves(result))}
         places = {t: Place(numbers.get(id(x.tensor)), x.rows.axis) for t, x in outputs.items()}
-        if self.example.matrices:
+        if self.example.matrices and widens:
             own = self._run_beside(trial, tracer, setting) if is_random else self.run_plainly(trial)
             outputs = self._with_matrices(result, self.invocation.chosen(own), outputs)
         return Run(tracer, outputs, places)

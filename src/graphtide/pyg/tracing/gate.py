@@ -212,8 +212,6 @@ class Gate:
             if code.co_name == "__exit__":  # which may swallow an error
                 raise self.refuse(_CATCHES)
             self._adopt(namespace)
-            if caller and _is_by_a_library(caller):
-                self.path.enter(frame)
             # Python 3.13 reports instructions only to a frame that has its function already.
             frame.f_trace = watch = _Watch(self, code)
             frame.f_trace_opcodes, frame.f_trace_lines = True, False
@@ -257,8 +255,6 @@ class _Watch:
             if instruction is not handled:
                 self._gate.path.execute(frame)
                 self._top = self._step(frame, instruction)
-        elif event == "return":
-            self._gate.path.leave(frame)
         return self
 
     def _step(self, frame: FrameType, instruction: dis.Instruction) -> object:

@@ -142,7 +142,8 @@ def array(constant: object) -> Float64s:
             "it uses rows or edges where only its own weights can be served; compute that part "
             "outside the model, and pass it as features or attributes"
         )
-    return np.asarray(constant.detach() if isinstance(constant, Tensor) else constant, np.float64)
+    numbers = constant.detach().double() if isinstance(constant, Tensor) else constant
+    return np.asarray(numbers, np.float64)
 
 
 def leaves(nested: object) -> list[Any]:

@@ -436,10 +436,10 @@ class Tracer(TorchFunctionMode):
             found = notes[id(argument)].symbol if id(argument) in notes else argument
             if isinstance(found, Table):
                 is_weight = _name(call.function) in _PRODUCTS and argument is not args[0]
-                return (not is_weight and self.as_rows(argument, found)) or argument
+                return (not is_weight and self.as_rows(argument, found)) or _widened(argument)
             if isinstance(found, Ids) and found.name == "x" and _is_float(call.result):
                 return self._as_floats(found, argument)
-            return found
+            return _widened(found)
 
         symbols, keywords = mapped((args, kwargs), symbol)
         if not any(isinstance(each, Symbol) for each in leaves([symbols, keywords])):
