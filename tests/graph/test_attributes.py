@@ -5,10 +5,10 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from graphtide.cluster.loading.assembly import assemble
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import features
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.restoring import restore
 from graphtide.graph.snapshots import take_image
@@ -17,9 +17,8 @@ from graphtide.kernels.lanes import LANES
 from graphtide.model.program import Program
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.formats import UnknownFormat
-from graphtide.protocol.partition import UNKEYED
 from graphtide.protocol.schema import TYPE_SHIFT, EdgeType, Schema, VertexType
-from graphtide.protocol.updates import Op, Updates, check, require_little_padding
+from graphtide.protocol.updates import Op, Updates, check, require_little_padding, take
 from graphtide.snapshots.migration import upgrade
 from graphtide_lab.checkers.program_oracle import Multigraph
 from graphtide_lab.runners.simulator.schemas import fit_to_schema
@@ -124,15 +123,15 @@ def test_both_ends_keep_exactly_the_copies_and_features_that_are_left(monkeypatc
 
 @each_schema
 def test_a_loaded_image_has_them_too(schema):
-    oracle, widths, segments = multigraph(schema), Widths.of(schema), []
+    oracle, source = multigraph(schema), Source([], [])
     random = np.random.default_rng(0)
     stream = churn(random, np.arange(30), schema.width, 12)
     stream = [Updates(each.op & 2, each.src, each.dst, each.kind, each.features) for each in stream]
     for updates in fit_to_schema(random, stream, schema):
         oracle.apply(batch := check(updates, schema))
-        segments += route(batch, 1, widths=widths)
-    image = assemble([lambda: segments, list], widths, np.zeros(0, np.int64), UNKEYED)
-    restore(graph := partition(schema), upgrade(image))
+        for chunks, op in zip(source, (Op.SET_FEATURES, Op.ADD_EDGE), strict=True):
+            chunks.append([take(batch, np.flatnonzero(batch.op == op), schema)].copy)
+    load(graph := partition(schema), source)
     assert contents([flat(through_a_snapshot(graph, schema))], schema) == expected(oracle)
 
 

@@ -13,6 +13,7 @@ from graphtide.graph.entries import MAX_COPIES, TAG_BITS
 from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
+from graphtide.graph.snapshots import take_image
 from graphtide.kernels.threads import Pool
 from graphtide.protocol.schema import EdgeType, Schema, VertexType
 from graphtide.protocol.updates import Op, Updates, check, slices_of
@@ -54,7 +55,6 @@ def test_built_lists_hold_their_arcs_and_can_be_emptied(short_order, copies, tag
     arcs = some_arcs(5000, 60_000, copies, tags)
     lists = built(5000, arcs, arcs, short_order=short_order)
     assert counted(lists.arcs(np.arange(5001))) == counted(Arcs.join(arcs, arcs.reversed()))
-    assert lists.are_intact(slice(0, 5001))
     lists.change(Arcs.join(arcs, arcs.reversed()).negated())
     publish(lists)
     assert (lists.copies, bytes_in_use(lists), lists.heads.any()) == (0, 0, False)
@@ -123,5 +123,5 @@ def test_a_loaded_graph_is_the_one_that_the_same_updates_make(schema, monkeypatc
     for batch in batches:
         updated.apply(*route(batch, 1, widths=updated.widths)[0])
     assert contents(loaded) == contents(updated)
-    assert loaded.is_intact(slice(0, len(loaded.ids)))
+    take_image(loaded, 0)  # which compares the graph with its checksums
     assert fractions == sorted(fractions) and fractions[-1] == 1

@@ -6,12 +6,11 @@ from functools import partial
 
 import numpy as np
 
-from graphtide import Op, Updates
+from graphtide import Op
 from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.updates import Batch
-from graphtide_lab.workloads.changes import edge_changes, vertex_changes
 from graphtide_lab.workloads.marketplace import Marketplace, Purpose
 from graphtide_lab.workloads.numbering import find_turns
 
@@ -37,15 +36,6 @@ class GeneratedGraph:
     @property
     def rows(self) -> int:
         return self.market.vertices + self.market.edge_count
-
-    def read(self, chunk: int) -> Iterator[Updates]:
-        """Some vertices' features, and then some edges."""
-        market = self.market
-        vertices = self._part_of(market.vertices, chunk, self.count).astype(np.int32)
-        features = market.features_of(vertices)
-        yield vertex_changes(Op.SET_FEATURES, vertices, features).as_updates(market)
-        edges = market.numbered_edges(self._part_of(market.edge_count, chunk, self.count))
-        yield edge_changes(Op.ADD_EDGE, edges).as_updates(market)
 
     @property
     def source(self) -> Source:

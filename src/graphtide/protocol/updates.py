@@ -8,9 +8,10 @@ from __future__ import annotations  # keeps the signatures in `help` short
 
 import functools
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from itertools import pairwise, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -251,9 +252,13 @@ def join_records(
 
 def slices_of(batch: Batch, schema: Schema, size: int) -> Iterator[Batch]:
     """Views of its updates, so many at a time."""
+    return slices_at(batch, schema, range(size, len(batch.op) + size, size))
+
+
+def slices_at(batch: Batch, schema: Schema, ends: Iterable[int]) -> Iterator[Batch]:
+    """Views of its updates, each from one of these ends to the next."""
     features, attributes = batch.features, batch.attributes
-    for first in range(0, len(batch.op), size):
-        at = slice(first, first + size)
+    for at in starmap(slice, pairwise([0, *ends])):
         some = Batch(batch.op[at], batch.src[at], batch.dst[at], batch.kind[at], features)
         rows = feature_widths(some, schema).sum() // (1 if schema.is_typed else schema.width)
         own_features, features = np.split(features, [rows])

@@ -22,18 +22,18 @@ from graphtide import InvalidInput
 from graphtide.cluster import backup
 from graphtide.cluster.graph_files import find_pieces, fingerprint, write_batch
 from graphtide.cluster.inventory import list_files
-from graphtide.cluster.loading import coordinator, loader, report, shuffle
-from graphtide.cluster.loading.assembly import assemble
+from graphtide.cluster.loading import builder, coordinator, loader, report, shuffle
+from graphtide.cluster.loading.checked_rows import CheckedRows, Table
 from graphtide.cluster.loading.load import Load
 from graphtide.cluster.loading.messages import Failure
 from graphtide.cluster.loading.pool import processes
-from graphtide.cluster.loading.spill import Spill
 from graphtide.dataflow.exchange.routing import route
+from graphtide.graph import loading as graph_loading
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.restoring import restore
-from graphtide.graph.widths import Widths
+from graphtide.graph.snapshots import take_image
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import Description, Founding, Loaded, read_description
 from graphtide.metadata.split_list import extend_split_list, read_split_list
@@ -45,7 +45,7 @@ from graphtide.protocol.errors import ClusterError
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import Role, narrow, token_fingerprint
 from graphtide.protocol.updates import Batch, Updates, check
-from graphtide.snapshots.migration import FlatImage, upgrade
+from graphtide.snapshots.migration import FlatImage
 from graphtide.snapshots.saving import Snapshots, open_storage
 from tests.graph.images import flat, restored
 from tests.keys import PARTITIONER
@@ -177,18 +177,41 @@ pickle.loads({pickle.dumps(load)!r}).from_folder({tmp_path / "killed"!r}, {scrat
     assert contents(snapshots(log, load)) == expected
 
 
-def test_threads_build_a_partition_from_slices_in_scrambled_order(cluster, tmp_path, monkeypatch):
-    log, _, load = cluster
-    expected = write_graph(tmp_path / "graph", seed=7)
-    monkeypatch.setattr(shuffle, "_SLICE_ROWS", 10_000)
-    part = loader.Part(0, tmp_path / "graph", True, "127.0.0.1", tmp_path, threads=3)
-    with ThreadPoolExecutor(1) as thread, patch.object(shuffle, "gather", wraps=shuffle.gather):
+def load_with_threads(load: Load, folder: Path) -> None:
+    part = loader.Part(0, folder, True, "127.0.0.1", folder.parent, threads=3)
+    with ThreadPoolExecutor(1) as thread:
         loading = thread.submit(loader.load_part, load.access, part, timeout_s=300)
         load.from_loaders(1, timeout_s=300)
         loading.result()
-        assert shuffle.gather.call_count == 5 * WORKERS
-    images = snapshots(log, load)
-    assert contents(images) == expected
+
+
+def test_threads_build_a_partition_from_chunks(cluster, tmp_path, monkeypatch):
+    log, _, load = cluster
+    expected = write_graph(tmp_path / "graph", seed=7)
+    monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
+    monkeypatch.setattr("graphtide.cluster.loading.spill._JOINED_BYTES", 1)
+    load_with_threads(load, tmp_path / "graph")
+    assert contents(snapshots(log, load)) == expected
+
+
+def test_a_whole_copy_is_read_again_from_files_that_must_not_change(cluster, tmp_path, monkeypatch):
+    def change_kinds(*arguments):
+        edges = pq.read_table(path := tmp_path / "changing/edges/b.parquet")
+        pq.write_table(edges.set_column(2, "kind", edges["kind"][::-1]), path)
+        return build(*arguments)
+
+    log, _, load = cluster
+    load, build = load._replace(design=DESIGN._replace(workers=1)), builder.Builder.build
+    monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
+    monkeypatch.delattr(CheckedRows, "write")  # it needs no scratch file
+    write_graph(tmp_path / "changing", seed=8)
+    refused = pytest.raises(ClusterError, match=r"changed while .*b\.parquet has other rows")
+    with patch.object(builder.Builder, "build", change_kinds), refused:
+        load_with_threads(load, tmp_path / "changing")
+    assert snapshots(log, load) is None
+    expected = write_graph(tmp_path / "graph", seed=7)
+    load_with_threads(load, tmp_path / "graph")
+    assert contents(snapshots(log, load)) == expected
 
 
 @contextmanager
@@ -557,23 +580,23 @@ def test_a_failed_loader_stops_its_threads_and_waits_for_them(cluster, tmp_path,
             is_test_over.set()
 
 
-def test_a_scratch_file_takes_48_bytes_for_each_edge(tmp_path):
+def test_a_scratch_file_takes_36_bytes_for_each_edge(tmp_path):
     ends, zeros = np.arange(10_000), np.zeros(10_000, np.uint8)
     with (tmp_path / "scratch").open("wb") as file:
-        Spill(file, 4, Widths(16), PARTITIONER).write(
-            [Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))]
+        CheckedRows(file, SCHEMA, 50, PARTITIONER).write(
+            Table.EDGES, [Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), "f4"))]
         )
-        assert file.tell() == pytest.approx(48 * len(ends), rel=0.001)
+        assert file.tell() == pytest.approx(36 * len(ends), rel=0.02)
 
 
 def test_more_copies_of_an_edge_than_an_entry_can_count():
     copies = MAX_COPIES + 5
     ends, zeros = np.full(copies, 3), np.zeros(copies, np.uint8)
     batch = Batch(zeros, ends, ends + 1, zeros, np.zeros((0, 16), np.float32))
-    image = assemble([lambda: route(batch, 1)], Widths(16), np.zeros(0, np.int64), PARTITIONER)
-    assert contents([image]) == ({}, {(3, 4, 1): copies, (4, 3, 0): copies})
+    graph_loading.load(built := Partition(16), graph_loading.Source([], [[batch].copy]))
+    assert contents([flat(built)]) == ({}, {(3, 4, 1): copies, (4, 3, 0): copies})
     graph = Partition(16)
-    restore(graph, upgrade(image))
+    restore(graph, take_image(built, 0))
     graph.apply(
         *route(Batch(zeros[1:] + 1, ends[1:], ends[1:] + 1, zeros[1:], batch.features), 1)[0]
     )

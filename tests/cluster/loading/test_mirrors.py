@@ -1,16 +1,19 @@
 """A list with every edge both ways is one undirected edge for each pair, and no other list is."""
 
+import tempfile
 from collections import Counter
 
 import numpy as np
 import pytest
 
 from graphtide.cluster.loading import mirrors
+from graphtide.cluster.loading.checked_rows import CheckedRows, Table
 from graphtide.dataflow.exchange.routing import route
+from graphtide.graph.vertex_cut import Ranks
 from graphtide.graph.widths import Widths
 from graphtide.protocol.conventions import EDGES, ONCE, SELF_LOOPS, TWICE, UNDIRECTED
 from graphtide.protocol.schema import KINDS, EdgeType, Schema, VertexType
-from graphtide.protocol.updates import Batch, Updates, check
+from graphtide.protocol.updates import Batch, Updates, check, concatenated
 from tests.keys import PARTITIONER
 
 PLAIN = Schema(2, attribute_width=2, conventions=((EDGES, UNDIRECTED),))
@@ -30,9 +33,16 @@ def mirrored(edges: list[Edge], schema: Schema = PLAIN) -> list[int]:
 
 
 def records(batch: Batch, schema: Schema, relations: list[int]) -> Counter[tuple[int, ...]]:
-    parts = route(batch, 3, 0, PARTITIONER, Widths.of(schema))
-    kept = mirrors.folded(list(parts), relations, schema)
-    return Counter(map(tuple, np.concatenate([each.records for each in kept]).tolist()))
+    with tempfile.TemporaryFile() as scratch:
+        rows = CheckedRows(scratch, schema, 1, PARTITIONER)
+        rows.write(Table.EDGES, [batch])
+        _, edges, loops = (
+            list(rows.read(0, table, (0, 1), Ranks(batch.src[:0]))) for table in Table
+        )
+    kept = [mirrors.folded(each, relations, schema) for each in edges]
+    kept += mirrors.halved(loops, relations, schema)
+    [routed] = route(concatenated(kept), 1, widths=Widths.of(schema))
+    return Counter(map(tuple, routed.records.tolist()))
 
 
 @pytest.mark.parametrize(

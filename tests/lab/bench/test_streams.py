@@ -85,10 +85,12 @@ def test_shares_chunks_and_the_loaders_parts_are_the_same_graph(monkeypatch):
         by_chunk.update(zip(*(column.tolist() for column in edges), strict=True))
     assert by_chunk == by_share
     numbers = {id: n for n, id in enumerate(MARKET.ids(np.arange(MARKET.vertices)).tolist())}
-    for vertices, edges in map(GeneratedGraph(MARKET).read, range(GeneratedGraph(MARKET).count)):
+    source = GeneratedGraph(MARKET).source
+    for vertices in (batch for chunk in source.vertices for batch in chunk()):
         featured.update(
             zip(map(numbers.get, vertices.src.tolist()), vertices.features, strict=True)
         )
+    for edges in (batch for chunk in source.edges for batch in chunk()):
         ends = (map(numbers.get, column.tolist()) for column in (edges.src, edges.dst))
         loaded.update(zip(*ends, edges.kind.tolist(), strict=True))
     assert loaded == by_share

@@ -7,7 +7,8 @@ from typing import Any
 
 import numpy as np
 
-from graphtide.cluster.loading import spill
+from graphtide.cluster.loading import shuffle
+from graphtide.cluster.loading.checked_rows import Table
 from graphtide.dataflow.exchange import packing
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.rounds import END, Chunk
@@ -15,6 +16,8 @@ from graphtide.dataflow.exchange.routing import merge
 from graphtide.dataflow.exchange.tables import Table, scatter
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
 from graphtide.graph.image import InMemory
+from graphtide.graph.loading import Source, load
+from graphtide.graph.partition import Partition
 from graphtide.graph.pieces import HEADER as PIECE
 from graphtide.graph.pieces import MAGIC, SNAPSHOT_FORMAT, Kind, seal
 from graphtide.graph.restoring import restore
@@ -31,6 +34,7 @@ from graphtide.node.exchange.link import HEADER, LinkBroken, PeerLink
 from graphtide.node.exchange.pump import Alarm, Pump
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.formats import UnknownFormat
+from graphtide.protocol.updates import Op, Updates, check, pack
 from graphtide.snapshots import codec
 from graphtide_lab.runners.fuzz import samples
 from graphtide_lab.runners.fuzz.clients import Transport
@@ -128,20 +132,17 @@ def exchange_rows() -> Target:
 
 
 def loader_segment() -> Target:
-    graph = samples.partition()
-
     def attempt(data: bytes) -> bool:
         try:
-            routed = spill.unpack(_array(data), Widths.of(SCHEMA))
-        except ValueError:
+            edges = shuffle.unpack(_array(data).data, Table.EDGES, SCHEMA)
+        except InvalidInput:
             return False
-        graph.apply(*routed)
+        load(graph := Partition(SCHEMA), Source([], [[edges].copy]))
         samples.require_sound(graph)
         return True
 
-    return Target(
-        [b"".join(map(bytes, spill.pack(samples.routed(count)))) for count in (2, 12)], attempt
-    )
+    edges = (check(Updates(Op.ADD_EDGE, range(count), [1] * count), SCHEMA) for count in (2, 12))
+    return Target(list(map(pack, edges)), attempt)
 
 
 def snapshot() -> Target:

@@ -1,24 +1,21 @@
 """A graph that a program makes as it is loaded, in place of files."""
 
-from collections.abc import Iterator
 from typing import Protocol, runtime_checkable
 
-from graphtide.protocol.updates import Updates
+from graphtide.graph.loading import Source
 
 
 @runtime_checkable
 class Chunks(Protocol):
-    """Each chunk is read once, by any loader, in no particular order. Loaders get it by pickle.
+    """Loaders get it by pickle, and each takes a share. Each edge is taken as it is given.
 
     There are no files whose list could be checked, so the load must be an `unchecked` one.
     """
 
     @property
-    def count(self) -> int: ...
+    def source(self) -> Source:
+        """The whole graph."""
 
     @property
     def rows(self) -> int:
-        """The vertices and edges of all chunks together."""
-
-    def read(self, chunk: int) -> Iterator[Updates]:
-        """Updates that only set features or add edges. Each edge is taken as it is given."""
+        """Its vertices and edges together."""

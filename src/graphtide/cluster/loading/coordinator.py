@@ -114,8 +114,8 @@ class LoaderStates:
 
     def begin_building(self, split_ids: Int64s) -> None:
         addresses = [self._bulletins[part].address for part in range(self._orders.loaders)]
-        rows = sum(each.rows for each in self._bulletins.values())
-        self.sources = Sources(addresses, split_ids.tobytes(), rows, self._mirrored())
+        sizes = [self._bulletins[part].size_bytes for part in range(self._orders.loaders)]
+        self.sources = Sources(addresses, split_ids.tobytes(), sizes, self._mirrored())
 
     def _balances(self) -> mirrors.Balances:
         """An older backup's files do not say that they are ours."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import os
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
@@ -14,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from graphtide.cluster.backup_writers import drop_earlier_writers
+from graphtide.cluster.cores import allowed_cores
 from graphtide.cluster.graph_files import find_pieces
 from graphtide.cluster.inventory import find_list
 from graphtide.cluster.loading.coordinator import LoaderStates, coordinate
@@ -59,7 +59,7 @@ class Load(NamedTuple):
         pieces = find_pieces(folder, self.description.schema)
         if not pieces and not find_list(folder) and any(folder.glob("*/**/*.parquet")):
             return self.from_nothing()  # any other folder without rows is for a loader to judge
-        cores = len(os.sched_getaffinity(0))
+        cores = allowed_cores()
         loaders = min(_MOST_LOCAL_LOADERS, cores, len(pieces) or 1)
         threads = math.ceil(cores / min(loaders, self.design.workers))
         with processes(loaders) as pool:

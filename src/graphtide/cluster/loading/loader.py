@@ -1,4 +1,4 @@
-"""One loader: it routes its rows, hands out the records, and saves some partitions' snapshots.
+"""One loader: it checks its rows, hands them out, and saves some partitions' snapshots.
 
 Loader i of n builds the partitions i, i + n and so on, one at a time. The work is done in threads,
 so that the event loop is always free to report. They stop at their next step once the load is over,
@@ -7,22 +7,26 @@ and are waited for: one that is still inside Arrow when the interpreter ends abo
 
 import asyncio
 import copy
-import os
+import gc
 import socket
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
+from itertools import groupby
 from pathlib import Path
-from typing import IO, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 
 from graphtide.cluster import backup
 from graphtide.cluster.backup_writers import read_writers, restore_writers
+from graphtide.cluster.cores import allowed_cores
 from graphtide.cluster.graph_files import (
     FilePiece,
     conventions_of,
@@ -35,7 +39,8 @@ from graphtide.cluster.graph_files import (
 from graphtide.cluster.graph_folder import children_on_disk, other_data
 from graphtide.cluster.inventory import take_inventory
 from graphtide.cluster.loading import mirrors, shuffle
-from graphtide.cluster.loading.assembly import assemble
+from graphtide.cluster.loading.builder import Builder
+from graphtide.cluster.loading.checked_rows import CheckedRows, Table
 from graphtide.cluster.loading.chunks import Chunks
 from graphtide.cluster.loading.download import download_share
 from graphtide.cluster.loading.messages import (
@@ -48,12 +53,13 @@ from graphtide.cluster.loading.messages import (
     Sources,
     bulletin_interval_s,
 )
-from graphtide.cluster.loading.spill import Spill
 from graphtide.cluster.table_files import require_own_rows
-from graphtide.dataflow.exchange.routing import Routed
-from graphtide.graph.image import Image
+from graphtide.graph.building import Unsound
+from graphtide.graph.loading import Chunk
+from graphtide.graph.partition import Partition
+from graphtide.graph.snapshots import Streamed
 from graphtide.graph.vertex_cut import Ranks, giant_length
-from graphtide.graph.widths import Widths
+from graphtide.kernels.threads import Pool
 from graphtide.log.connection import Log, NoAnswer, connect
 from graphtide.log.registry import Registry
 from graphtide.metadata.description import bind
@@ -68,18 +74,16 @@ from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder
 from graphtide.protocol.parquet import MAX_GROWTH_BYTES, capped_growth
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Batch, Op, check
-from graphtide.snapshots.content import Stored
-from graphtide.snapshots.migration import upgrade
+from graphtide.protocol.updates import Batch, Op, encoded_size
 from graphtide.snapshots.saving import Snapshots, open_storage
 from graphtide.snapshots.stores.blobs import StorageError
 
 _ANSWER_PATIENCE_S = 2.0
 _RETRY_PAUSE_S = 0.2
-_MOST_THREADS = 16  # each holds a slice's records
+_LARGEST_READ_AGAIN = 96 << 20  # bytes of a piece, since a builder's threads each hold a whole one
 _MOST_NAMES = 10  # of files that are reported as not loaded
-_ROUTING_FRACTION = 0.3  # of the progress bar
-_FETCHING_FRACTION = 0.35  # sorting and saving get the rest
+_ROUTING_FRACTION = 0.2  # of the progress bar
+_BUILDING_FRACTION = 0.55  # saving gets the rest
 _OWN_MODEL = f"It is a backup: give its {backup.MODEL} as --model"
 
 
@@ -90,7 +94,7 @@ class Part(NamedTuple):
     graph: Path | Bucket | Chunks  # all but a folder are always shared
     is_shared: bool  # whether a folder holds the whole graph, or only this loader's files
     host: str  # bound, and advertised to the other loaders
-    scratch: Path | None  # where to keep 48 bytes for each edge; by default, the system's choice
+    scratch: Path | None  # for rows that must be copied; by default, the system's choice
     threads: int | None = None  # that build a partition; by default, one for each core allowed
 
 
@@ -101,21 +105,21 @@ def load_part(access: Access, part: Part, timeout_s: float) -> None:
     """
     try:
         listener = socket.create_server((part.host, 0), backlog=1024)
-        with tempfile.TemporaryFile(dir=part.scratch) as scratch:
-            asyncio.run(_take_part(access, part, listener, scratch, timeout_s))
+        with ExitStack() as files:  # which outlast the threads
+            asyncio.run(_take_part(access, part, listener, files, timeout_s))
     except OSError as error:
         raise ClusterError(f"loader {part.number}: {error}") from error
 
 
 async def _take_part(
-    access: Access, part: Part, listener: socket.socket, scratch: IO[bytes], timeout_s: float
+    access: Access, part: Part, listener: socket.socket, files: ExitStack, timeout_s: float
 ) -> None:
     try:
         log = await asyncio.wait_for(connect(access.urls, access.token), timeout_s)
     except TimeoutError:
         raise ClusterError(f"no log answered at {', '.join(access.urls)}") from None
     try:
-        await _Loader(log, access.token, part, listener, scratch).run(timeout_s)
+        await _Loader(log, access.token, part, listener, files).run(timeout_s)
     finally:
         await log.close()
 
@@ -130,15 +134,58 @@ def _capped(batches: Iterator[Batch]) -> Iterator[Batch]:
         yield batch
 
 
+class _Input(NamedTuple):
+    """Some of a loader's rows."""
+
+    table: Table
+    checked: Chunk  # is called once
+    again: Chunk | None  # if the rows need no copy
+    name: str
+
+
+def _digested(batches: Iterable[Batch], digest: xxhash.xxh3_64) -> Iterator[Batch]:
+    for batch in batches:
+        for column in batch:
+            digest.update(np.ravel(column).data)
+        yield batch
+
+
+def _can_be_read_again(piece: FilePiece, schema: Schema) -> bool:
+    """Text is too slow to parse three times."""
+    is_edges = piece.table == "edges"
+    numbers = piece.rows * (schema.attribute_width if is_edges else schema.width)
+    return (
+        piece.path.suffix == ".parquet"
+        and encoded_size(piece.rows, numbers) <= _LARGEST_READ_AGAIN
+        and (piece.is_literal or not (is_edges and mirrors.counts_loops_twice(piece.type, schema)))
+    )
+
+
+class _Reported(Streamed):
+    """A new graph's snapshot, which tells how far it has got."""
+
+    def __init__(self, graph: Partition, progress: Callable[[float], None]) -> None:
+        super().__init__(graph, 0)
+        self._progress = progress
+
+    def __iter__(self) -> Iterator[memoryview]:
+        size_bytes = 0
+        for piece in super().__iter__():
+            size_bytes += piece.nbytes
+            self._progress(size_bytes / max(size_bytes, self.expected_bytes))
+            yield piece
+
+
 class _Loader:
     def __init__(
-        self, log: Log, token: str, part: Part, listener: socket.socket, scratch: IO[bytes]
+        self, log: Log, token: str, part: Part, listener: socket.socket, files: ExitStack
     ) -> None:
         self._log = log
         self._token = token
         self._part = part
         self._listener = listener
-        self._scratch = scratch
+        self._files = files
+        self._scratch = files.enter_context(tempfile.TemporaryFile(dir=part.scratch))  # noqa: SIM115
         self._bulletin = Bulletin(part=part.number, address=(part.host, listener.getsockname()[1]))
         self._sources: asyncio.Future[Sources] = asyncio.get_running_loop().create_future()
         self._writers: list[bytes] = []  # of a backup, if it is for this part to restore them
@@ -214,42 +261,42 @@ class _Loader:
 
     async def _work(self, orders: Orders) -> None:
         """What goes wrong is for the coordinator to hear, who tells every loader."""
-        bulletin, widths = self._bulletin, Widths.of(orders.description.schema)
+        bulletin, described = self._bulletin, orders.description
         try:
-            buckets = shuffle.count_buckets(orders.layout.workers)
-            spill = Spill(self._scratch, buckets, widths, orders.description.partitioner)
-            bulletin.sample = (await asyncio.to_thread(self._route, orders, spill)).tobytes()
+            workers = orders.layout.workers
+            rows = CheckedRows(self._scratch, described.schema, workers, described.partitioner)
+            bulletin.sample = (await asyncio.to_thread(self._route, orders, rows)).tobytes()
             bulletin.awaits_sources = True
             sources = await self._sources
             if self._writers:
                 await restore_writers(Registry(self._log), orders.layout.number, self._writers)
             split_ranks = Ranks(np.frombuffer(sources.split_ids, np.int64).copy())
-            source = shuffle.ShuffleSource(self._token, orders.layout, spill, split_ranks)
+            source = shuffle.ShuffleSource(self._token, orders.layout, rows, split_ranks)
             self._serving.enter_context(source.serving(self._listener))
-            await self._build(orders, sources, split_ranks.ids)
+            await self._build(orders, sources)
             bulletin.has_saved = True
         except InvalidInput as error:
             bulletin.failure = Failure(str(error), is_invalid_input=True)
-        except (OSError, MemoryError, StorageError) as error:
+        except (OSError, MemoryError, StorageError, Unsound) as error:
             bulletin.failure = Failure(f"loader {bulletin.part}: {error}")
 
-    def _route(self, orders: Orders, spill: Spill) -> Int64s:
-        """Check and spill this part's rows. Returns a sample of the ends of its edges."""
+    def _route(self, orders: Orders, rows: CheckedRows) -> Int64s:
+        """Check and keep this part's rows. Returns a sample of the ends of its edges."""
         schema, part = orders.description.schema, self._part
         if isinstance(part.graph, Chunks):
-            return self._spill_chunks(part.graph, orders, spill)
+            return self._keep_chunks(part.graph, orders, rows)
         if isinstance(part.graph, Bucket):
             scratch = part.scratch or Path(tempfile.gettempdir())
-            with draft_folder(scratch / f"download-{socket.gethostname()}") as draft:
-                (folder := draft / "graph").mkdir(mode=0o700)
-                listing, others = download_share(
-                    part.graph, schema, part.number, orders.loaders, folder, self._stop_if_over
-                )
-                self._bulletin.listing, self._bulletin.other_data = listing, others[:_MOST_NAMES]
-                self._heed_backup(folder, orders)
-                pieces = find_pieces(folder, schema)
-                self._require_own_rows(pieces, orders)
-                return self._spill(folder, pieces, orders, spill)
+            draft = draft_folder(scratch / f"download-{socket.gethostname()}")
+            (folder := self._files.enter_context(draft) / "graph").mkdir(mode=0o700)
+            listing, others = download_share(
+                part.graph, schema, part.number, orders.loaders, folder, self._stop_if_over
+            )
+            self._bulletin.listing, self._bulletin.other_data = listing, others[:_MOST_NAMES]
+            self._heed_backup(folder, orders)
+            pieces = find_pieces(folder, schema)
+            self._require_own_rows(pieces, orders)
+            return self._keep_files(folder, pieces, orders, rows)
         pieces = find_pieces(part.graph, schema)
         self._bulletin.other_data = other_data(children_on_disk(part.graph))[:_MOST_NAMES]
         self._heed_backup(part.graph, orders)
@@ -260,7 +307,7 @@ class _Loader:
         else:
             # A vertex's row may come twice, but an edge's would be two edges.
             self._bulletin.claims = fingerprints([each for each in pieces if each.table == "edges"])
-        return self._spill(part.graph, pieces, orders, spill)
+        return self._keep_files(part.graph, pieces, orders, rows)
 
     def _heed_backup(self, folder: Path, orders: Orders) -> None:
         """Whoever runs `init` need not see the graph, and so cannot know that it is a backup."""
@@ -287,47 +334,85 @@ class _Loader:
                 raise
             self._bulletin.foreign_rows = str(error)
 
-    def _spill(self, folder: Path, pieces: list[FilePiece], orders: Orders, spill: Spill) -> Int64s:
+    def _keep_files(
+        self, folder: Path, pieces: list[FilePiece], orders: Orders, rows: CheckedRows
+    ) -> Int64s:
         self._bulletin.conventions = merged(self._bulletin.conventions, conventions_of(pieces))
+        schema = orders.description.schema
 
-        def batches() -> Iterator[Batch]:
-            for piece in pieces:
-                for batch in _capped(read_piece(piece, orders.description.schema)):
-                    if piece.table == "edges":
-                        self._weigh_edges(piece, batch, orders.description.schema)
-                    yield batch
+        def checked(piece: FilePiece) -> Iterator[Batch]:
+            for batch in _capped(read_piece(piece, schema)):
+                if piece.table == "edges":
+                    self._weigh_edges(piece, batch, schema)
+                yield batch
 
-        sample = self._write(batches(), sum(piece.rows for piece in pieces), orders, spill)
+        def as_input(piece: FilePiece) -> _Input:
+            again = (
+                partial(read_piece, piece, schema) if _can_be_read_again(piece, schema) else None
+            )
+            return _Input(
+                Table[piece.table.upper()], partial(checked, piece), again, str(piece.path)
+            )
+
+        sample = self._keep(map(as_input, pieces), sum(each.rows for each in pieces), orders, rows)
         if orders.is_checked:
             self._take_inventory(folder, pieces)
         return sample
 
-    def _spill_chunks(self, chunks: Chunks, orders: Orders, spill: Spill) -> Int64s:
-        own = range(self._part.number, chunks.count, orders.loaders)
-        schema = orders.description.schema
-        batches = (check(updates, schema) for chunk in own for updates in chunks.read(chunk))
-        return self._write(batches, chunks.rows * len(own) // chunks.count, orders, spill)
+    def _keep_chunks(self, chunks: Chunks, orders: Orders, rows: CheckedRows) -> Int64s:
+        inputs = (
+            _Input(table, chunk, chunk, "a chunk of the graph")
+            for table, every in zip(Table, chunks.source, strict=False)
+            for chunk in share_of(every, [1] * len(every), self._part.number, orders.loaders)
+        )
+        return self._keep(inputs, chunks.rows / orders.loaders, orders, rows)
 
-    def _write(self, batches: Iterator[Batch], rows: int, orders: Orders, spill: Spill) -> Int64s:
-        """`rows` may be a guess, as it is for text files."""
+    def _keep(
+        self, inputs: Iterable[_Input], count: float, orders: Orders, rows: CheckedRows
+    ) -> Int64s:
+        """`count` may be a guess at their rows, as it is for text files."""
         sample = [np.zeros(0, np.int64)]
         random = np.random.default_rng(self._part.number)
-        rate = SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
+        is_whole = orders.layout.workers == 1  # and so gains nothing by splitting a giant
+        rate = 0 if is_whole else SAMPLES_OF_A_GIANT / giant_length(orders.layout.workers)
 
-        def sampled() -> Iterator[Batch]:
-            for batch in batches:
+        def sampled(some: Iterable[_Input]) -> Iterator[Batch]:
+            for batch in (batch for each in some for batch in each.checked()):
                 self._stop_if_over()
-                if (is_edge := batch.op == Op.ADD_EDGE).any():
+                if (is_edge := batch.op == Op.ADD_EDGE).any() and rate:
                     ends = np.concatenate([batch.src[is_edge], batch.dst[is_edge]])
                     sample.append(random.choice(ends, random.binomial(len(ends), rate)))
                 self._bulletin.rows += len(batch.op)
                 self._bulletin.edge_rows += int(np.count_nonzero(is_edge))
-                self._bulletin.done += _ROUTING_FRACTION * len(batch.op) / rows
+                self._bulletin.done += _ROUTING_FRACTION * len(batch.op) / count
                 yield batch
 
-        spill.write(sampled())
+        for (table, stays), some in groupby(
+            inputs, lambda it: (it.table, is_whole and bool(it.again))
+        ):
+            if not stays:
+                rows.write(table, sampled(some))
+                continue
+            for each in some:
+                batches = _digested(sampled([each]), digest := xxhash.xxh3_64())
+                size_bytes = sum(column.nbytes for batch in batches for column in batch)
+                rows.refer_to(table, partial(self._read_again, each, digest.digest()), size_bytes)
+        self._bulletin.size_bytes = rows.size_bytes
         return_freed_memory()  # a loader may have nothing to build
         return np.concatenate(sample)
+
+    def _read_again(self, rows: _Input, checked: bytes) -> Iterator[Batch]:
+        """A builder uses none of them before it has all."""
+        assert rows.again is not None
+        try:
+            yield from _digested(rows.again(), digest := xxhash.xxh3_64())
+            if digest.digest() == checked:
+                return
+            reason = f"{rows.name} has other rows than before"
+        except InvalidInput as error:
+            reason = str(error)
+        self._bulletin.failure = Failure(f"the graph changed while it was being loaded: {reason}")
+        raise OSError(reason)
 
     def _weigh_edges(self, piece: FilePiece, batch: Batch, schema: Schema) -> None:
         """Fields are replaced and not changed, since another thread may be sending them."""
@@ -346,33 +431,39 @@ class _Loader:
             folder, paths, with_digests=backup.is_backup(folder) or not sees_all
         )
 
-    async def _build(self, orders: Orders, sources: Sources, split_ids: Int64s) -> None:
-        layout, registry = orders.layout, Registry(self._log)
-        widths, partitioner = Widths.of(orders.description.schema), orders.description.partitioner
-        storage = open_storage(registry, orders.description.storage, self._token)
-        snapshots = Snapshots(registry, layout, storage, partitioner)
+    async def _build(self, orders: Orders, sources: Sources) -> None:
+        layout, registry, described = orders.layout, Registry(self._log), orders.description
+        storage = open_storage(registry, described.storage, self._token)
+        snapshots = Snapshots(registry, layout, storage, described.partitioner)
+        builder = Builder(self._token, orders, sources, self._stop_if_over)
         partitions = range(self._part.number, layout.workers, orders.loaders)
-        threads = min(self._part.threads or len(os.sched_getaffinity(0)), _MOST_THREADS)
+        if not partitions:
+            return
+        pool = await asyncio.to_thread(self._open_pool)
         # Loaders with no partition add nothing to the progress, so these make up for them.
-        weight = max(1, orders.loaders / layout.workers) / max(1, len(partitions))
-
-        def fetch(first_bucket: int, end_bucket: int, slices: int) -> list[Routed]:
-            def count_fetch() -> None:
-                self._bulletin.done += _FETCHING_FRACTION * weight / slices / orders.loaders
-
-            request = shuffle.ShuffleRequest(self._token, layout.number, first_bucket, end_bucket)
-            segments = shuffle.gather(
-                request, sources.addresses, widths, count_fetch, self._stop_if_over
-            )
-            return mirrors.folded(segments, sources.mirrored, orders.description.schema)
-
-        def build(partition: int) -> Image:
-            slices = shuffle.slices_of(partition, layout.workers, sources.rows)
-            fetches = [partial(fetch, *each, len(slices)) for each in slices]
-            return upgrade(assemble(fetches, widths, split_ids, partitioner, threads))
-
+        weight = max(1, orders.loaders / layout.workers) / len(partitions)
         for partition in partitions:
-            await snapshots.save_first(
-                partition, partial(Stored, await asyncio.to_thread(build, partition))
-            )
-            self._bulletin.done += (1 - _ROUTING_FRACTION - _FETCHING_FRACTION) * weight
+            building = self._step(weight * _BUILDING_FRACTION)
+            graph = await asyncio.to_thread(builder.build, partition, pool, building)
+            saving = self._step(weight * (1 - _ROUTING_FRACTION - _BUILDING_FRACTION))
+            await snapshots.save_first(partition, partial(_Reported, graph, saving))
+            saving(1.0)
+            del graph  # before a worker on this machine begins to restore it
+            gc.collect()
+            return_freed_memory()
+
+    def _open_pool(self) -> Pool:
+        threads = self._part.threads or allowed_cores()
+        pool = Pool(threads, self._files.enter_context(ThreadPoolExecutor(threads)).submit)
+        self._files.callback(pool.abandon)
+        return pool
+
+    def _step(self, weight: float) -> Callable[[float], None]:
+        """Takes the fraction that is done of a step which begins now."""
+        before = self._bulletin.done
+
+        def note(done: float) -> None:
+            self._stop_if_over()
+            self._bulletin.done = max(self._bulletin.done, before + weight * float(done))
+
+        return note

@@ -35,7 +35,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     """How far one loader is."""
 
     part: int
-    address: Address  # where its records can be fetched
+    address: Address  # where its rows can be fetched
     layout: int | None = None  # that it is loading, once it has had orders
     claims: dict[int, str] = {}  # its own files of edges, by fingerprint; until it is answered
     listing: int | None = None  # of the whole graph's files, if it takes a share of those
@@ -46,6 +46,7 @@ class Bulletin(msgspec.Struct, kw_only=True):
     done: float = 0.0  # from 0 to 1
     rows: int = 0  # of its files, once it has seen them
     edge_rows: int = 0  # of those
+    size_bytes: list[int] = []  # as in `CheckedRows`; whole with the sample
     balances: Balances = {}  # of the edges in files that are not literal; whole with the sample
     literal_relations: set[int] = set()  # that have edges in its other files
     other_data: list[str] = []  # a few names from beside the tables
@@ -62,7 +63,7 @@ class Sources(msgspec.Struct, frozen=True):
 
     addresses: list[Address]  # by part
     split_ids: bytes  # int64
-    rows: int  # of the whole graph
+    size_bytes: list[list[int]]  # by part
     mirrored: list[int] = []  # the relations that are to be folded
 
 

@@ -15,13 +15,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from graphtide.dataflow.exchange.routing import Routed
-from graphtide.graph.records import DETAIL, NEIGHBOUR, VERTEX, ops_of
 from graphtide.protocol import conventions as words
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.schema import KINDS, Schema
 from graphtide.protocol.type_names import joined_name, triple
-from graphtide.protocol.updates import Batch, Op, attribute_widths
+from graphtide.protocol.updates import Batch, Op, attribute_widths, concatenated, take
 
 _MODULUS = 1 << 64
 _SAMPLED_PAIRS = 256
@@ -90,32 +88,42 @@ def relation_name(relation: int, schema: Schema) -> str:
     return f"edges/{joined_name(schema.edge_types[relation])}" if schema.is_typed else "edges"
 
 
-def folded(segments: list[Routed], relations: Collection[int], schema: Schema) -> list[Routed]:
-    """All the records of some vertices, with each pair of the mirrored relations only once.
-
-    Where the model counts a self loop twice, two in the list are one edge, as `export` has it.
-    """
+def folded(edges: Batch, relations: Collection[int], schema: Schema) -> Batch:
+    """The edges, with each pair of the mirrored relations only once."""
     if not relations:
-        return segments
-    is_folded, halves_loops = np.zeros((2, KINDS), np.bool_)
-    for relation in relations:
-        kinds = relation if schema.is_typed else slice(None)
-        name = triple(schema.edge_types[relation]) if schema.is_typed else None
-        loops = dict(schema.conventions).get(words.topic(words.SELF_LOOPS, name))
-        is_folded[kinds], halves_loops[kinds] = True, loops == words.TWICE
-    kept, all_loops = [], []
-    while segments:  # so that only one is in memory twice
-        records, features = segments.pop()
-        vertex, neighbour, detail = (records[:, each] for each in (VERTEX, NEIGHBOUR, DETAIL))
-        is_edge, kind = ops_of(records) == Op.ADD_EDGE, detail >> 1 & KINDS - 1
-        is_loop = is_edge & (vertex == neighbour) & halves_loops[kind]
-        descends = np.where(detail & 1, vertex > neighbour, neighbour > vertex)
-        kept.append(Routed(records[~(is_loop | (is_edge & is_folded[kind] & descends))], features))
-        all_loops.append(records[is_loop])
-    if kept:
-        distinct, copies = np.unique(np.concatenate(all_loops), axis=0, return_counts=True)
-        kept.append(Routed(distinct.repeat((copies + 1) // 2, axis=0), kept[0].features[:0]))
-    return kept[::-1]
+        return edges
+    is_reverse = _kinds_of(relations, schema).take(edges.kind) & (edges.src > edges.dst)
+    return take(edges, np.flatnonzero(~is_reverse), schema)
+
+
+def counts_loops_twice(relation: int, schema: Schema) -> bool:
+    """If the model does, two self loops in a mirrored list are one edge, as `export` has it."""
+    name = triple(schema.edge_types[relation]) if schema.is_typed else None
+    return dict(schema.conventions).get(words.topic(words.SELF_LOOPS, name)) == words.TWICE
+
+
+def are_halvable_loops(edges: Batch, schema: Schema) -> Bools:
+    """Which are self loops that the model counts twice."""
+    relations = [at for at in range(len(schema.edge_types) or 1) if counts_loops_twice(at, schema)]
+    are_loops: Bools = edges.src == edges.dst
+    return are_loops & _kinds_of(relations, schema).take(edges.kind)
+
+
+def halved(loops: list[Batch], relations: Collection[int], schema: Schema) -> list[Batch]:
+    """Given all such loops of some vertices: those, with half the copies in mirrored relations."""
+    if not (loops and relations):
+        return loops
+    edges = concatenated(loops)
+    identities = np.column_stack(
+        [edges.src, edges.kind, _attribute_hashes(edges, schema).view(np.int64)]
+    )
+    _, places, copies = np.unique(identities, axis=0, return_index=True, return_counts=True)
+    copies -= copies // 2 * _kinds_of(relations, schema).take(edges.kind[places])
+    return [take(edges, places.repeat(copies), schema)]
+
+
+def _kinds_of(relations: Collection[int], schema: Schema) -> Bools:
+    return np.isin(np.arange(KINDS) * schema.is_typed, list(relations))
 
 
 def _surpluses(pairs: NDArray[np.uint64], signs: Int64s) -> dict[int, int]:

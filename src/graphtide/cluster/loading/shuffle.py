@@ -1,76 +1,53 @@
-"""Moving records between loaders: one TCP connection from each slice to each loader.
+"""Moving rows between loaders: one TCP connection for each chunk that a builder reads.
 
-Every loader routes into the same *buckets*, which are equal ranges of the scrambled ids. A slice is
-a run of one partition's buckets, small enough for one thread to build.
+    request ->   <- reply,   then for each batch:   <- its size, its bytes;   <- a size of 0
 
-    request ->   <- reply,   then for each segment:   <- its size, its bytes;   <- a size of 0
-
-Every record crosses the network once. Those that a giant's owner would not keep are dropped before
-they leave, so no giant is ever gathered. Sockets block, so all of this belongs in threads.
+A builder reads edges twice, so that it need not keep them. Those that a giant's owner would not
+keep are dropped before they leave. Sockets block, so all of this belongs in threads.
 """
 
 import hmac
 import logging
-import math
-import random
 import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import partial
-from itertools import pairwise
 from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
 
+from graphtide.cluster.loading.checked_rows import CheckedRows, Table
 from graphtide.cluster.loading.messages import SILENCE_S
-from graphtide.cluster.loading.spill import Spill, joined, pack, unpack
-from graphtide.dataflow.exchange.routing import Routed
-from graphtide.graph.records import NEIGHBOUR, VERTEX, ops_of
 from graphtide.graph.vertex_cut import Ranks
-from graphtide.graph.widths import Widths
 from graphtide.metadata.topology import Layout
 from graphtide.node.listener import Caller, Listener
 from graphtide.protocol.access import Address
-from graphtide.protocol.updates import Op
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import Schema
+from graphtide.protocol.updates import Batch, Op, decode, pack
 from graphtide.snapshots.stores import wire
 from graphtide.snapshots.stores.blobs import StorageError
 
-_FETCHES_AT_ONCE = 12  # so that a few loaders that are slow to answer hold up no others
 _ANSWERS_AT_ONCE = 16
 _TRANSFER_PATIENCE_S = 30.0
 _RETRY_PAUSE_S = 0.1
 _MAX_SEGMENT_BYTES = 1 << 30
-_MOST_BUCKETS = 1024  # in all, unless there are more partitions
-_MOST_BUCKETS_PER_PARTITION = 32
-_SLICE_ROWS = 1 << 20  # of the graph's files; an edge makes two records
 
 logger = logging.getLogger(__name__)
 
 
 class ShuffleRequest(wire.Opening, frozen=True):
     layout: int
-    first_bucket: int
-    end_bucket: int
+    partition: int
+    table: Table
+    stripe: tuple[int, int]  # as in `CheckedRows.read`
 
 
 class _Segment(msgspec.Struct, frozen=True):
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=_MAX_SEGMENT_BYTES)]
-
-
-def count_buckets(workers: int) -> int:
-    """How many buckets there are in all. Each partition has the same number."""
-    return workers * max(1, min(_MOST_BUCKETS_PER_PARTITION, _MOST_BUCKETS // workers))
-
-
-def slices_of(partition: int, workers: int, rows: int) -> list[tuple[int, int]]:
-    """The first bucket and the end of each slice, if the whole graph has so many rows."""
-    buckets = count_buckets(workers) // workers
-    count = max(1, min(buckets, math.ceil(rows / workers / _SLICE_ROWS)))
-    return list(pairwise(partition * buckets + i * buckets // count for i in range(count + 1)))
 
 
 class ShuffleSource(NamedTuple):
@@ -78,7 +55,7 @@ class ShuffleSource(NamedTuple):
 
     token: str
     layout: Layout
-    spill: Spill
+    rows: CheckedRows
     split_ranks: Ranks
 
     @contextmanager
@@ -109,8 +86,8 @@ class ShuffleSource(NamedTuple):
 
     def _admit(self, connection: socket.socket, caller: Caller) -> ShuffleRequest | None:
         request = wire.receive(connection, ShuffleRequest)
-        first, end = request.first_bucket, request.end_bucket
-        exists = 0 <= first < end <= count_buckets(self.layout.workers)
+        number, count = request.stripe
+        exists = 0 <= number < count and 0 <= request.partition < self.layout.workers
         is_ours = exists and request.layout == self.layout.number
         if not (hmac.compare_digest(request.token.encode(), self.token.encode()) and is_ours):
             wire.send(connection, wire.Reply("the token or the load is another"))
@@ -120,64 +97,43 @@ class ShuffleSource(NamedTuple):
     def _answer(self, connection: socket.socket, request: ShuffleRequest) -> None:
         connection.settimeout(_TRANSFER_PATIENCE_S)
         wire.send(connection, wire.Reply())
-        for routed in joined(self.spill.read(range(request.first_bucket, request.end_bucket))):
-            content = np.concatenate(pack(self._needed(routed)))
-            wire.send(connection, _Segment(len(content)))
-            connection.sendall(content.data)
+        for batch in self.rows.read(
+            request.partition, request.table, request.stripe, self.split_ranks
+        ):
+            wire.send(connection, _Segment(len(content := pack(batch))))
+            connection.sendall(content)
         wire.send(connection, _Segment(0))
 
-    def _needed(self, routed: Routed) -> Routed:
-        if not self.split_ranks:
-            return routed
-        records = routed.records
-        is_edge = ops_of(records) == Op.ADD_EDGE
-        outranks = self.split_ranks.outranks(
-            records[:, VERTEX].copy(), records[:, NEIGHBOUR].copy()
-        )
-        return routed._replace(records=records[~(is_edge & outranks)])
 
-
-def gather(
-    request: ShuffleRequest,
-    addresses: list[Address],
-    widths: Widths,
-    on_fetched: Callable[[], None],
-    stop_if_over: Callable[[], None],
-) -> list[Routed]:
-    """A slice's segments from every loader, in their order. Raises `StorageError`."""
-
-    def fetch(address: Address) -> list[Routed]:
-        segments = _patiently(partial(_fetch, request, address, widths), address, stop_if_over)
-        on_fetched()
-        return segments
-
-    first = random.randrange(len(addresses))  # or all would ask the same loader at once
-    with ThreadPoolExecutor(_FETCHES_AT_ONCE) as threads:
-        fetched = list(threads.map(fetch, addresses[first:] + addresses[:first]))
-    in_order = fetched[len(addresses) - first :] + fetched[: len(addresses) - first]
-    return [segment for segments in in_order for segment in segments]
-
-
-def _patiently(
-    fetch: Callable[[], list[Routed]], address: Address, stop_if_over: Callable[[], None]
-) -> list[Routed]:
+def fetch(
+    request: ShuffleRequest, address: Address, schema: Schema, stop_if_over: Callable[[], None]
+) -> list[Batch]:
+    """Raises `StorageError` if the loader has given no whole answer for a long time."""
     deadline_s = time.monotonic() + SILENCE_S
     while True:
         stop_if_over()
         try:
-            return fetch()
-        except (OSError, ValueError, StorageError) as error:
+            return _fetch(request, address, schema)
+        except (OSError, ValueError, InvalidInput, StorageError) as error:
             if time.monotonic() > deadline_s:
                 raise StorageError(f"the loader at {address[0]}:{address[1]}: {error}") from error
             logger.info("asking %s:%d again: %s", *address, error)
         time.sleep(_RETRY_PAUSE_S)
 
 
-def _fetch(request: ShuffleRequest, address: Address, widths: Widths) -> list[Routed]:
-    segments = []
+def _fetch(request: ShuffleRequest, address: Address, schema: Schema) -> list[Batch]:
+    batches = []
     with wire.ask(address, request, _TRANSFER_PATIENCE_S) as connection:
         while size_bytes := wire.receive(connection, _Segment).size_bytes:
             content = np.empty(size_bytes, np.uint8)
             wire.receive_into(connection, content.data)
-            segments.append(unpack(content, widths))
-    return segments
+            batches.append(unpack(content.data, request.table, schema))
+    return batches
+
+
+def unpack(content: memoryview, table: Table, schema: Schema) -> Batch:
+    """Raises `InvalidInput` unless the bytes are rows of such a table."""
+    batch = decode(content, schema, has_size_limits=False)
+    if (batch.op != int(Op.SET_FEATURES if table is Table.VERTICES else Op.ADD_EDGE)).any():
+        raise InvalidInput("the rows are not those of the table that was asked for")
+    return batch

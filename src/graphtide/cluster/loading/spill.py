@@ -1,7 +1,7 @@
-"""A scratch file, in which routed records wait until their partition's builder asks.
+"""A scratch file, in which routed records wait until a capture comes to their partition.
 
-Records are kept by bucket: a range of the scrambled ids, which is a partition or a part of one.
-A bucket's segments are in the order of the graph's files. The file has no name, so it is gone as
+Records are kept by bucket: a range of the scrambled ids, which is a partition.
+A bucket's segments are in the order of their writing. The file has no name, so it is gone as
 soon as its process is, however that ends.
 """
 
@@ -77,22 +77,15 @@ class Spill:
     def _append(self, routed: Routed, buckets: list[list[tuple[int, int]]]) -> None:
         if len(routed.records):
             offset = self._file.tell()
-            self._file.writelines(part.data for part in pack(routed))
+            self._file.writelines(part.data for part in _pack(routed))
             for segments in buckets:
                 segments.append((offset, self._file.tell() - offset))
 
 
-def pack(routed: Routed) -> list[Bytes]:
+def _pack(routed: Routed) -> list[Bytes]:
     """A segment's bytes, in parts: how many records there are, the records, and the features."""
     count = np.array([len(routed.records)], np.int64)
     return [part.reshape(-1).view(np.uint8) for part in (count, *routed)]
-
-
-def unpack(content: Bytes, widths: Widths) -> Routed:
-    """Views of a segment's bytes. Raises `ValueError` if they are not a segment's."""
-    if not (routed := _views(content, widths)).is_sound(widths):
-        raise ValueError("the records are not those of any batch")
-    return routed
 
 
 def _views(content: Bytes, widths: Widths) -> Routed:

@@ -1,0 +1,66 @@
+"""A loader's second job: building a partition from every loader's rows, as a worker holds it."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from graphtide.cluster.loading import mirrors, shuffle
+from graphtide.cluster.loading.checked_rows import Table
+from graphtide.cluster.loading.messages import Orders, Sources
+from graphtide.graph.changes import Changes
+from graphtide.graph.features import NoEncoder
+from graphtide.graph.loading import Chunk, Source, load
+from graphtide.graph.partition import Partition
+from graphtide.kernels.lanes import LANES
+from graphtide.kernels.threads import Pool
+from graphtide.protocol.access import Address
+from graphtide.protocol.updates import Batch
+
+_CHUNK_BYTES = 8 << 20
+_FETCHES_AT_ONCE = 12  # from different loaders, so that a few that are slow hold up no others
+
+
+class Builder(NamedTuple):
+    token: str
+    orders: Orders
+    sources: Sources
+    stop_if_over: Callable[[], None]
+
+    def build(self, partition: int, pool: Pool, progress: Callable[[float], None]) -> Partition:
+        """Raises `StorageError`, and as `load` does."""
+        schema, workers = self.orders.description.schema, self.orders.layout.workers
+        # Behind a worker's encoder, a mirror has a narrow row and no room for features.
+        is_wide = workers > 1 and schema.width > LANES
+        encoder = NoEncoder(len(schema.vertex_types) or 1) if is_wide else None
+        place = workers, partition, self.orders.description.partitioner
+        graph = Partition(schema, *place, pool=pool, encoder=encoder)
+        if len(split_ids := np.frombuffer(self.sources.split_ids, np.int64)):
+            graph.split(split_ids.copy(), Changes())
+        vertices, edges, loops = (self._chunks(partition, table) for table in Table)
+
+        def halved_loops() -> list[Batch]:
+            batches = [batch for chunk in loops for batch in chunk()]
+            return mirrors.halved(batches, self.sources.mirrored, schema)
+
+        readers = max(pool.cores, min(_FETCHES_AT_ONCE, self.orders.loaders))
+        load(graph, Source(vertices, [*edges, halved_loops]), progress, readers)
+        return graph
+
+    def _chunks(self, partition: int, table: Table) -> list[Chunk]:
+        layout, chunks = self.orders.layout, list[Chunk]()
+        for address, size_bytes in zip(
+            self.sources.addresses, self.sources.size_bytes, strict=True
+        ):
+            count = math.ceil(size_bytes[table] / layout.workers / _CHUNK_BYTES)
+            asking = partial(shuffle.ShuffleRequest, self.token, layout.number, partition, table)
+            chunks += (partial(self._fetch, asking((at, count)), address) for at in range(count))
+        return chunks
+
+    def _fetch(self, request: shuffle.ShuffleRequest, address: Address) -> list[Batch]:
+        schema = self.orders.description.schema
+        batches = shuffle.fetch(request, address, schema, self.stop_if_over)
+        relations = self.sources.mirrored if request.table is Table.EDGES else []
+        return [mirrors.folded(batch, relations, schema) for batch in batches]
