@@ -7,8 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from graphtide.cluster.loading import shuffle
-from graphtide.cluster.loading.checked_rows import Table
+from graphtide.cluster.loading import checked_rows, shuffle
 from graphtide.dataflow.exchange import packing
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.rounds import END, Chunk
@@ -134,7 +133,7 @@ def exchange_rows() -> Target:
 def loader_segment() -> Target:
     def attempt(data: bytes) -> bool:
         try:
-            edges = shuffle.unpack(_array(data).data, Table.EDGES, SCHEMA)
+            edges = shuffle.unpack(_array(data).data, checked_rows.Table.EDGES, SCHEMA)
         except InvalidInput:
             return False
         load(graph := Partition(SCHEMA), Source([], [[edges].copy]))
