@@ -142,7 +142,7 @@ def test_a_planted_bug_is_refused_before_any_answer_is_wrong(monkeypatch, owner,
 def test_so_is_one_while_a_replica_is_cut_from_snapshots_of_another_size(monkeypatch):
     def only_in_a_repartition(advance, worker, feed, end):
         with monkeypatch.context() as patch:
-            if worker._repartition:
+            if worker._patchwork:
                 plant(patch, Router, "release", keep_back_the_last_batch)
             advance(worker, feed, end)
 

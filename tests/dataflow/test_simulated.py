@@ -103,7 +103,7 @@ def shrink_pieces(monkeypatch, slice_bytes=500):
     monkeypatch.setattr(tables, "MAX_CHUNK_BYTES", 2 * slice_bytes)
     monkeypatch.setattr(routing, "_UPDATES_AT_ONCE", 50)
     monkeypatch.setattr(lists, "ARCS_IN_A_SLICE", 7)
-    monkeypatch.setattr(snapshots, "_CHANGES_IN_A_PIECE", 40)
+    monkeypatch.setattr(snapshots, "_FEATURES_IN_A_PIECE", 400)
     monkeypatch.setattr(index_module, "_LEAST_CELLS_COPIED", 1)
     monkeypatch.setattr(reader, "_IDS_AT_ONCE", 7)
 

@@ -97,5 +97,5 @@ def test_an_edge_takes_the_bits_of_one_number_and_a_giant_has_many_pieces():
     graph.apply(*routed(graph, Op.SET_FEATURES, ids, features=np.ones((len(ids), 3), "f4")))
     graph.apply(*routed(graph, Op.ADD_EDGE, ids, 0 * ids + len(ids)))
     sizes = [each.size_bytes for each in save_during(graph, bool, 10_000).find(Kind.EDGES)]
-    assert len(sizes) >= 6 and 2 <= sum(sizes) / len(ids) < 2.1
+    assert len(sizes) >= 5 and 2 <= sum(sizes) / len(ids) < 2.1
     assert 0.9 < snapshot_bytes(graph) / take_image(graph, 0).content.size_bytes < 1.2

@@ -15,7 +15,9 @@ Workers = Annotated[
 ]
 Cores = Annotated[int | None, typer.Option(min=1, help="That each worker uses (default: as now).")]
 Replicas = Annotated[int | None, typer.Option(min=1, help="How many replicas (default: as now).")]
-Timeout = Annotated[float, typer.Option(help="Seconds after which to give up, and go back.")]
+Timeout = Annotated[
+    float, typer.Option(help="Seconds without progress after which to give up, and go back.")
+]
 Graph = Annotated[
     Path | None,
     typer.Option(help="The model's save_graph folder. Only its embedding tables' rows are taken."),

@@ -111,7 +111,9 @@ def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: Patienc
         return _carry_out(access, nodes, progress, step)
 
     try:
-        return patience.wait(carry_out(lambda each: each.run(wish)), lambda: progress.activity)
+        return patience.wait(
+            carry_out(lambda each: each.run(wish)), lambda: progress.activity, progress.fraction
+        )
     except BaseException:
         # A replica with a new size keeps the log from being trimmed, so none may be left behind.
         if progress.successors:
@@ -125,9 +127,18 @@ def replace_replicas(access: Access, wish: Wish, nodes: Nodes, patience: Patienc
 class _Progress:
     activity: str = "asking the log"
     successors: list[Replica] = field(default_factory=list)  # until they have taken over
+    of_tables: float | None = None  # the fraction of making their snapshots, if they have tables
+    restored: float = 0.0  # likewise, of their graphs
 
     def tell(self, activity: str) -> None:
         self.activity = activity
+
+    def tell_of_tables(self, activity: str, done: float) -> None:
+        self.activity, self.of_tables = activity, done
+
+    def fraction(self) -> float | None:
+        done = self.restored if self.of_tables is None else (self.of_tables + self.restored) / 2
+        return done if 0 < done < 1 else None
 
 
 async def _carry_out(
@@ -240,7 +251,8 @@ class _Replacement:
     async def _hand_over(self, topology: Topology) -> None:
         successors = self._progress.successors = topology.in_state("joining")
         if self._tables:
-            await self._tables.save(topology.serving[0].layout, successors[0].layout, self._tell)
+            layouts = topology.serving[0].layout, successors[0].layout
+            await self._tables.save(*layouts, self._progress.tell_of_tables)
         await asyncio.to_thread(self._nodes.fit, topology)
         await self._await_room(successors)
         await self._await_moves(topology)
@@ -346,6 +358,7 @@ class _Replacement:
                 if each.assignment and each.incarnation in holders
             }
             new = list(assigned.values())
+            self._progress.restored = sum(each.restored for each in new) / len(assignments)
             fresh = sum(each.gives_fresh_rows and each.room is not None for each in new)
             if fresh == len(assignments):
                 return new, [each for each in statuses if each not in new]

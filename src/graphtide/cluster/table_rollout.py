@@ -13,7 +13,6 @@ See journal/rolling-out-tables.md.
 import asyncio
 import secrets
 import tempfile
-import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import chain
@@ -55,7 +54,7 @@ from graphtide.snapshots.saving import Snapshots, open_storage
 
 _PATIENCE_S = 300.0  # in which the log or a store gives nothing
 _POLL_S = 0.02
-_QUIET_S = 5.0
+_COPYING_FRACTION = 0.2
 _NUMBERS_AT_ONCE = 1 << 18
 
 
@@ -178,19 +177,6 @@ class _Rewritten:
         return self._pieces
 
 
-def _in_tenths(step: str, tell: Callable[[str], None]) -> Callable[[float], None]:
-    """Tells how far a step has got, if it takes a while."""
-    began_s, told = time.monotonic(), 0
-
-    def note(done: float) -> None:
-        nonlocal told
-        if int(10 * done) > told and time.monotonic() - began_s > _QUIET_S:
-            told = int(10 * done)
-            tell(f"{step}: {10 * told}%")
-
-    return note
-
-
 class NewTables:
     """Call `save`, then `first_write` whenever it matters, and at last `close`."""
 
@@ -200,8 +186,11 @@ class NewTables:
         self._first_write: str | None = None
         self._following: asyncio.Task[NoReturn] | None = None
 
-    async def save(self, old: Layout, new: Layout, tell: Callable[[str], None]) -> None:
-        """Make the snapshots of a layout that has joined, and so keeps the log."""
+    async def save(self, old: Layout, new: Layout, tell: Callable[[str, float], None]) -> None:
+        """Make the snapshots of a layout that has joined, and so keeps the log.
+
+        `tell` is given what it is doing, and how much of all is done.
+        """
         description, scratch = self._description, Path(tempfile.gettempdir()) / "graphtide-tables"
         try:
             with (
@@ -209,7 +198,7 @@ class NewTables:
                 tempfile.TemporaryFile(dir=folder) as file,
                 capturing(self._log, description, old, folder, _PATIENCE_S) as capture,
             ):
-                tell("reading the new tables")
+                tell("reading the new tables", 0)
                 widths = Widths.of(description.schema)
                 spill = Spill(file, new.workers, widths, description.partitioner)
                 await asyncio.to_thread(spill.write, self._rows.batches())
@@ -235,17 +224,25 @@ class NewTables:
             self._following.cancel()
 
     async def _save(
-        self, capture: Capture, spill: Spill, new: Layout, tell: Callable[[str], None]
+        self, capture: Capture, spill: Spill, new: Layout, tell: Callable[[str, float], None]
     ) -> None:
         registry, description = Registry(self._log), self._description
         storage = open_storage(registry, description.storage, self._token)
         snapshots = Snapshots(registry, new, storage, description.partitioner)
-        tell("copying the graph")
-        position, listed = await capture.copy(self._token, _in_tenths("copying the graph", tell))
+        tell("copying the graph", 0)
+        position, listed = await capture.copy(
+            self._token, lambda done: tell("copying the graph", _COPYING_FRACTION * done)
+        )
         self._position, self._following = position, asyncio.create_task(self._follow(position))
-        for partition in range(new.workers):
+
+        def note(partition: int, done: float) -> None:
             step = f"giving partition {partition} of {new.workers} the new tables"
-            tell(step)
+            tell(
+                step, _COPYING_FRACTION + (1 - _COPYING_FRACTION) * (partition + done) / new.workers
+            )
+
+        for partition in range(new.workers):
+            note(partition, 0)
             captured = await asyncio.to_thread(capture.open, partition, listed)
             is_owned = description.partitioner.owners(listed.ids, new.workers) == partition
             summary = captured.image.summary._replace(
@@ -256,7 +253,7 @@ class NewTables:
             if not has_all_for(summary, await read_split_list(registry)):
                 raise Outdated("a large vertex is being moved between workers")
             given = await asyncio.to_thread(spill.read_in_order, partition, after=-1)
-            rewriting = (self._rows, captured, given, summary, _in_tenths(step, tell))
+            rewriting = (self._rows, captured, given, summary, partial(note, partition))
             await snapshots.save_first(partition, partial(_Rewritten, *rewriting))
             if (await snapshots.newest_position(partition) or position) < position:
                 raise ClusterError("another operator is rolling out the same model")

@@ -24,7 +24,7 @@ from graphtide.protocol.arrays import Float32s, Int64s
 NUMBERS_IN_A_RUN = 1 << 12
 
 _AHEAD = 16
-_ROWS_AT_ONCE = 1 << 12
+_ROWS_AT_ONCE = 1 << 11
 
 Sums = NDArray[np.uint64]  # [threads, runs]
 
@@ -56,9 +56,10 @@ class Checksums:
         self._pool.share(len(numbers), _ROWS_AT_ONCE, _note_rows, *arguments)
 
 
-def sum_of_rows(numbers: Int64s, rows: Float32s) -> int:
+def sum_of_rows(numbers: Int64s, rows: Float32s, pool: Pool) -> int:
     """What the features of these vertices, in turn, add to a `total`."""
-    return int(_sum_of_rows(numbers, np.ascontiguousarray(rows).view(np.uint32)))
+    bits = np.ascontiguousarray(rows).view(np.uint32)
+    return sum(pool.share(len(numbers), _ROWS_AT_ONCE, _sum_of_rows, numbers, bits))
 
 
 @inline
@@ -121,8 +122,9 @@ def _note_rows(
 
 
 @kernel
-def _sum_of_rows(numbers: Int64s, bits: NDArray[np.uint32]) -> np.uint64:
+def _sum_of_rows(work: Work, numbers: Int64s, bits: NDArray[np.uint32]) -> int:
     total = np.uint64(0)
-    for row in range(min(len(numbers), len(bits))):
-        total += _term_of_row(bits, row) * weight_of(numbers[row])
-    return total
+    for some in claims(work):
+        for row in some:
+            total += _term_of_row(bits, row) * weight_of(numbers[row])
+    return np.int64(total)  # type: ignore[return-value]

@@ -16,13 +16,21 @@ from graphtide.graph.index import Index
 from graphtide.graph.rows import Rows, Versions, write_row
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.lanes import LANES, aligned_zeros, padded, prefetch, prefetch_row
+from graphtide.kernels.lanes import (
+    LANES,
+    aligned_zeros,
+    any_lane,
+    load,
+    padded,
+    prefetch,
+    prefetch_row,
+    splat,
+)
 from graphtide.kernels.queues import Queues, receive, scatter
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Float32s, Floats, Int64s
 
 _NUMBERS_AT_ONCE = 1 << 20  # bounds temporary arrays, where a call may name every vertex
-_ROWS_AT_ONCE = 1 << 15
 _ROWS_FOR_A_THREAD = 1 << 10
 _AHEAD = 12
 _ZERO = np.float32(0)  # adding it leaves no negative zero
@@ -81,17 +89,16 @@ class PlainFeatures:
 
     def read(self, numbers: Int64s, features: Float32s) -> None:
         """Copy them to `features`, which is laid out as in `graphtide.graph.widths`."""
-
-        def copy(some: slice) -> None:
-            features[some] = self.rows.array.take(numbers[some], axis=0)[:, : self._width]
-
-        self._pool.map(len(numbers), _ROWS_AT_ONCE, copy)
+        self._pool.share(
+            len(numbers), _ROWS_FOR_A_THREAD, _take, self.rows.array, numbers, features
+        )
 
     def are_set(self, numbers: Int64s) -> Bools:
         """Which have any feature other than zero."""
         are_set = np.empty(len(numbers), np.bool_)
-        for some in _slices(len(numbers), self._width):
-            are_set[some] = self.rows.array[numbers[some]].any(axis=1)
+        self._pool.share(
+            len(numbers), _ROWS_FOR_A_THREAD, _are_set, self.rows.array, numbers, are_set
+        )
         return are_set
 
     def encode_again(self, numbers: Int64s) -> None:
@@ -258,3 +265,24 @@ def _put(work: Work, features: Float32s, rows: Float32s, numbers: Int64s) -> Non
         for i in some:
             for column in range(features.shape[1]):
                 rows[np.uint64(numbers[i]), np.uint64(column)] = features[i, np.uint64(column)]
+
+
+@kernel
+def _take(work: Work, rows: Float32s, numbers: Int64s, features: Float32s) -> None:
+    for some in claims(work):
+        for i in some:
+            prefetch_row(rows, numbers[min(i + _AHEAD, some.stop - 1)])
+            source, target = rows[np.uint64(numbers[i])], features[np.uint64(i)]
+            for column in range(len(target)):
+                target[np.uint64(column)] = source[np.uint64(column)]
+
+
+@kernel
+def _are_set(work: Work, rows: Float32s, numbers: Int64s, are_set: Bools) -> None:
+    for some in claims(work):
+        for i in some:
+            prefetch_row(rows, numbers[min(i + _AHEAD, some.stop - 1)])
+            is_set = False
+            for column in range(0, rows.shape[1], LANES):
+                is_set |= any_lane(load(rows, numbers[i], column) != splat(_ZERO))
+            are_set[i] = is_set

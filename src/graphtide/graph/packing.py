@@ -47,10 +47,10 @@ class Chunk(NamedTuple):
         return Chunk(vertices, lengths, entries, attributes)
 
 
-def room_for_edges(count: int, attribute_width: int) -> Int64s:
-    """Words that suffice for so many, in chunks of which only the last is not full."""
+def words_for_edges(count: int, attribute_width: int) -> int:
+    """Enough for so many, in chunks of which only the last is not full."""
     chunks = 1 + count // EDGES_IN_A_CHUNK
-    return np.empty(count * (4 + attribute_width) // 2 + chunks * _WORDS_FOR_A_CHUNK, np.int64)
+    return count * (4 + attribute_width) // 2 + chunks * _WORDS_FOR_A_CHUNK
 
 
 @kernel

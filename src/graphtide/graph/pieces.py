@@ -16,11 +16,10 @@ and the chunks.
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
-from typing import Any, NamedTuple, Self
+from typing import NamedTuple, Self
 
 import numpy as np
 import xxhash
-from numpy.typing import NDArray
 
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.packing import (
@@ -29,9 +28,9 @@ from graphtide.graph.packing import (
     Chunk,
     pack_arcs,
     pack_column,
-    room_for_edges,
     unpack_arcs,
     unpack_column,
+    words_for_edges,
 )
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Float32s, Int64s
@@ -41,10 +40,11 @@ from graphtide.protocol.schema import MAX_VERTEX_TYPES
 MAGIC = b"GTsnap"
 SNAPSHOT_FORMAT = 6  # covers the bits of a tag too
 HEADER = struct.Struct("<6sHQII")
+HEADER_WORDS = HEADER.size // 8
 
 _CHECKED_FROM = 16  # bytes into a piece
 _MOST_NUMBERS = 1 << 31
-_CHUNKS_UNPACKED_AT_ONCE = 64
+_CHUNKS_UNPACKED_AT_ONCE = 192
 
 
 class Kind(IntEnum):
@@ -86,17 +86,17 @@ def require_sound(is_sound: bool | np.bool_) -> None:
         raise UnknownFormat("the snapshot is not the image of any such partition")
 
 
-def seal(kind: Kind, *parts: NDArray[Any]) -> memoryview:
+def seal(kind: Kind, *parts: Int64s) -> memoryview:
     """A piece that has copies of these arrays, one after another."""
-    words = -(-sum(part.nbytes for part in parts) // 8)
-    piece, at = np.empty(HEADER.size + 8 * words, np.uint8), HEADER.size
-    for part in parts:
-        piece[at : at + part.nbytes] = np.ascontiguousarray(part).reshape(-1).view(np.uint8)
-        at += part.nbytes
-    piece[at:] = 0
-    HEADER.pack_into(piece.data, 0, MAGIC, SNAPSHOT_FORMAT, 0, kind, words)
-    HEADER.pack_into(piece.data, 0, MAGIC, SNAPSHOT_FORMAT, _checksum(piece.data), kind, words)
-    return piece.data
+    return seal_in_place(kind, np.concatenate([np.zeros(HEADER_WORDS, np.int64), *parts]))
+
+
+def seal_in_place(kind: Kind, room: Int64s) -> memoryview:
+    """Make a piece of these words, of which the first `HEADER_WORDS` are unused."""
+    piece, words = room.view(np.uint8).data, len(room) - HEADER_WORDS
+    HEADER.pack_into(piece, 0, MAGIC, SNAPSHOT_FORMAT, 0, kind, words)
+    HEADER.pack_into(piece, 0, MAGIC, SNAPSHOT_FORMAT, _checksum(piece), kind, words)
+    return piece
 
 
 def is_sealed(piece: memoryview) -> bool:
@@ -127,7 +127,19 @@ def names_in(words: Int64s) -> tuple[Int64s, Int64s]:
 
 def features_piece(kind: Kind, numbers: Int64s, features: Float32s) -> memoryview:
     """For some numbers, in order. Their features are laid out as in `graphtide.graph.widths`."""
-    return seal(kind, _pack_numbers(numbers), np.array([features.size]), features)
+    room, within = room_for_features(numbers, *features.shape)
+    within[:] = features
+    return seal_in_place(kind, room)
+
+
+def room_for_features(numbers: Int64s, rows: int, unit: int) -> tuple[Int64s, Float32s]:
+    """For `seal_in_place`, and the part of it that is to be filled first."""
+    before = np.concatenate(
+        [np.zeros(HEADER_WORDS, np.int64), _pack_numbers(numbers), [rows * unit]]
+    )
+    room = np.empty(len(before) + (rows * unit + 1) // 2, np.int64)
+    room[-1], room[: len(before)] = 0, before
+    return room, room[len(before) :].view(np.float32)[: rows * unit].reshape(rows, unit)
 
 
 def features_in(words: Int64s, unit: int) -> tuple[Int64s, Float32s]:
@@ -140,7 +152,7 @@ def features_in(words: Int64s, unit: int) -> tuple[Int64s, Float32s]:
 def edges_piece(kind: Kind, arcs: Arcs) -> memoryview:
     """Either arc of an edge may stand for it."""
     width = arcs.attributes.shape[1]
-    words = room_for_edges(len(arcs.copies), width)
+    words = np.empty(words_for_edges(len(arcs.copies), width), np.int64)
     return seal(kind, words[: pack_arcs(arcs, Chunk.empty(width), words)])
 
 

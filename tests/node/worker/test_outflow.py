@@ -11,7 +11,7 @@ from graphtide.snapshots.stores.blobs import StorageError
 
 
 def piece(kind):
-    return seal(kind, np.zeros(1000, np.uint8))
+    return seal(kind, np.zeros(125, np.int64))
 
 
 def test_slow_storage_holds_back_the_steps():

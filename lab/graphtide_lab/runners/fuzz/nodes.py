@@ -184,7 +184,10 @@ def _resealed(data: bytes) -> memoryview:
         *_, kind, words = PIECE.unpack_from(data, at)
         if kind > Kind.SUMMARY or (stop := at + PIECE.size + 8 * words) > len(data):
             break
-        content[at:stop], at = seal(Kind(kind), content[at + PIECE.size : stop]), stop
+        content[at:stop], at = (
+            seal(Kind(kind), content[at + PIECE.size : stop].view(np.int64)),
+            stop,
+        )
     return content.data
 
 

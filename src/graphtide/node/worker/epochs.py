@@ -20,6 +20,7 @@ from graphtide.node.exchange.secure_socket import Connection
 from graphtide.node.worker.assignments.ownership import Epoch, Ownership, StartOver
 from graphtide.node.worker.driver import Driver
 from graphtide.protocol.reads import PROMISE_S
+from graphtide.snapshots.stores.blobs import StorageError
 
 # A replica that has not caught up by then may never, unless the writers are held back.
 PATIENT_RECOVERY_S = 8.0
@@ -90,7 +91,7 @@ class Epochs:
             logger.warning("leaving epoch %d: %s", epoch.number, error)
             self.joined = None
             mesh.close()
-        except Outdated as error:
+        except (Outdated, StorageError) as error:  # the latter, while it reads its snapshot
             raise StartOver(str(error)) from error
 
     async def _start_over_if_trimmed(self) -> None:

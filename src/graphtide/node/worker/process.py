@@ -311,6 +311,7 @@ class WorkerProcess:
             status.thread_cpu_s = self._thread.cpu_s
         elif self._loading_verdict:
             status.fault = self._loading_verdict.fault
+        status.restored = self._loading.done(status.restored)
         return encode_status(status)
 
 

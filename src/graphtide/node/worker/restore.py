@@ -39,6 +39,10 @@ class Loading:
     def note_opened(self, done: int, count: int, of_next: float) -> None:
         self.opened = (done + of_next) / count
 
+    def done(self, built: float) -> float:
+        """The fraction of all the work, given that of the graph which has been built."""
+        return (max(self.opened, self.is_fetched) + 3 * built) / 4
+
     @property
     def keeps_failing(self) -> bool:
         return self.failures >= _MANY_FAILURES
