@@ -5,6 +5,7 @@ replaying them would make a recovery slow. The log is trimmed behind the oldest 
 snapshot, so this bounds its size too. But records never bring snapshots so close together that
 saving takes more than its share of the disks and cores: beyond that rate, a replay gets longer.
 Saving takes time from the windows, so a worker that is short of time puts it off, within limits.
+One is due at once when the log asks for it, since its disks are filling.
 Any replica's snapshot of a partition counts for all of them. One that has too few copies is
 replaced at once, even if nothing has been written since. So is one that an outvoted replica may
 have saved. One that was saved during writes may hold what those removed, so it is replaced in its
@@ -166,6 +167,7 @@ class Snapshotter:
             lags_s.append(self._lag_s())
             now_s = time_of_day_s()
             is_due = self._schedule.is_due(now_s, worker.counters.records, max(lags_s))
+            is_due |= self._copies.take_request() > self._newest_known and self._retry_s == math.inf
             if worker.recovering:
                 continue
             if not self._audits.has_outvoted_another():
