@@ -69,6 +69,14 @@ def typed_kernel(function: _Function, signature: Any) -> _Function:
     return cast(_Function, dispatcher)
 
 
+def unchecked(compiled: _Function, *arguments: Any) -> _Function:
+    """A kernel's code for arguments of the types of these. It must never be given any others.
+
+    Numba works out the types anew at each call, which for a large view takes over 10 microseconds.
+    """
+    return cast(_Function, cast(Any, compiled).compile(tuple(map(numba.typeof, arguments))))
+
+
 def c_function(function: Callable[..., Any], signature: Any) -> Any:
     """Compile a function that is called by its `address`, and keep the result on disk."""
     options = {"error_model": "numpy", "_nrt": False}

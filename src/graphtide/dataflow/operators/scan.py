@@ -59,7 +59,6 @@ from graphtide.model.update import GROUP, Group, Update, empty_group, run_update
 from graphtide.model.weights import Weights
 from graphtide.protocol.arrays import Bytes, Floats, Int64s
 
-_AHEAD = 32
 _OWN_ROWS_AHEAD = 4  # one that was fetched for the whole group would have left the TLB again
 _WORD_MASK = 2**32 - 1  # factors that are known to fit it take a cheaper multiplication
 
@@ -185,7 +184,7 @@ def _locate_published(
     """Set the addresses of these entries' published rows, and say whether any was different."""
     inbox, moved = scratch.inbox, False
     for i in span:
-        prefetch(versions.slots, inbox.entries[np.uint64(i + _AHEAD)] >> NUMBER_SHIFT)
+        prefetch(versions.slots, inbox.entries[np.uint64(i + RUN)] >> NUMBER_SHIFT)
         entry = inbox.entries[np.uint64(i)]
         address = published_address(versions, entry >> NUMBER_SHIFT)
         address += aggregation.offset_of[tag_of(entry)] if aggregation.has_offsets else 0
@@ -268,6 +267,8 @@ def _stage_lists(
         collect(aggregation, lists, block, range(length_of(block)), scratch, member)
     span = entries_of(aggregation, scratch, range(count))
     if as_published and has_undo(versions):
+        for i in range(min(RUN, span.stop)):
+            prefetch(versions.slots, scratch.inbox.entries[i] >> NUMBER_SHIFT)
         _locate_published(aggregation, versions, scratch, span)
     else:
         locate(aggregation, versions.rows, scratch, span)

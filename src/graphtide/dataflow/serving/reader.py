@@ -14,13 +14,14 @@ import numpy as np
 
 from graphtide.dataflow.operators.scan import Scratch, empty_scratch
 from graphtide.dataflow.serving.view import LAST_EDITION, Memo, View, empty_memo, fold
-from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.threads import PerThread, Pool, fetch_add
+from graphtide.kernels.compiling import inline, kernel, unchecked
+from graphtide.kernels.threads import PerThread, Pool, Work, fetch_add
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 
 _IDS_AT_ONCE = 256
 _IDS_FOR_A_THREAD = 1024  # at width 16: about half a millisecond, which is worth waking one for
+_FEW_CLAIMS = 2  # a read of no more stays on its caller's thread
 _POLL_S = 0.00005
 _IS_OPEN, _READERS = range(2)  # the cells of the gate
 
@@ -65,6 +66,7 @@ class Reader:
         self.gate, self._lock = np.zeros(2, np.int64), threading.Lock()
         self.on_publish: Callable[[Published], object] = lambda _: None  # while the gate is closed
         self._view: View | None = None
+        self._fold_few: Callable[..., None] | None = None  # a model's views all have one type
         self._pool, self._last, self._short_order = pool, model.layers[-1], short_order
         self._scratch = PerThread(self.empty_scratch() for _ in range(pool.cores))
         self._memo = empty_memo(self._last.output_width, memo_bytes)
@@ -97,13 +99,20 @@ class Reader:
         embeddings = np.empty((len(ids), self._memo.rows.shape[1]), np.float32)
         with self._lock:
             position, view, _ = self._published()
-            self._fold(view, ids, embeddings)
+            is_small = len(ids) <= _FEW_CLAIMS * _IDS_AT_ONCE
+            (self._fold_here if is_small else self._fold)(view, ids, embeddings)
         return position, np.ascontiguousarray(embeddings[:, : self.width])
 
     def read_from(self, view: View, ids: Int64s, embeddings: Float32s) -> None:
         """Fill padded rows from any view. It is for a reader that one thread has to itself."""
         self.publish(0, view)
         self._fold(self._published().last_layer, ids, embeddings)
+
+    def _fold_here(self, view: View, ids: Int64s, embeddings: Float32s) -> None:
+        work = Work(np.zeros(1, np.int64), len(ids), _IDS_AT_ONCE, 0)
+        arguments = (work, view, self._memo, ids, np.empty_like(ids), self._scratch[0], embeddings)
+        self._fold_few = self._fold_few or unchecked(fold, *arguments)
+        self._fold_few(*arguments)
 
     def _fold(self, view: View, ids: Int64s, embeddings: Float32s) -> None:
         arguments = (view, self._memo, ids, np.empty_like(ids), self._scratch, embeddings)
