@@ -57,6 +57,21 @@ def _stamp(view: View, vertex: int) -> int:
 
 
 @inline
+def _prefetch_ready(view: View, memo: Memo, vertices: Int64s) -> None:
+    """What `_recall` reads. Each fetch needs the one before, so each has a pass over all."""
+    for vertex in vertices:
+        prefetch(view.slots, vertex)
+        prefetch(memo.stamps, vertex & len(memo.stamps) - 1)
+    for vertex in vertices:
+        prefetch(view.hubs.versions, view.slots[np.uint64(vertex)])
+    for vertex in vertices:
+        row = published_row(view.hubs, view.slots[np.uint64(vertex)])
+        prefetch_row(view.hubs.rows, row)
+        prefetch_row(memo.rows, 0 if row else vertex & len(memo.stamps) - 1)
+        prefetch(view.inputs.lists.heads, 0 if row else vertex)
+
+
+@inline
 def _recall(view: View, memo: Memo, vertex: int, embeddings: Float32s, i: int) -> bool:
     """Set `embeddings[i]` if the vertex's is ready, and say whether it was."""
     row = published_row(view.hubs, view.slots[vertex])
@@ -97,9 +112,7 @@ def fold(
         for i in some:
             if vertices[i] >= len(view.inputs.lists.heads):  # numbered since it was published
                 vertices[i] = 0
-            prefetch(view.slots, vertices[i])
-            prefetch(memo.stamps, vertices[i] & len(memo.stamps) - 1)
-            prefetch_row(memo.rows, vertices[i] & len(memo.stamps) - 1)
+        _prefetch_ready(view, memo, vertices[some.start : some.stop])
         i = some.start
         while i < some.stop:
             first, count = i, 0
