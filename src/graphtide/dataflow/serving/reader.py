@@ -95,7 +95,7 @@ class Reader:
 
     def read(self, ids: Int64s) -> tuple[int, Float32s]:
         """The position of the view, and the embeddings there of these ids, which it owns."""
-        ids = np.require(ids, np.int64, ["C", "W", "A"])
+        ids = np.array(ids, np.int64)  # a copy has the one layout that `fold` is compiled for
         embeddings = np.empty((len(ids), self._memo.rows.shape[1]), np.float32)
         with self._lock:
             position, view, _ = self._published()
