@@ -88,7 +88,7 @@ class _Piece(NamedTuple):
     row: int  # of the findings
     first_segment: int
     regions: int
-    region_length: int  # in segments
+    region_length: int  # in segments. A scan that sets no bounds takes them all as one
     first_bound: int  # or -1, if the hub has none
 
 
@@ -317,7 +317,7 @@ def read_pieces(
     is_repair: bool,
 ) -> tuple[int, int]:
     """Scan or repair some hubs. Returns how many segments and messages it read."""
-    lists, segments, messages = inputs.lists, 0, 0
+    aggregation, lists, segments, messages = inputs.weights.aggregation, inputs.lists, 0, 0
     for some in claims(work):
         for i in some:
             hub = pieces.hubs[i]
@@ -325,12 +325,13 @@ def read_pieces(
             head = lists.heads[state.vertices[slot]]
             row = pieces.first_rows[hub] if count > 1 else work.thread * _ROWS_OF_A_THREAD
             length = count_segments(head) // count
-            first, step = place * length, min(length, 1 << region_order(lists))
-            bound = bound_of(lists, head, first) if has_bounds(lists, head) else -1
+            first, is_large = place * length, has_bounds(lists, head) and aggregation.extremes > 0
+            step = min(length, 1 << region_order(lists)) if is_large or is_repair else length
+            bound = bound_of(lists, head, first) if is_large else -1
             piece = _Piece(slot, head, row + place, first, length // step, step, bound)
             read = _read_piece(inputs, state, piece, found, scratch, is_repair)
             segments, messages = segments + read[0], messages + read[1]
             if count == 1 or fetch_add(pieces.done, hub, 1) == count - 1:
-                aggregation, rows = inputs.weights.aggregation, range(row, row + count)
+                rows = range(row, row + count)
                 pieces.are_lost[hub] = _join(aggregation, state, piece, found, rows, is_repair)
     return segments, messages

@@ -54,12 +54,6 @@ def tag_of(entry: int) -> int:
 
 
 @inline
-def message_from(aggregation: Aggregation, sender: int, attributes: int, tag: int) -> Message:
-    """Given the address of the sender's whole row."""
-    return Message(sender + aggregation.offset_of[np.uint64(tag)], attributes, tag)
-
-
-@inline
 def absent(message: Message) -> Message:
     """What the same arc has before it comes, and after it has gone."""
     return Message(0, message.attributes, message.tag)
