@@ -4,10 +4,13 @@ Work that can be sliced is, and is not counted here. What is left grows with the
 
 - Readers keep their view until a window is published. So a window needs a second copy of each row
   and each short list that it changes, and one update to a hub may change them all.
-- A dump copies the embeddings, and a snapshot has a queue. Both may be held during such a window.
-  Until a dump is whole, it also keeps the rows that windows change.
+- A snapshot has a queue. A dump keeps old rows, within what was spare when it began.
 - A full list moves and the index doubles, so one more edge may cost far more than its share.
 - A column that was refused its address space is copied when it grows.
+
+For a large whole copy, the dearest window would double its memory. So it reserves only a share of
+that. If a window ever needs more than is free, it gives up its readers' view instead. Workers with
+peers cannot, since they send each other differences. See journal/a-bounded-reserve.md.
 
 A restart needs less than all that, since it has no readers. Any thread may ask. Figures that are
 read during a window may be off by that window's changes.
@@ -23,7 +26,8 @@ from graphtide.graph.snapshots import saving_bytes
 from graphtide.protocol.arrays import Int64s
 
 _FREED_BYTES = 8  # for each vertex that gives up the place of its features
-_SLOT_BYTES = 4  # for each vertex, to find a row that a dump has kept
+_LEAST_SHARE = 0.03  # of the dearest window. An eighth of all hidden rows take about that
+_ALWAYS_RESERVED_BYTES = 1 << 30
 _TOUCHED_BYTES = 8  # for each vertex whose list changes
 _CHANGED_BYTES = 24  # for each row that changes: waiting to be pushed, joined, and sifted
 _EXCHANGE_STAGES = 2  # sending and taking in, each with its own chunks. Carrying is a third
@@ -35,23 +39,27 @@ class Reserve(NamedTuple):
     """What may be needed, by where it comes from: only the heap reuses what other work freed."""
 
     state_bytes: int  # by which undo logs and lists can grow with no addition
-    copies_bytes: int  # of the heap, for a snapshot and a dump
+    copies_bytes: int  # of the heap, for a snapshot
     working_bytes: int  # of the heap, for the layers' temporary arrays and the exchange
     doublings: Doublings
     of_hubs_per_end: float = 0  # the bytes that each further end of an edge may take in hubs
+    optional_bytes: int = 0  # of `state_bytes`: for old values, if that is only a share
 
 
 def reserve_for(worker: Worker) -> Reserve:
-    """For the dearest window that adds nothing, while a snapshot and a dump are held."""
+    """For the dearest window that adds nothing, while a snapshot is saved."""
     graph, (hub_bytes, segment_bytes) = worker.graph, _hub_bytes(worker)
     prices = HubPrices(_COPIES_OF_A_HUB * hub_bytes, segment_bytes)
     stored = Footprint(graph, prices)
+    old_bytes, dump = _undo_bytes(worker) + stored.copy_on_write_bytes(), worker.dump
+    share = min(1, max(_LEAST_SHARE, _ALWAYS_RESERVED_BYTES / old_bytes, graph.workers > 1))
     return Reserve(
-        _undo_bytes(worker) + stored.copy_on_write_bytes() + unreserved_bytes(),
+        int(share * old_bytes) + (dump.unused_bytes if dump else 0) + unreserved_bytes(),
         saving_bytes(graph),
-        _working_bytes(worker, stored.hub_lengths) + stored.longest_list_bytes(),
+        _working_bytes(worker, stored.hub_lengths, share) + stored.longest_list_bytes(),
         stored.doublings(),
         stored.hub_bytes_per_end(),
+        int(share * old_bytes) if share < 1 else 0,
     )
 
 
@@ -62,21 +70,21 @@ def _undo_bytes(worker: Worker) -> int:
     graph, (first, *later) = worker.graph, worker.layers
     of_features = first.rows.undo_bytes(graph.owned_count + len(graph.split_ranks))
     of_hidden = sum(layer.rows.undo_bytes(graph.vertex_count) for layer in later)
-    dump = worker.dump
-    of_dump = dump.unused_bytes if dump else 0
-    return of_features + of_hidden + of_dump + _FREED_BYTES * graph.owned_count * graph.has_encoder
+    return of_features + of_hidden + _FREED_BYTES * graph.owned_count * graph.has_encoder
 
 
-def _working_bytes(worker: Worker, hub_lengths: Int64s) -> int:
+def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float) -> int:
     graph = worker.graph
     queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(int(hub_lengths.sum()))
     attribute_bytes = 4 * graph.widths.attributes
-    of_hubs = len(hub_lengths) * _hub_bytes(worker)[0] + queues_bytes * min(2, graph.workers)
+    of_hubs = int(share * len(hub_lengths)) * _hub_bytes(worker)[0] + queues_bytes * min(
+        2, graph.workers
+    )
     of_hubs += 2 * attribute_bytes * graph.most_arcs_kept  # in parts, and joined
     of_vertices = _TOUCHED_BYTES * len(graph.ids) + _SENDING_BYTES * graph.owned_count
     stages = _EXCHANGE_STAGES + worker.grid.has_carriers if graph.workers > 1 else 0
     of_exchange = stages * HELD_BYTES * graph.pool.cores
-    return of_hubs + of_vertices + _CHANGED_BYTES * graph.vertex_count + of_exchange
+    return of_hubs + int(share * (of_vertices + _CHANGED_BYTES * graph.vertex_count)) + of_exchange
 
 
 def _hub_bytes(worker: Worker) -> tuple[int, float]:

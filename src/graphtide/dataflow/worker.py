@@ -37,6 +37,7 @@ from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
 from graphtide.graph.partition import HUB_ORDER, Partition
 from graphtide.graph.restoring import restore
+from graphtide.graph.rows import Rows
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.kernels.threads import Pool
@@ -45,6 +46,7 @@ from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 
 _AUDITS_KEPT = 16
+_BYTES_FOR_A_CHANGE = 24  # besides a row's old value: its number, in three lists
 _RELEASED_AT_ONCE = 1 << 16  # vertices, since reads wait meanwhile
 
 
@@ -58,6 +60,7 @@ class Budget(NamedTuple):
     size_bytes: int = ANY_AMOUNT  # as in `Intake`
     numbers: int = ANY_AMOUNT  # of vertices, with those that it has
     least_additions: int = 0
+    old_bytes: int = ANY_AMOUNT  # for readers' old rows and lists; limited only on a lone worker
 
     def intake(self, graph: Partition) -> Intake:
         """What the next window may bring: `size_bytes`, and additions for half of the free numbers.
@@ -150,6 +153,7 @@ class Worker:
         self.dump_id = 0  # set it on any worker, and after the next window all have it
         self.is_compared = True  # whether another replica has digests; any thread may set it
         self.budget = tuning.budget  # likewise
+        self._most_bytes = ANY_AMOUNT  # that lists and old rows may come to in this window
         self.is_cut_short = False  # whether the last window left some of the log for lack of memory
         self._log_readers, self._shares = workers, Shares.of([[0] * workers] * 2, workers, index)
         self.reader = Reader(model, hub_order, Pool(), tuning.memo_bytes * pool.cores)
@@ -249,6 +253,7 @@ class Worker:
     def window(self, feed: Feed) -> Iterator[Round]:
         """Take in as much of the log as every worker has ready. It may raise `Outdated`."""
         plan = yield from self._agree(feed)
+        self._most_bytes = self.graph.list_bytes + self.budget.old_bytes
         if self._trust is not Trust.MIRRORS:  # all have what they were sent, or will get every row
             self._changes = Changes()
         is_idle = plan.end == self._agreed_to and not (self.recovering or plan.routes_again)
@@ -322,6 +327,7 @@ class Worker:
         return plan
 
     def _advance_graph(self, feed: Feed, end: int) -> None:
+        self.graph.between_slices = self._keeps_view
         new = (batches.between(self.position, end) for batches in feed.take(end))
         self.counters.updates += sum(len(batches.updates.op) for batches in new)
         for routed in self._router.release_in_parts(self.position, end):
@@ -332,6 +338,7 @@ class Worker:
             else:
                 self.graph.apply(*routed, self._changes)
             self.counters.records += len(routed.records)
+        self.graph.between_slices = bool  # or only the collector could free a worker
         self.counters.missed_removals = self.graph.missed_removals
         self._agreed_to, self.position = end, max(end, self.position)
         if self._patchwork and self.position >= self._patchwork.whole_at:
@@ -356,6 +363,31 @@ class Worker:
         for number, layer in enumerate(self.layers, 1):
             self.on_phase(f"layer {number}")
             yield from layer.run(self._trust, self._changes)
+            if layer.outputs and not self._keeps_view(layer.outputs, layer.deferred_count):
+                yield from self._run_layers(new_workers)
+                return
+
+    def _keeps_view(self, rows: Rows | None = None, changing: int = 0) -> bool:
+        """Before so many of these rows change. False if it has had to give up the readers' view.
+
+        It then goes on as if it had just started: it keeps no old value, answers no read, and
+        computes everything afresh. That is slow, but takes no memory. See `dataflow.reserve`.
+        """
+        if self._view is None or self._most_bytes >= ANY_AMOUNT:
+            return True
+        needed_bytes = self.graph.list_bytes
+        for each in (layer.rows for layer in self.layers):
+            count = len(each.changed) + changing * (each is rows)
+            needed_bytes += count * (each.array.strides[0] + _BYTES_FOR_A_CHANGE)
+        if needed_bytes <= self._most_bytes:
+            return True
+        self._trust, self._view = min(self._trust, Trust.NOTHING), None
+        self.reader.withdraw()
+        if self.dump:
+            self.dump.end()
+            self.dump = None
+        self.graph.withdraw(self._changes)
+        return False
 
     def _publish(self) -> None:
         """Move the readers on, and only then reuse what their last view was made of."""

@@ -291,6 +291,14 @@ class Lists:
             self._is_published, heads, new = True, self.heads, self.published_heads
             self._threads.map(len(heads), _HEADS_AT_ONCE, lambda at: np.copyto(heads[at], new[at]))
 
+    def withdraw(self) -> None:
+        """Free what only readers had, and be as before the first `publish`."""
+        self.publish()
+        self.settle(self.touched.numbers(self._threads))
+        self.publish()  # so that `heads` is the same array as before
+        self._is_published, old = False, self.published_heads
+        self._threads.map(len(old), _HEADS_AT_ONCE, lambda some: old[some].fill(0))
+
     @property
     def bookkeeping(self) -> Bookkeeping:
         of_memory = (self._pages.array, self._page_order, self._tops, self._allocators)

@@ -136,6 +136,7 @@ class Partition:
         self.watchers: list[Callable[[Int64s], None]] = []
         self.recorders: list[Recorder] = []
         self._sought = np.empty((self.pool.cores, 2 * _RECORDS_AT_ONCE), np.int64)
+        self.between_slices: Callable[[], object] = bool  # of vertices' removal. It may `withdraw`
         self.add_vertices(np.zeros(0, np.int64), are_distinct=True)
 
     @property
@@ -193,6 +194,11 @@ class Partition:
     def arc_count(self) -> int:
         """With every copy, in all lists."""
         return self.lists.copies
+
+    @property
+    def list_bytes(self) -> int:
+        """The most memory that the lists have had, with the old ones of readers."""
+        return self.lists.size_bytes
 
     @property
     def hash_key(self) -> list[int]:
@@ -397,6 +403,13 @@ class Partition:
         changes.forget_arcs()
         self.hubs.settle()
 
+    def withdraw(self, changes: Changes) -> None:
+        """There are no readers any more. Keep nothing for them until the next `publish`."""
+        changes.forget_arcs()
+        self.lists.withdraw()
+        for rows in self._all_rows:
+            rows.withdraw()
+
     def idle_vertices(self) -> Int64s:
         """After a window: some vertices that have nothing left here, or none if they are few.
 
@@ -525,6 +538,7 @@ class Partition:
             self.change_arcs(self.search_for_arcs_from(numbers, every).negated(), changes)
         for inbound in self.lists.arcs_in_slices(numbers):
             self.change_arcs(removals_of(inbound, self.pool), changes)
+            self.between_slices()
         owned = numbers[self.flags[numbers] & OWNED != 0]
         self.set_features(owned, None)
         self.sweep_for(len(owned))

@@ -201,6 +201,11 @@ class Rows:
                 give_back(log[kept : self._most_logged])
             self._most_logged = kept
 
+    def withdraw(self) -> None:
+        """Forget the old values, and keep none until the next `publish`."""
+        self.versions = self.publish()._replace(is_published=False)
+        self.settle()
+
     def _move(self, capacity: int) -> None:
         """All arrays move together, so a reader that holds the old ones has a whole frozen copy."""
         old, logged = self.versions, len(self.changed)

@@ -99,6 +99,11 @@ class Layer:
         """What outputs are computed from, as it is now."""
         return scan.Inputs(self._weights, self._graph.adjacency, self.rows.versions)
 
+    @property
+    def deferred_count(self) -> int:
+        """After `run`: at most how many more outputs will change."""
+        return self._graph.owned_count if self._deferred is None else len(self._deferred)
+
     def extend(self) -> None:
         """Make room for the vertices and hubs that the graph has now."""
         if self.outputs:

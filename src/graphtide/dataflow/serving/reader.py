@@ -18,6 +18,7 @@ from graphtide.kernels.compiling import inline, kernel, unchecked
 from graphtide.kernels.threads import PerThread, Pool, Work, fetch_add
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.reads import UNPUBLISHED
 
 _IDS_AT_ONCE = 256
 _IDS_FOR_A_THREAD = 1024  # at width 16: about half a millisecond, which is worth waking one for
@@ -29,7 +30,7 @@ _IS_OPEN, _READERS = range(2)  # the cells of the gate
 class Published(NamedTuple):
     """All that a kernel needs to read. It may be used only between `enter` and `leave`."""
 
-    position: int
+    position: int  # with `UNPUBLISHED`, the rest must not be used
     last_layer: View  # Numba would take an attribute named `view` for the method of arrays
     memo: Memo
 
@@ -92,6 +93,12 @@ class Reader:
             self._memo.stamps[:] = 0
         self.position, self._view = position, view._replace(edition=edition)
         self.on_publish(self._published())
+
+    def withdraw(self) -> None:
+        """Have nothing to read until the next `publish`."""
+        with self.exclusive():
+            self.on_publish(self._published()._replace(position=UNPUBLISHED))
+            self.position = None
 
     def read(self, ids: Int64s) -> tuple[int, Float32s]:
         """The position of the view, and the embeddings there of these ids, which it owns."""

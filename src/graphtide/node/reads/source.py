@@ -87,7 +87,7 @@ def _read(view_cell: Any, context_cell: Any, count: int) -> int:
     position, view, memo = unwrap(view_cell)
     own.call.fresh_until_s[0] = own.fresh_until_s[0]  # before a later position can raise it
     own.call.position[0] = UNPUBLISHED
-    if own.call.fresh_until_s[0] > -np.inf:
+    if own.call.fresh_until_s[0] > -np.inf and position != UNPUBLISHED:
         own.call.position[0], own.cursor[0] = position, 0
         work = Work(own.cursor, count, _IDS_AT_ONCE, 0, 0)
         fold(work, view, memo, own.call.ids, own.vertices, own.scratch, own.call.rows)

@@ -17,6 +17,7 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 
+from graphtide.dataflow.exchange.intake import ANY_AMOUNT
 from graphtide.dataflow.reserve import Reserve, reserve_for
 from graphtide.dataflow.worker import Budget
 from graphtide.graph.footprint import Doublings
@@ -39,11 +40,14 @@ _COPIES_OF_A_ROW = 4  # the owner's, a mirror, and one of each to undo or in tra
 _UNDO_BYTES = 8  # for a row that changes, besides its old value
 _COPIES_OF_ATTRIBUTES = 12  # in two lists, as published and in links; a snapshot; the window's
 _INTAKE_BYTES = 16 << 20  # for each core, and as much again: the records of all that a feed offers
+_MOST_CORES = 11  # beyond which a larger window would save no work
+_LENT_FACTOR = 4  # over what is spare, so that room still shrinks to nothing
 _HELD_FACTOR = 2  # what a feed holds, over the intake
 _ROUTING_FACTOR = 5  # the memory for routing and applying records, over their size
 _MOST_FOR_WINDOWS = 0.2  # of the limit
 _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there is no room left
 _FOR_A_DUMP, _SMALL_BYTES = 0.09, 64 << 20  # of what the worker has, unless that is so little
+_FOR_OLD_ROWS = 0.99  # of the limit: a window that would go beyond it gives up the readers' view
 _WORTH_TRIMMING = 0.01  # of the limit
 
 
@@ -76,7 +80,7 @@ class WindowSize(NamedTuple):
     def within(limit_bytes: int, cores: int) -> "WindowSize":
         """As large as the cores can use, unless memory is short."""
         affordable_bytes = int(_MOST_FOR_WINDOWS * limit_bytes / (_HELD_FACTOR + _ROUTING_FACTOR))
-        intake_bytes = min(_INTAKE_BYTES * (1 + cores), affordable_bytes)
+        intake_bytes = min(_INTAKE_BYTES * (1 + min(cores, _MOST_CORES)), affordable_bytes)
         return WindowSize(
             min(most_held_bytes(cores), _HELD_FACTOR * intake_bytes),
             intake_bytes,
@@ -111,6 +115,7 @@ class Capacity:
         self.room: Room | None = None  # unknown while the derived state is missing or behind
         self.fullness: dict[str, float] = {}
         self.limit_bytes = 0
+        self._old_bytes = ANY_AMOUNT
         self.dump_bytes = 0  # what one that begins now may take
         self.window = WindowSize(0, 0, 0)
         self._spare_ends = 0  # as in `room`, but known at all times
@@ -154,9 +159,17 @@ class Capacity:
         self.should_trim = has_surplus and is_near(MEMORY, at)
         ends = {name: (refusing_at(name) - at) * _ENDS_IN_A_LIMIT for name, at in hard.items()}
         spare_bytes = refusing_at(MEMORY) * limit_bytes - peak_bytes
-        ends[MEMORY] = prices.ends_for(spare_bytes)
+        # Additions that all cost their worst may take a reserve that the worker can do without.
+        is_lent = at < refusing_at(MEMORY)
+        ends[MEMORY] = prices.ends_for(
+            spare_bytes + is_lent * min(_LENT_FACTOR * spare_bytes, reserve.optional_bytes)
+        )
         self.dump_bytes = int(
             min(spare_bytes, max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES))
+        )
+        free_bytes = int(_FOR_OLD_ROWS * limit_bytes) - peak_bytes
+        self._old_bytes = (
+            max(0, free_bytes + reserve.optional_bytes) if reserve.optional_bytes else ANY_AMOUNT
         )
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
@@ -180,7 +193,7 @@ class Capacity:
     def budget(self, numbers: int) -> Budget:
         """For the next windows, given how many numbers the graph had before it was measured."""
         least = int(_FOR_PASSING_VERTICES * self.limit_bytes / self._bytes_per_end)
-        return Budget(self.window.intake_bytes, numbers + self._spare_ends, least)
+        return Budget(self.window.intake_bytes, numbers + self._spare_ends, least, self._old_bytes)
 
     def interval_s(self, cost_s: float) -> float:
         """Until the next measurement. Room stays valid however old it is, and only a large worker

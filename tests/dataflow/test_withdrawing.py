@@ -1,0 +1,57 @@
+"""A whole copy gives up its readers' view, and not its life, to a window that is too large."""
+
+import numpy as np
+import pytest
+
+from graphtide.dataflow import reserve
+from graphtide.dataflow.worker import Budget
+from graphtide.graph import lists
+from graphtide.node.memory import Memory
+from graphtide.node.worker.capacity import Capacity
+from graphtide.protocol.reads import UNPUBLISHED
+from graphtide.protocol.updates import Op
+from tests.dataflow.test_reserve import MODEL, Lone, ring
+
+IDS = np.arange(20_000)
+ONES = np.ones((1, 16), np.float32)
+FLOODS = {
+    "a giant's features": lambda lone: lone.write(Op.SET_FEATURES, [0], rows=ONES),
+    "its removal": lambda lone: lone.write(Op.REMOVE_VERTEX, [0]),
+}
+
+
+def with_a_giant() -> Lone:
+    lone, rows = Lone(), np.random.default_rng(0).standard_normal((len(IDS), 16), np.float32)
+    lone.write(Op.SET_FEATURES, IDS, rows=rows)
+    lone.write(Op.ADD_EDGE, *ring(len(IDS), np.arange(1, 16)))
+    lone.write(Op.ADD_EDGE, IDS[1:], IDS[1:] * 0)
+    lone.restart()
+    return lone
+
+
+@pytest.mark.parametrize("flood", FLOODS)
+def test_a_window_beyond_the_budget_keeps_no_old_values_and_gives_the_same_rows(flood, monkeypatch):
+    monkeypatch.setattr(lists, "ARCS_IN_A_SLICE", 512)
+    tight, ample, positions = with_a_giant(), with_a_giant(), []
+    tight.worker.budget = Budget(old_bytes=500_000)
+    tight.worker.reader.on_publish = lambda published: positions.append(published.position)
+    hidden, before, dump = tight.worker.layers[1].rows, tight.pool_bytes, tight.worker.begin_dump()
+    unused_bytes = hidden.undo_bytes(len(IDS))
+    for step in (FLOODS[flood], lambda lone: lone.write(Op.REMOVE_EDGE, [5], [6])):
+        step(tight)
+        step(ample)
+        assert np.array_equal(tight.worker.read(IDS)[1], ample.worker.read(IDS)[1])
+    assert positions == [UNPUBLISHED, 4, 5]
+    assert hidden.undo_bytes(len(IDS)) > 0.99 * unused_bytes  # the last step used a little
+    assert tight.pool_bytes - before < 1_000_000
+    assert (dump.has_ended, dump.is_whole) == (True, False)
+
+
+def test_only_a_worker_with_a_share_of_the_reserve_has_such_a_budget(monkeypatch):
+    worker, capacity, budgets = with_a_giant().worker, Capacity("w", MODEL, 1, 1), []
+    for always_bytes in (1 << 30, 0):
+        monkeypatch.setattr(reserve, "_ALWAYS_RESERVED_BYTES", always_bytes)
+        capacity.note(1, Memory(3 << 30, 4 << 30, ""), reserve.reserve_for(worker), 0, {})
+        budgets.append(capacity.budget(0).old_bytes)
+    assert budgets[0] == Budget().old_bytes
+    assert 1 << 29 < budgets[1] < 1 << 30
