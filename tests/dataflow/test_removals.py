@@ -60,6 +60,6 @@ def test_removals_are_made_once_and_sent_once_to_each_peer(workers):
 def test_a_backup_writes_removals_once_for_all_partitions():
     with tempfile.TemporaryFile() as file:
         spill = Spill(file, 50, Widths(4), UNKEYED)
-        spill.write_from_log([(1, BATCH)])
+        spill.write_from_log([Batches.of([(1, BATCH)])])
         assert file.tell() < 1.01 * RECORDS_BYTES
         assert len(spill.read_in_order(49, after=0).records) == REMOVALS
