@@ -73,7 +73,7 @@ def small_and_repeatable(monkeypatch):
 
 def keep_the_cells_of_released_ids(release, index, numbers):
     buckets, ids = (each.copy() for each in index.table)
-    release(index, numbers)
+    release(index, np.setdiff1d(numbers, index.next_numbers(len(ids))))
     index.table.buckets[:], index.ids[:] = buckets, ids
 
 

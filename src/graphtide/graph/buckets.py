@@ -50,6 +50,7 @@ SIZE_MASK = (1 << START_SHIFT) - 1
 _BUCKET_SHIFT = 4  # a cell is its bucket, and below that its place there
 _PLACE_MASK = (1 << _BUCKET_SHIFT) - 1
 _ONE_PASSED = 1 << 32  # in a bucket's second word
+_IDS_IN_A_STEP = 256
 _STEPS = 6  # of `LANES` numbers, from the last id that was found, in which the next is looked for
 _STRIDE = 16  # ids between two chances to find the trail again
 
@@ -206,26 +207,31 @@ def edit_header(buckets: Int64s, word: int, value: int) -> None:
     fetch_add(buckets, WORDS * HEADER + _EDITS, 1)
 
 
+@inline
+def _look_up_in_steps(table: IdTable, ids: Int64s, numbers: Int64s) -> None:
+    """Each id takes two fetches from memory, and a short loop has many under way at once."""
+    for i in range(len(ids)):
+        numbers[i] = hash_of(table, ids[i])
+    for bits in numbers:
+        prefetch_bucket(table, bits)
+    for i in range(len(ids)):
+        numbers[i] = number_in(table, first_match(table, numbers[i]))
+    differences = 0
+    for i in range(len(ids)):
+        differences |= table.ids[np.uint64(numbers[i])] ^ ids[i]
+    for i in range(len(ids) if differences else 0):
+        if table.ids[np.uint64(numbers[i])] != ids[i]:
+            numbers[i] = number_in(table, cell_of(table, ids[i]))
+
+
 @kernel
 def look_up(table: IdTable, ids: Int64s, numbers: Int64s) -> None:
-    """Set `numbers[i]` to the number of `ids[i]`, or to 0.
-
-    Each takes two fetches from memory. On the way, `numbers[i]` is the hash and then a match's.
-    """
+    """Set `numbers[i]` to the number of `ids[i]`, or to 0. They must be different arrays."""
     edits, count = table.buckets[HEADER, _EDITS], len(ids)
     fence()
-    for i in range(count + 2 * AHEAD):
-        if i < count:
-            bits = numbers[np.uint64(i)] = hash_of(table, ids[np.uint64(i)])
-            prefetch_bucket(table, bits)
-        if AHEAD <= i < count + AHEAD:
-            at = np.uint64(i - AHEAD)
-            number = numbers[at] = number_in(table, first_match(table, numbers[at]))
-            prefetch(table.ids, number)
-        if i >= 2 * AHEAD:
-            at = np.uint64(i - 2 * AHEAD)
-            if table.ids[np.uint64(numbers[at])] != ids[at]:
-                numbers[at] = number_in(table, cell_of(table, ids[at]))
+    for first in range(0, count, _IDS_IN_A_STEP):
+        stop = min(first + _IDS_IN_A_STEP, count)
+        _look_up_in_steps(table, ids[first:stop], numbers[first:stop])
     fence()
     while edits != table.buckets[HEADER, _EDITS]:
         edits = table.buckets[HEADER, _EDITS]

@@ -20,7 +20,7 @@ from graphtide.graph.lists import Lists
 from graphtide.graph.number_sets import Members, NumberSet, include, prefetch_member
 from graphtide.graph.views import HUB, OWNED, SPLIT
 from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks
-from graphtide.kernels.compiling import inline, kernel
+from graphtide.kernels.compiling import kernel
 from graphtide.kernels.lanes import address_of
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Int32s, Int64s
@@ -64,11 +64,12 @@ class Hubs:
 
     def arcs_into(self, arcs: Arcs) -> Arcs:
         """Those that lead to hubs and have copies, with slots in place of vertices."""
-        count, vertices = len(arcs.copies), (self._flags.array, self.slots.array)
-        starts = np.zeros(-(-count // _ARCS_AT_ONCE) + 1, np.int64)
-        self._pool.share(len(starts) - 1, 1, _count_into_hubs, self._flags.array, arcs, starts[1:])
+        blocks, are_into = -(-len(arcs.copies) // _ARCS_AT_ONCE), np.empty(len(arcs.copies), bool)
+        starts = np.zeros(blocks + 1, np.int64)
+        self._pool.share(blocks, 1, _count_into_hubs, self._flags.array, arcs, are_into, starts[1:])
         found = Arcs.empty(starts.cumsum(out=starts)[-1], self._lists.attribute_width)
-        self._pool.share(len(starts) - 1, 1, _copy_into_hubs, *vertices, arcs, starts, found)
+        copying = self.slots.array, arcs, are_into, starts, found
+        self._pool.share(blocks, 1, _copy_into_hubs, *copying)
         return found
 
     def update(self, into_hubs: Arcs) -> Int64s:
@@ -195,24 +196,20 @@ def _note_neighbours(
                 include(sources, entry_at(walk.lists, block, cell) >> NUMBER_SHIFT)
 
 
-@inline
-def _is_into_hub(flags: Bytes, arcs: Arcs, i: int) -> bool:
-    return (flags[np.uint64(arcs.vertices[i])] & HUB != 0) & (arcs.copies[i] != 0)  # type: ignore[no-any-return]
-
-
 @kernel
-def _count_into_hubs(work: Work, flags: Bytes, arcs: Arcs, counts: Int64s) -> None:
+def _count_into_hubs(work: Work, flags: Bytes, arcs: Arcs, are_into: Bools, counts: Int64s) -> None:
     for blocks in claims(work):
         for block in blocks:
             count, first = 0, block * _ARCS_AT_ONCE
             for i in range(first, min(first + _ARCS_AT_ONCE, len(arcs.copies))):
-                count += _is_into_hub(flags, arcs, i)
+                is_into = (flags[np.uint64(arcs.vertices[i])] & HUB != 0) & (arcs.copies[i] != 0)
+                are_into[i], count = is_into, count + is_into
             counts[block] = count
 
 
 @kernel
 def _copy_into_hubs(
-    work: Work, flags: Bytes, slots: Int32s, arcs: Arcs, starts: Int64s, found: Arcs
+    work: Work, slots: Int32s, arcs: Arcs, are_into: Bools, starts: Int64s, found: Arcs
 ) -> None:
     for blocks in claims(work):
         for block in blocks:
@@ -221,7 +218,7 @@ def _copy_into_hubs(
                 found.vertices[at], found.keys[at] = arcs.vertices[i], arcs.keys[i]
                 found.copies[at] = arcs.copies[i]
                 copy_attributes(address_of(arcs.attributes, i), found.attributes, at)
-                at += _is_into_hub(flags, arcs, i)
+                at += are_into[i]
                 i += 1
             for at in range(starts[block], starts[block + 1]):
                 found.vertices[at] = slots[found.vertices[at]]

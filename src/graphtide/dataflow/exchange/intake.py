@@ -61,10 +61,20 @@ class Shares(NamedTuple):
         sizes = intakes[_BYTES]
         return Shares(np.array(intakes) // log_readers, sizes[index], min(sizes))
 
+    def surely_cover(self, batches: Sequence[Batch], widths: Widths) -> bool:
+        """As `cover`, whatever their ops are, so that it need not read them."""
+        updates = sum(len(batch.op) for batch in batches)
+        size_bytes = updates * (2 * record_bytes(widths) + _UNDOING_BYTES)
+        size_bytes += sum(batch.features.nbytes for batch in batches)
+        return self._fit(size_bytes, 2 * updates)
+
     def cover(self, batches: Sequence[Batch], widths: Widths) -> bool:
         """Whether the batches would fit even if they were all for one worker."""
         additions = 2 * sum(len(batch.op) - _count(batch, Op.REMOVE_EDGE) for batch in batches)
         size_bytes = sum(most_intake_bytes(batch, widths) for batch in batches)
+        return self._fit(size_bytes, additions)
+
+    def _fit(self, size_bytes: int, additions: int) -> bool:
         least_bytes, least_additions = self.by_worker.min(axis=1).tolist()
         return bool(size_bytes <= least_bytes and additions <= least_additions)
 

@@ -38,11 +38,14 @@ class SlicingRouter(CheckedRouter):
     def limit(self, feed: Feed, reach: int, shares: Shares) -> int:
         """As the router's, but it stops before a large batch, or at one that is the next."""
         widths, most_bytes = self._graph.widths, max(shares.least_intake_bytes, SLICE_BYTES)
+        held = feed.peek(reach)
+        if shares.surely_cover([run.updates for run in held], widths):
+            return reach
 
         def is_large(batch: Batch) -> bool:
             return most_intake_bytes(batch, widths) > most_bytes
 
-        suspects = (each for run in feed.peek(reach) if is_large(run.updates) for each in run)
+        suspects = (each for run in held if is_large(run.updates) for each in run)
         large = next((each for each in suspects if is_large(each[1])), None)
         if large is None:
             return super().limit(feed, reach, shares)
