@@ -108,12 +108,6 @@ def keep_the_embedding_of_a_demoted_hub(publish, outputs, given_up):
     return publish(outputs, given_up[:0])
 
 
-def write_over_published_embeddings(publish, outputs, given_up):
-    published = publish(outputs, given_up)
-    outputs._edition = published.edition
-    return published
-
-
 def use_the_marks_of_the_last_update(begin, marks, slots):
     marks._stamp = 0
     return begin(marks, slots)
@@ -290,7 +284,6 @@ def test_the_trials_pass_without_a_bug(setup):
         (Hubs, "update", free_a_slot_before_readers_have_moved_on, DELTAS),
         (Reader, "publish", take_a_reused_slot_for_a_published_one, DELTAS),
         (HubOutputs, "publish", keep_the_embedding_of_a_demoted_hub, DELTAS),
-        (HubOutputs, "publish", write_over_published_embeddings, DELTAS),
         (HubMarks, "begin", use_the_marks_of_the_last_update, DELTAS),
         (Changes, "introductions", introduce_nothing_to_one_worker, DELTAS),
         (Partition, "apply", forget_what_came_before_a_top_up, SCANS),

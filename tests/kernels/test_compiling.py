@@ -164,7 +164,7 @@ def test_a_process_that_a_test_starts_shares_its_cache():
 @pytest.mark.parametrize(
     "name",
     [
-        "graphtide.graph.partition._AHEAD",  # read by a kernel
+        "graphtide.graph.placing._AHEAD",  # read by a kernel
         "graphtide.dataflow.exchange.routing._NOBODY",  # by a function that is inlined
         "graphtide.dataflow.exchange.routing.owner_of",  # that function itself
         "graphtide.kernels.lanes._INT32",  # by an intrinsic

@@ -19,30 +19,23 @@ from typing import Protocol
 
 import numpy as np
 
-from graphtide.graph.arcs import EITHER_SIDE, Arcs, Filter, removals_of
-from graphtide.graph.buckets import IdTable, look_up
+from graphtide.graph.arcs import Arcs, Filter, removals_of
 from graphtide.graph.cells import Adjacency, length_of
-from graphtide.graph.changes import WORKER_BITS, Changes
+from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column, distinct, places_in
-from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
 from graphtide.graph.lists import Lists
+from graphtide.graph.placing import count_missed, find_ends, place, remove_any_vertex
 from graphtide.graph.records import (
-    DETAIL,
-    NEIGHBOUR,
-    OP_MASK,
-    OP_SHIFT,
-    TAG_MASK,
     VERTEX,
     LastRemovals,
     Undirected,
     attributes_of,
     featured_ids,
     ops_of,
-    takes_either_side,
 )
 from graphtide.graph.rows import Rows
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
@@ -59,7 +52,6 @@ from graphtide.graph.views import (
 )
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
@@ -69,7 +61,6 @@ from graphtide.protocol.updates import Op
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
 RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
 
-_AHEAD = 16
 _RECORDS_AT_ONCE = 1 << 10
 _RECORDS_SCANNED = 1 << 13  # at once, where each takes only a nanosecond
 _HUBS_AT_ONCE = 1 << 16
@@ -476,7 +467,7 @@ class Partition:
         """Work on a record takes many times its memory, so it is done a slice at a time."""
         size = max(1, RECORDS_IN_A_SLICE * self.pool.cores // self.lists.arc_size)
         removals = None
-        if any(self.pool.share(len(records), _RECORDS_SCANNED, _remove_any_vertex, records)):
+        if any(self.pool.share(len(records), _RECORDS_SCANNED, remove_any_vertex, records)):
             # Removing vertices first comes to the same, if what they would have undone is skipped.
             places = np.flatnonzero(ops_of(records) == Op.REMOVE_VERTEX)
             self._remove_vertices(records[places, VERTEX], changes, is_symmetric)
@@ -497,7 +488,7 @@ class Partition:
         ends, sought = np.empty(2 * count, np.int64), self._sought
         unknown, sets_features = np.empty(2 * count, np.bool_), np.empty(count, np.bool_)
         found = (self.index.table, records, sought, ends, unknown, sets_features)
-        self.pool.share(count, _RECORDS_AT_ONCE, _find_ends, *found)
+        self.pool.share(count, _RECORDS_AT_ONCE, find_ends, *found)
         if (missing := np.flatnonzero(unknown)).size:
             # A removal gives out no number. With number 0 it finds nothing to remove.
             ids = records[missing >> 1, missing & 1]
@@ -524,11 +515,11 @@ class Partition:
         pairs = np.empty(len(records) * has_mirrors, np.int64)
         are_counted = np.empty(len(records), np.bool_)
         placing = (self.vertices, self.worker, self._undirected, records, ends, arcs, pairs)
-        self.pool.share(len(records), _RECORDS_AT_ONCE, _place, *placing, are_counted)
+        self.pool.share(len(records), _RECORDS_AT_ONCE, place, *placing, are_counted)
         if has_mirrors:
             changes.introduced.append(pairs.take(np.flatnonzero(pairs != 0)))
         self.change_arcs(arcs, changes)
-        counting = _count_missed, are_counted, arcs.copies.reshape(-1, 1 + has_mirrors)
+        counting = count_missed, are_counted, arcs.copies.reshape(-1, 1 + has_mirrors)
         self.missed_removals += sum(self.pool.share(len(records), _RECORDS_SCANNED, *counting))
 
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
@@ -578,87 +569,3 @@ def _find_largest(
                 longest = max(longest, length_of(heads[hubs[slot]]))
                 degree = max(degree, degrees[slot])
     return longest, degree
-
-
-@kernel
-def _remove_any_vertex(work: Work, records: Int64s) -> bool:
-    found = False
-    for some in claims(work):
-        for i in some:
-            found |= records[i, DETAIL] >> OP_SHIFT & OP_MASK == Op.REMOVE_VERTEX
-    return found
-
-
-@kernel
-def _count_missed(work: Work, are_counted: Bools, copies: Int64s) -> int:
-    missed = 0
-    for some in claims(work):
-        for i in some:
-            missed += are_counted[np.uint64(i)] & (copies[np.uint64(i), 0] == 0)
-    return missed
-
-
-@kernel
-def _find_ends(
-    work: Work,
-    table: IdTable,
-    records: Int64s,
-    sought: Int64s,
-    ends: Int64s,
-    unknown: Bools,
-    sets_features: Bools,
-) -> None:
-    """Look up each record's vertex and neighbour."""
-    for some in claims(work):
-        ids = sought[work.thread, : 2 * len(some)]
-        for at, i in enumerate(some):
-            ids[2 * at], ids[2 * at + 1] = records[i, VERTEX], records[i, NEIGHBOUR]
-        look_up(table, ids, ends[2 * some.start : 2 * some.stop])
-        for i in some:
-            op = records[i, DETAIL] >> OP_SHIFT & OP_MASK
-            sets_features[i] = op == Op.SET_FEATURES
-            unknown[2 * i] = ends[2 * i] == 0
-            unknown[2 * i + 1] = (ends[2 * i + 1] == 0) & (op <= Op.REMOVE_EDGE)
-
-
-@kernel
-def _place(
-    work: Work,
-    vertices: Vertices,
-    worker: int,
-    undirected: Undirected,
-    records: Int64s,
-    ends: Int64s,
-    arcs: Arcs,
-    introductions: Int64s,
-    are_counted: Bools,
-) -> None:
-    """Turn each record into the arc into its vertex, and the arc into its neighbour if that has no
-    record here. An arc that is not wanted has no copies, and an introduction that is not is 0.
-
-    Of an edge removal's two records, one is counted if it finds nothing: the outranked end's, or
-    else the source's.
-    """
-    flags, masters, priorities = vertices
-    for some in claims(work):
-        for i in some:
-            vertex, neighbour, detail = ends[2 * i], ends[2 * i + 1], records[i, DETAIL]
-            op, tag = detail >> OP_SHIFT & OP_MASK, detail & TAG_MASK
-            copies = (1 - 2 * op) * ((op <= Op.REMOVE_EDGE) & (vertex != 0) & (neighbour != 0))
-            tag |= EITHER_SIDE * takes_either_side(undirected, detail)
-            at, lead = i, 0
-            if len(introductions):
-                for end in ends[2 * min(i + _AHEAD, some.stop - 1) :][:2]:
-                    prefetch(priorities, end)
-                    prefetch(masters, end)
-                    prefetch(flags, end)
-                at, lead = 2 * i, np.int64(priorities[neighbour]) - priorities[vertex]
-                copies *= lead >= 0
-                back = copies * ((lead > 0) | (flags[neighbour] & OWNED == 0))
-                arcs.vertices[at + 1], arcs.copies[at + 1] = neighbour * (back != 0), back
-                arcs.keys[at + 1] = vertex << TAG_BITS | tag ^ 1
-                is_needed = (copies > 0) & (masters[neighbour] != worker)
-                introductions[i] = (vertex << WORKER_BITS | masters[neighbour]) * is_needed
-            arcs.vertices[at], arcs.copies[at] = vertex * (copies != 0), copies
-            arcs.keys[at] = neighbour << TAG_BITS | tag
-            are_counted[i] = (op == Op.REMOVE_EDGE) & (2 * lead + (tag & 1) > 0)
