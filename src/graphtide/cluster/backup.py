@@ -1,12 +1,14 @@
 """A backup: the whole graph at one position, as the Parquet files that a cluster is loaded from.
 
-One file is in memory at a time. The folder gets its name only once it is whole and synced.
+A few files are in memory at once. The folder gets its name only once it is whole and synced.
 """
 
 import asyncio
 import logging
 import shutil
+from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -15,6 +17,7 @@ import numpy as np
 
 from graphtide.cluster.backup_writers import save_writers
 from graphtide.cluster.capture import OVERTAKEN, Capture, Replaced, capturing
+from graphtide.cluster.cores import allowed_cores
 from graphtide.cluster.graph_files import TABLES, write_batch
 from graphtide.cluster.inventory import BACKUP_LIST, FileList, list_files, new_list_id, read_list
 from graphtide.graph.contents import Edges, Features
@@ -36,14 +39,16 @@ from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.conventions import Conventions, with_tables_of
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.files import draft_folder, sync
+from graphtide.protocol.in_order import map_in_order
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.tokens import token_fingerprint
-from graphtide.protocol.updates import Batch, Op
+from graphtide.protocol.updates import Batch, Op, concatenated
 
 MANIFEST, MODEL = BACKUP_LIST, "model.safetensors"
 
 _ATTEMPTS = 5
 _BYTES_IN_A_FILE = 1 << 26  # roughly
+_SNAPSHOT_BYTES_FOR_A_WRITER = 2 << 30  # so their files take little memory beside the worker's
 _COPYING_FRACTION = 0.2  # of the progress bar
 
 logger = logging.getLogger(__name__)
@@ -213,18 +218,25 @@ def _convert(
     def note(done: float) -> None:
         progress(_COPYING_FRACTION + (1 - _COPYING_FRACTION) * (partition + done) / workers)
 
-    batches = (
-        _edges(part, ranks, is_owned, widths)
-        if isinstance(part, Edges)
-        else _vertices(part, widths)
-        for part in capture.open(partition, listed).contents(note)
+    def as_batch(part: Features | Edges) -> Batch:
+        if isinstance(part, Edges):
+            return _edges(part, ranks, is_owned, widths)
+        return _vertices(part, widths)
+
+    def write_file(numbered: tuple[int, list[Features | Edges]]) -> None:
+        number, parts = numbered
+        name = f"{partition:05}" + f"-{number:05}" * (number > 0)
+        write(name, concatenated([as_batch(parts.pop(0)) for _ in range(len(parts))]))
+
+    captured = capture.open(partition, listed)
+    groups = in_groups(
+        captured.contents(note), lambda part: sum(each.nbytes for each in part), _BYTES_IN_A_FILE
     )
-    groups = in_groups(batches, lambda batch: sum(each.nbytes for each in batch), _BYTES_IN_A_FILE)
-    for number, group in enumerate(groups):
-        write(
-            f"{partition:05}" + f"-{number:05}" * (number > 0),
-            Batch(*map(np.concatenate, zip(*group, strict=True))),
-        )
+    writers = min(
+        allowed_cores(), 1 + captured.image.content.size_bytes // _SNAPSHOT_BYTES_FOR_A_WRITER
+    )
+    with ThreadPoolExecutor(writers) as threads:
+        deque(map_in_order(threads, write_file, enumerate(groups), writers + 1), maxlen=0)
     note(1)
 
 

@@ -8,6 +8,7 @@ renamed within its table's folder, as when the files are divided among loaders.
 
 import secrets
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
 
 import msgspec
@@ -53,7 +54,9 @@ def list_files(folder: Path, list_id: str, *, may_change: bool) -> FileList:
     if may_change:
         return FileList(id=list_id, files=dict.fromkeys(names))
     beside = {path.name: _digest(path, "") for path in sorted(folder.iterdir()) if path.is_file()}
-    files = {name: _digest_in_table(folder / name) for name in names}
+    with ThreadPoolExecutor() as threads:
+        digests = threads.map(lambda name: _digest_in_table(folder / name), names)
+    files = dict(zip(names, digests, strict=True))
     return FileList(id=list_id, files={**files}, beside=beside)
 
 

@@ -140,7 +140,7 @@ class ListBuilder:
             making = (lists.adjacency, lists.bookkeeping, *staging)
             _require(all(self._pool.share(len(making[1].allocators), 1, _make_lists, *making)))
             give_back(words[: starts[stop]])
-            progress(starts[stop] / max(1, len(words)))
+            progress(int(starts[stop]) / len(words) if len(words) else 1.0)
         for sums in self._sums.values():
             lists.checksums.sums[:1] += sums
 

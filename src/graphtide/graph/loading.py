@@ -6,7 +6,7 @@ chunks for each thread are in memory at a time.
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -19,6 +19,7 @@ from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
 from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Bytes, Int64s
+from graphtide.protocol.in_order import map_in_order
 from graphtide.protocol.updates import Batch, concatenated, slices_of, take
 
 Chunk = Callable[[], Iterable[Batch]]
@@ -84,20 +85,10 @@ class _Loading:
         self._builder.finish(lambda done: self._progress(1 - _FINISHING * (1 - done)))
 
     def _each(self, function: Callable[[Chunk], T], chunks: Iterable[Chunk]) -> Iterator[T]:
-        """In order. `Executor.map` would not wait for its results to be taken."""
-        coming: deque[Future[T]] = deque()
-
-        def take_next() -> T:
-            result, self._read = coming.popleft().result(), self._read + 1
+        for result in map_in_order(self._threads, function, chunks, self._ahead):
+            self._read += 1
             self._progress((1 - _FINISHING) * self._read / self._readings)
-            return result
-
-        for chunk in chunks:
-            coming.append(self._threads.submit(function, chunk))
-            if len(coming) >= self._ahead:
-                yield take_next()
-        while coming:
-            yield take_next()
+            yield result
 
     def _number_hubs(self) -> None:
         """A third of all arcs may lead to a hundredth of the vertices. If those have the lowest

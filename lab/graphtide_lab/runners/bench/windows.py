@@ -5,6 +5,7 @@ and with the yardstick. The batches are made between windows, and that is not ti
 """
 
 import cProfile
+import gc
 import resource
 import statistics
 import time
@@ -134,6 +135,7 @@ def run_windows(
     model = load_model(scenario.model())
     log = _Log(scenario, model)
     timed = _time_worker(scenario, model, log, window_s, cores, watcher, profile)
+    gc.collect()  # the worker, since the oracle may not fit beside it
     checked = Checked() if is_checked else None
     if checked:
         watcher.doing("checking answers against the oracle")
