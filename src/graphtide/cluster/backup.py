@@ -47,7 +47,7 @@ from graphtide.protocol.updates import Batch, Op, concatenated
 MANIFEST, MODEL = BACKUP_LIST, "model.safetensors"
 
 _ATTEMPTS = 5
-_BYTES_IN_A_FILE = 1 << 26  # roughly
+_BYTES_IN_A_FILE = 1 << 25  # roughly
 _SNAPSHOT_BYTES_FOR_A_WRITER = 2 << 30  # so their files take little memory beside the worker's
 _COPYING_FRACTION = 0.2  # of the progress bar
 

@@ -72,7 +72,8 @@ class CheckedRows:
             bisect_right(segments, total * each // count, key=lambda segment: segment[0])
             for each in (number, number + 1)
         )
-        for batch in joined(batch for _, chunk in segments[first:stop] for batch in chunk()):
+        batches = (batch for _, chunk in segments[first:stop] for batch in chunk())
+        for batch in joined(batches) if self._workers > 1 else batches:
             if table is Table.EDGES and len(split):
                 lead = split.ranks(batch.src) - split.ranks(batch.dst)
                 is_kept = (lead >= 0) & (self._owners(batch.src) == partition)
