@@ -121,3 +121,7 @@ twice the neighbours and twice the segments, and every second is paid for on 125
 
 It was the interpreter lock. The last row does the same arithmetic as before, in 140 calls instead of 52,000. We had expected reading and routing, which
 have one thread, to need more. They take 5 s, and were left alone.
+
+## Afterwards
+
+The sort and the scratch file of records were replaced by [building in bulk](building-in-bulk.md). They were last at `8dc54b33`.
