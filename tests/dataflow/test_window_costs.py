@@ -13,7 +13,7 @@ from graphtide.graph import rows as rows_module
 from graphtide.graph.rows import Rows
 from graphtide.kernels.threads import Pool
 from graphtide_lab.runners.simulator.replica import Replica
-from tests.dataflow.test_state import ALWAYS_DELTAS, MODEL, read, total, write
+from tests.dataflow.test_state import ALWAYS_DELTAS, MODEL, marketplace, read, total, write
 
 
 def test_a_window_with_one_edge_makes_no_array_of_all_hubs():
@@ -57,6 +57,16 @@ def test_a_giants_followers_are_pushed_in_slices(monkeypatch, cores):
     assert sum(counts) == 2 * len(followers)
     assert max(counts) < 3000 * cores
     assert read(sliced, np.arange(200)).tobytes() == read(scanned, np.arange(200)).tobytes()
+
+
+def test_a_hubs_new_embedding_is_not_read_before_it_is_published():
+    replica, hub, seen = marketplace(workers=1), np.zeros(1, np.int64), []
+    worker = replica.workers[0]
+    worker.on_phase = lambda phase: phase == "publish" and seen.append(read(replica, hub).tobytes())
+    for value in (1, 2, 3):
+        before = read(replica, hub).tobytes()
+        write(replica, Op.SET_FEATURES, hub, 0, np.full((1, 16), value))
+        assert seen[-1] == before != read(replica, hub).tobytes()
 
 
 def test_the_undo_log_of_a_large_window_is_given_back(monkeypatch):

@@ -28,7 +28,7 @@ from graphtide.dataflow.operators.hub_state import HubState
 from graphtide.graph.arcs import Arcs
 from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT, Arc
-from graphtide.graph.number_sets import Members, is_member
+from graphtide.graph.number_sets import Members, is_member, prefetch_member
 from graphtide.graph.partition import Partition
 from graphtide.graph.rows import Versions, address_in
 from graphtide.graph.views import HubSet
@@ -56,6 +56,7 @@ _AHEAD = 32
 _OTHER_SIDE = 1 << COPY_BITS  # turns an entry's tag into that of the reverse arc
 _RUN_SHIFT = 40  # one counter has the runs above this bit, and their items below it
 _ARCS_AT_ONCE = 1 << 11
+_ARCS_SIFTED_AT_ONCE = 512
 _DELTAS_AT_ONCE = 256  # first halves, before their second halves
 _DELTAS_FOR_A_THREAD = 1 << 10
 _STEPS_FOR_AN_OWNER = 128
@@ -151,7 +152,9 @@ def _address(outbox: _Outbox, thread: int, count: int) -> None:
     """The deltas in the thread's box have their hubs' numbers. Give them slots, and owners."""
     queues, slots = outbox.queues, outbox.hubs.slots
     box, addressees = queues.boxes[thread], queues.addressees[thread]
-    for i in range(count):  # alone in their loop, many of these cache misses overlap
+    for i in range(count):
+        later = box[np.uint64(min(i + 2 * _AHEAD, count - 1) * queues.width)]
+        prefetch(slots, later >> SLOT_SHIFT & FIELD_MASK)
         addressees[i] = slots[
             np.uint64(box[np.uint64(i * queues.width)] >> SLOT_SHIFT & FIELD_MASK)
         ]
@@ -196,6 +199,20 @@ def _is_full(outbox: _Outbox) -> bool:
 
 
 @kernel
+def _sift(box: Int64s, width: int, hubs: HubSet, first: int, stop: int) -> int:
+    """Of these deltas, keep those that are for the hubs. Returns where they end."""
+    kept = first
+    for i in range(first, stop):
+        source, target = np.uint64(i * width), np.uint64(kept * width)
+        word, entry = box[source], box[source + np.uint64(1)]
+        box[target], box[target + np.uint64(1)] = word, entry
+        if width > 2:
+            box[target + np.uint64(2)] = box[source + np.uint64(2)]
+        kept += is_member(hubs.members, word >> SLOT_SHIFT & FIELD_MASK)
+    return kept
+
+
+@kernel
 def _queue_pushes(
     work: Work,
     walk: Walk,
@@ -207,7 +224,8 @@ def _queue_pushes(
 ) -> int:
     """Take steps from the `first` on, until the queues are full. Returns how far it has got."""
     lists, targets = walk.lists, outbox.hubs.members
-    box, width, count, reached = outbox.queues.boxes[work.thread], outbox.queues.width, 0, 0
+    box, width = outbox.queues.boxes[work.thread], outbox.queues.width
+    sifted = count = reached = 0
     if _is_full(outbox):
         return 0
     for some in claims(work):
@@ -217,9 +235,12 @@ def _queue_pushes(
             prefetch(undo_slots, senders[place])
         for i in range(len(blocks)):
             block, sender = blocks[i], senders[places[i]]
-            if count + length_of(block) > RUN:
+            is_box_full = count + length_of(block) > RUN
+            if is_box_full or count - sifted > _ARCS_SIFTED_AT_ONCE:
+                sifted = count = _sift(box, width, outbox.hubs, sifted, count)
+            if is_box_full:
                 _send_pushes(outbox, work.thread, count)
-                count = 0
+                sifted = count = 0
             common = np.int64(undo_slots[sender]) << UNDO_SHIFT | PUSHED
             for cell in range(length_of(block)):
                 entry, at = entry_at(lists, block, cell), count * width
@@ -228,7 +249,9 @@ def _queue_pushes(
                 box[np.uint64(at + 1)] = sender << NUMBER_SHIFT | reverse
                 if lists.payload:
                     box[np.uint64(at + 2)] = attributes_at(lists, block, cell)
-                count += is_member(targets, hub)  # adding `width` would be compiled as a branch
+                prefetch_member(targets, hub)
+                count += 1
+        sifted = count = _sift(box, width, outbox.hubs, sifted, count)
         reached = some.stop
         if _is_full(outbox) or count >= outbox.limit:
             break
@@ -241,6 +264,8 @@ def _mark_due(marks: Marks, deltas: Int64s, width: int, space: Int32s) -> int:
     """And drop the deltas of hubs that will be scanned. Returns how many words are left."""
     by_slot, kept, new = marks.by_slot, 0, 0
     for at in range(0, len(deltas), width):
+        later = deltas[np.uint64(min(at + 2 * _AHEAD * width, len(deltas) - width))]
+        prefetch(by_slot, later >> SLOT_SHIFT & FIELD_MASK)
         slot = np.uint64(deltas[np.uint64(at)] >> SLOT_SHIFT & FIELD_MASK)
         mark, space[np.uint64(new)] = by_slot[slot], slot
         by_slot[slot] = max(mark, marks.stamp + DUE)
