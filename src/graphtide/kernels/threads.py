@@ -3,7 +3,7 @@
 There are three ways to divide work, and in none does the result depend on the division:
 
 - `share`: threads claim ranges of independent items from an atomic counter, until none is left.
-- `shard`: each thread takes the items of its own vertices, in order, so it needs no lock for them.
+- `queues`: items go to their owners, in order, and threads then `share` the owners, without locks.
 - `submit`: a task runs beside the caller, as when rows are unpacked while others are being sent.
 
 `share` is one call from Python, and its helpers never take the interpreter lock (`crew`).
@@ -35,7 +35,6 @@ from graphtide.protocol.arrays import Int64s
 T = TypeVar("T")
 Task = Callable[[int], T]  # is given a number below `Pool.cores` that no other running task has
 
-PICKED_AT_ONCE = 1 << 14
 
 _intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic
 
@@ -48,15 +47,6 @@ class Work(NamedTuple):
     grain: int
     thread: int
     job: int = 0  # by which other threads join the call: see `graphtide.kernels.entrance`
-
-
-class Shard(NamedTuple):
-    """One of `shards` disjoint sets of vertices, whose items a kernel finds with `pick`."""
-
-    number: int
-    shards: int
-    thread: int
-    picked: Int64s
 
 
 class PerThread(list[Any]):
@@ -107,7 +97,6 @@ class Pool:
         for thread in range(1, cores):
             self._absent.put(thread)
         self._helper = threading.local()  # has a `number` on a thread that is helping
-        self._picked = np.empty((cores, PICKED_AT_ONCE + 1), np.int64)
 
     def grain(self, wanted: int) -> int:
         """How many items a thread claims at once, if `share` is asked for so many."""
@@ -137,21 +126,6 @@ class Pool:
             return [first, *crew.results(first)]
         finally:
             self._sharing.release()
-
-    def shard(
-        self, count: int, grain: int, kernel: Callable[..., T], *arguments: Any, per_core: int = 1
-    ) -> list[T]:
-        """Call `kernel(shard, *arguments)` for each shard. Up to `grain` items are one shard.
-
-        More shards than cores even out skewed items, but each shard looks at every item.
-        """
-        is_divided = self.cores > 1 and count > min(grain, self._largest_grain)
-        shards = self.cores * per_core if is_divided else 1
-
-        def task(number: int, thread: int) -> T:
-            return kernel(Shard(number, shards, thread, self._picked[thread]), *arguments)
-
-        return self.run(partial(task, number) for number in range(shards))
 
     def map(self, count: int, grain: int, function: Callable[[slice], T]) -> list[T]:
         """Call a function on each slice of `grain` items. It is for NumPy, on large arrays."""
@@ -293,15 +267,3 @@ def _claim(context: Any, builder: Any, signature: Any, args: Any, result: Any) -
 def shard_of(vertex: int, shards: int) -> int:
     """Runs of 64 vertices stay together, so that no two threads write to one cache line."""
     return ((vertex >> 6) * 40503 & 0xFFFF) * shards >> 16
-
-
-@inline
-def pick(shard: Shard, vertices: Int64s, first: int) -> int:
-    """Put in `picked` the indexes of the shard's own, among `PICKED_AT_ONCE` vertices from `first`
-    on. Returns how many they are. Number 0 is in no shard."""
-    count = 0
-    for i in range(first, min(first + PICKED_AT_ONCE, len(vertices))):
-        shard.picked[np.uint64(count)] = i
-        vertex = vertices[np.uint64(i)]
-        count += (shard_of(vertex, shard.shards) == shard.number) & (vertex != 0)
-    return count
