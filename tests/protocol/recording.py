@@ -26,7 +26,7 @@ from graphtide.connectors.streams import OffsetBookmark
 from graphtide.graph import entries
 from graphtide.graph.pieces import Summary
 from graphtide.graph.vertex_cut import SplitList
-from graphtide.log import cuts, health, messages, registry
+from graphtide.log import cuts, graph_outline, health, messages, registry
 from graphtide.log.nats import streams
 from graphtide.log.nats.server.pings import Echo, Ping
 from graphtide.log.nats.server.presence import Inquiry
@@ -181,6 +181,7 @@ def _log() -> Format:
         "relay-status": RelayStatus,
         "store-status": StoreStatus,
         "growth": health.Growth,
+        "outline": graph_outline.PartitionOutline,
         "holdings": copies.Holdings,
         "hold": holds.Hold,
         "digest": audits._Announcement,
