@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import pickle
 import shutil
 import subprocess
@@ -185,13 +186,33 @@ def load_with_threads(load: Load, folder: Path) -> None:
         loading.result()
 
 
-def test_threads_build_a_partition_from_chunks(cluster, tmp_path, monkeypatch):
+def test_chunks_whose_transfers_break_are_loaded_exactly_once(cluster, tmp_path, monkeypatch):
+    def send_or_break(connection, message):
+        if message == shuffle._Segment(0) and next(answers) % 4 == 0:
+            raise ConnectionResetError
+        send(connection, message)
+
     log, _, load = cluster
+    answers, send = itertools.count(), shuffle.wire.send
+    monkeypatch.setattr(shuffle.wire, "send", send_or_break)
     expected = write_graph(tmp_path / "graph", seed=7)
     monkeypatch.setattr(builder, "_CHUNK_BYTES", 200_000)
     monkeypatch.setattr("graphtide.cluster.loading.spill._JOINED_BYTES", 1)
     load_with_threads(load, tmp_path / "graph")
     assert contents(snapshots(log, load)) == expected
+
+
+def test_wide_features_are_loaded_though_mirrors_have_no_room_for_them(cluster, tmp_path):
+    log, _, load = cluster
+    schema, ids = Schema(width=40), np.arange(100)
+    rows = np.random.default_rng(0).random((200, 40), np.float32)
+    updates = Updates([2] * 100 + [0] * 100, np.tile(ids, 2), np.tile(ids + 1, 2), features=rows)
+    write_batch(tmp_path / "graph", "a", check(updates, schema), schema)
+    load = load._replace(description=msgspec.structs.replace(load.description, schema=schema))
+    load_with_threads(load, tmp_path / "graph")
+    features, arcs = contents(snapshots(log, load))
+    assert features == dict(enumerate(rows[:100].tolist()))
+    assert arcs == {arc: 1 for i in range(100) for arc in ((i, i + 1, 1), (i + 1, i, 0))}
 
 
 def test_a_whole_copy_is_read_again_from_files_that_must_not_change(cluster, tmp_path, monkeypatch):
