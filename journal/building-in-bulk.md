@@ -64,8 +64,11 @@ All are single runs on 5 cores of a Zen 5 on which seven other jobs ran. Old and
 | making edges, and placing | 9.0 | 229 | 2,805 |
 | making blocks and leaves | 1.5 | 24 | 2,673, after a peak of 2,949 |
 
-That is 400 ns an edge, or **100 s for 1,000 shares on 24 cores, projected** with no allowance for larger tables. The peak is 92 MiB a share, before the second layer's rows exist.
-`claim_memory` and the first window then took it to 138, which is not the builder's.
+That is 400 ns an edge, of which about 115 are the lab's generator, so the builder is at twice its roofline.
+`claim_memory` and the first window then took the peak from 92 to 138 MiB a share, mostly for undo logs that were touched in advance.
+
+At 128 shares, a little later and on a fully loaded machine, loading took 441 ns of CPU for an edge, and the first window 44. The peak was 84 MiB a share while loading, and 106 after that window.
+At 1,000 shares the generator takes 92 ns for each reading of an edge, where it took 58. So the full size is **projected at 140 s on 24 cores**, if all of it scales. Numbering the vertices is partly serial, so expect more.
 
 `up --graph` of 20 shares in Parquet files served after 40 s. The building loader's peak was 2,372 MiB, and the worker's 2,806. Each of the four other loaders took 500 to 620.
 A backup of that cluster took 24 s and 847 MiB, on one writing thread, with files twice as large as now.

@@ -1,6 +1,7 @@
 """The commands that start, show and stop a whole cluster."""
 
 import asyncio
+import math
 from dataclasses import replace
 from typing import Annotated
 
@@ -9,6 +10,7 @@ import typer
 
 from graphtide.cli import options as shared
 from graphtide.cli import parsing
+from graphtide.cli.bulk import PLAIN_PROGRESS_S
 from graphtide.log.registry import Registry
 from graphtide.metadata.skipped import dismiss_skipped
 from graphtide.protocol.access import Access
@@ -112,7 +114,9 @@ def up(
     if loaders and not config_file.exists():
         loaders_file = ClusterFolder.at(folder).loaders_file
         typer.echo(f"Run `graphtide load` on each loader, with {loaders_file} as its --config.")
-    with progress_bar() as report:
+    with progress_bar(
+        plain_interval_s=PLAIN_PROGRESS_S if graph or loaders else math.inf
+    ) as report:
         local.up(folder, options, report, timeout, arrival)
     if graph or loaders:
         print_loaded(ask_loaded(load_config(config_file).access, timeout))

@@ -163,6 +163,7 @@ def init(
     config: shared.ConfigFile = None,
 ) -> None:
     """Give running nodes the cluster's size, model and graph, and wait until they serve."""
+    from graphtide.cli.bulk import PLAIN_PROGRESS_S
     from graphtide.cli.display import progress_bar
     from graphtide.cli.loaded import print_loaded
     from graphtide.cluster import fleet
@@ -173,7 +174,7 @@ def init(
     access = shared.as_admin(log, token)
     if not plaintext:
         fleet.require_tls(access)
-    with progress_bar() as report:
+    with progress_bar(plain_interval_s=PLAIN_PROGRESS_S) as report:
         loaded = fleet.initialise(access, options, report, timeout)
     print_loaded(loaded)
     typer.echo("Serving.")
@@ -191,7 +192,7 @@ def load(
     ] = False,
     host: Host = LOOPBACK,
     scratch: Annotated[
-        Path | None, setting("scratch", "A folder for temporary files: 48 bytes an edge.")
+        Path | None, setting("scratch", "A folder for temporary files: up to 36 bytes an edge.")
     ] = None,
     s3_option: shared.S3Options = None,
     log: shared.LogUrls = None,

@@ -140,7 +140,7 @@ CertificateFile = Annotated[
 KeyFile = Annotated[
     Path | None, setting("certificate-key", "Its PEM key, unless that is in the same file.")
 ]
-Timeout = Annotated[float, setting("timeout", "Seconds to wait for the cluster to serve.")]
+Timeout = Annotated[float, setting("timeout", "Seconds to wait for a step that makes no progress.")]
 
 
 def access(folder: Path | None, log: str | None, token: str | None) -> Access:
