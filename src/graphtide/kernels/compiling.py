@@ -26,7 +26,7 @@ from typing import Any, TypeVar, cast
 import numba
 import numpy.ma  # noqa: F401 - or a kernel's first call would, and two threads may race for it
 import xxhash
-from numba.core import caching
+from numba.core import caching, codegen, compiler
 from numba.core.ccallback import CFunc
 from numba.core.sigutils import normalize_signature
 
@@ -88,8 +88,8 @@ def c_function(function: Callable[..., Any], signature: Any) -> Any:
 def inline(function: _Function) -> _Function:
     """Compile a function that only kernels call."""
     _freeze_globals(function)
-    compiler = numba.njit(forceinline=True, no_cpython_wrapper=True, **_OPTIONS)
-    return cast(_Function, _without_literals(compiler(function)))
+    options = {"forceinline": True, "no_cpython_wrapper": True, "pipeline_class": _ForInlining}
+    return cast(_Function, _without_literals(numba.njit(**options, **_OPTIONS)(function)))
 
 
 def uncompiled(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -101,6 +101,25 @@ def uncompiled(function: Callable[..., Any]) -> Callable[..., Any]:
 def count_cached_versions() -> int:
     """How many versions of the code had kernels on the disk when this was first asked."""
     return len(list(Path(_cache_folder()).parent.glob(_VERSION_PATTERN)))
+
+
+class _LibraryForInlining(codegen.JITCodeLibrary):  # type: ignore[misc]
+    """Callers take only its IR. Numba would make machine code of it too, which nothing runs."""
+
+    def _finalize_final_module(self) -> None:
+        self._finalized = True
+        self._get_module_for_linking()  # which keeps a copy
+        for function in self._final_module.functions:
+            if not function.is_declaration:
+                function.linkage = "available_externally"
+        super()._finalize_final_module()
+
+
+class _ForInlining(compiler.Compiler):  # type: ignore[misc]
+    def compile_extra(self, function: Callable[..., Any]) -> Any:
+        target = self.state.targetctx.codegen()
+        self.state.library = _LibraryForInlining(target, function.__qualname__)
+        return super().compile_extra(function)
 
 
 class _ModuleWithKernels(ModuleType):

@@ -8,8 +8,8 @@ import numpy as np
 from graphtide.dataflow.operators import aggregators, scan
 from graphtide.dataflow.operators.aggregators import Totals
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.threads import Work
 from graphtide.model.aggregation import Aggregation
+from graphtide.model.update import GROUP
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Floats
 from graphtide.protocol.schema import TYPE_SHIFT
@@ -25,10 +25,11 @@ def blank_outputs(model: Model) -> list[Floats]:
         scratch = scan.empty_scratch(weights, 0, row_type)
         _clear(weights.aggregation, scratch.totals)
         rows.append(np.empty((len(types), weights.output_width), row_type))
-        work = Work(np.zeros(1, np.int64), len(types), len(types), 0)
         given = np.vstack([rows[-2], rows[-2][-1:]])  # attention loads lanes beyond a row's end
-        own, of_none = (given, types << TYPE_SHIFT), (scratch.totals, 0 * types)
-        scan.compute_from_totals(work, weights, *own, *of_none, types, scratch, rows[-1])
+        for first in range(0, len(types), GROUP):
+            some, ids = types[first : first + GROUP], types << TYPE_SHIFT
+            scan.compute_hubs(weights, given, ids, scratch.totals, 0 * some, some, scratch)
+            rows[-1][some] = scratch.outputs[: len(some)]
     return rows[1:]
 
 

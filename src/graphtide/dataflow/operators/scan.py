@@ -43,7 +43,6 @@ from graphtide.kernels.lanes import (
     address_of,
     aligned_zeros,
     convert,
-    copy_row,
     first_lanes,
     load_at,
     load_words,
@@ -366,25 +365,3 @@ def compute_hubs(
     else:
         _stage_totals(aggregation, update, own_rows, totals, rows, vertices, group)
     run_update(update, group, len(rows), scratch.outputs)
-
-
-@kernel
-def compute_from_totals(
-    work: Work,
-    weights: Weights,
-    own_rows: Floats,
-    ids: Int64s,
-    totals: Totals,
-    rows: Int64s,
-    vertices: Int64s,
-    scratch: Scratch,
-    outputs: Floats,
-) -> None:
-    """Set `outputs[i]` for `vertices[i]`, whose aggregates are in row `rows[i]` of `totals`."""
-    for some in claims(work):
-        for first in range(some.start, some.stop, GROUP):
-            stop = min(first + GROUP, some.stop)
-            group = rows[first:stop], vertices[first:stop]
-            compute_hubs(weights, own_rows, ids, totals, group[0], group[1], scratch)
-            for i in range(first, stop):
-                copy_row(scratch.outputs, i - first, outputs, i)
