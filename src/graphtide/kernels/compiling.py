@@ -74,7 +74,10 @@ def unchecked(compiled: _Function, *arguments: Any) -> _Function:
 
     Numba works out the types anew at each call, which for a large view takes over 10 microseconds.
     """
-    return cast(_Function, cast(Any, compiled).compile(tuple(map(numba.typeof, arguments))))
+    dispatcher, kinds = cast(Any, compiled), tuple(map(numba.typeof, arguments))
+    if kinds not in dispatcher.overloads:
+        dispatcher.compile(kinds)
+    return cast(_Function, dispatcher.get_overload(kinds))
 
 
 def c_function(function: Callable[..., Any], signature: Any) -> Any:
