@@ -91,14 +91,13 @@ def test_the_trials_need_both_kinds_of_mending(monkeypatch, flaw):
 
 
 def test_putting_an_edge_back_takes_no_memory_for_each_of_its_copies():
-    graph, copies = Partition(4), np.ones(1_000_000, np.int64)
-    graph.apply(*route(check(Updates(Op.ADD_EDGE, copies, 2 * copies), Schema(4)), 1)[0])
-    patchwork = Patchwork(np.array([2]), UNKEYED)
     earlier_removal = route(check(Updates(Op.REMOVE_VERTEX, [1]), Schema(4)), 1, positions=1)[0]
-    patchwork.apply(graph, earlier_removal, Changes())  # compiles
-    tracemalloc.start()
-    patchwork.apply(graph, earlier_removal, Changes())
-    peak_bytes = tracemalloc.get_traced_memory()[1]
-    tracemalloc.stop()
+    for count in (1, 1_000_000):  # the first compiles
+        graph, copies = Partition(4), np.ones(count, np.int64)
+        graph.apply(*route(check(Updates(Op.ADD_EDGE, copies, 2 * copies), Schema(4)), 1)[0])
+        tracemalloc.start()
+        Patchwork(np.array([2]), UNKEYED).apply(graph, earlier_removal, Changes())
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
     assert graph.arc_count == 2 * len(copies)
     assert peak_bytes < 10 * len(copies)

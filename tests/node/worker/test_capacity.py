@@ -14,7 +14,7 @@ from graphtide.dataflow.reserve import Reserve
 from graphtide.graph import cells, partition
 from graphtide.graph.footprint import Doublings
 from graphtide.graph.partition import Partition
-from graphtide.graph.snapshots import Streamed, saving_bytes, take_image
+from graphtide.graph.snapshots import Streamed, queue_bytes, saving_bytes, take_image
 from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
 from graphtide.node.memory import Memory
@@ -138,20 +138,24 @@ def test_room_ends_before_a_table_doubles_that_has_no_room_to(capacity):
     assert capacity.fullness["memory"] > 1
 
 
-def test_a_save_takes_no_more_than_was_expected_and_is_freed_without_the_collector():
-    graph, edges = Partition(16), np.random.default_rng(0).integers(0, 200_000, (2, 400_000))
+def test_a_save_takes_what_was_expected_and_is_freed_without_the_collector():
+    graph, edges = Partition(16), np.random.default_rng(0).integers(0, 4_000_000, (2, 8_000_000))
     graph.apply(*route(check(Updates(edges[0] * 0, *edges), Schema(16)), 1)[0])
     take_image(graph, 0)  # compiles
     gc.disable()
     tracemalloc.start()
     try:
-        sum(map(len, Streamed(graph, 0)))
+        queue = []  # at its fullest: half of its size in steps, and all of it in changes
+        for piece in Streamed(graph, 0):
+            if sum(map(len, queue)) < 1.5 * queue_bytes(graph):
+                queue.append(piece)
+        del queue, piece
         left_bytes, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
         gc.enable()
     assert left_bytes < peak_bytes / 100
-    assert saving_bytes(graph) / peak_bytes > 0.7
+    assert 0.7 < saving_bytes(graph) / peak_bytes < 1.3
 
 
 def test_a_hard_limit_ends_the_room_however_much_memory_there_is(capacity):

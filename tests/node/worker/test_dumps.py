@@ -54,6 +54,9 @@ def test_a_worker_holds_one_copy_and_not_for_ever(monkeypatch):
         assert await held._act(Fetch(2, 0))
         await asyncio.sleep(0.05)
         assert not await held._act(Fetch(2, 0))
+        held._keep(Copy(3, 7, written()))  # which nobody ever fetches
+        await asyncio.sleep(0.05)
+        assert not await held._act(Fetch(3, 0))
 
     asyncio.run(scenario())
 
