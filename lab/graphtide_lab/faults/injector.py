@@ -31,9 +31,10 @@ from graphtide_lab.faults import (  # noqa: F401 (each adds to FAULTS)
     places,
 )
 from graphtide_lab.faults.background import in_background
-from graphtide_lab.faults.cluster import FAULTS, ROLES, Cluster, is_healthy
+from graphtide_lab.faults.cluster import FAULTS, ROLES, Cluster, is_healthy, paused, workers
 
-LOADS = ("storm", "crowd", "swarm", "throng")  # each works while a file of its name exists
+# Each works while a file of its name exists.
+LOADS = ("storm", "crowd", "swarm", "throng", "glut", "giants")
 SIZES = (1, 2, 3, 4, 5)  # that replacements choose among
 
 logger = logging.getLogger(__name__)
@@ -104,11 +105,23 @@ def _inflict(cluster: Cluster, step: Step, after_overlap: bool) -> None:
 def _loaded(cluster: Cluster, loads: list[str]) -> Iterator[None]:
     for load in loads:
         (cluster.folder / load).touch()
-    time.sleep(random.uniform(3, 4) if loads else 0)
-    yield
-    time.sleep(3 if loads else 0)
+    with contextlib.ExitStack() as stack:
+        if "glut" in loads:
+            stack.enter_context(in_background(partial(_slow_the_workers, cluster)))
+            time.sleep(8)  # writes are paced only once the workers have fallen behind
+        time.sleep(random.uniform(3, 4) if loads else 0)
+        yield
+        time.sleep(3 if loads else 0)
     for load in loads:
         (cluster.folder / load).unlink()
+
+
+def _slow_the_workers(cluster: Cluster, stop: threading.Event) -> None:
+    """So that one client can write more than they apply."""
+    pids = [worker["pid"] for worker in workers(cluster.status())]
+    while not stop.wait(0.01):
+        with paused(pids):
+            time.sleep(0.08)
 
 
 def _keep_replacing(cluster: Cluster, stop: threading.Event) -> None:

@@ -18,7 +18,7 @@ from graphtide_lab.workloads.checked.witnessed import CORE
 # Faults of more than one machine, and those that are meant to refuse writes.
 MANY = re.compile(
     "whole_log|everything|down_|in_outage|in_refill|two_logs|fill_two"
-    "|volley|starve|harm_long|fill_disk|maroon|flood|kill_sequencers"
+    "|volley|starve|harm_long|fill_disk|maroon|flood|glut|kill_sequencers"
 )
 ONE_WORKER = re.compile(
     r"^(kill|pause|wipe|rewind|outage|stutter|kill_program|lose_machine|harm\w*) (worker|relay)"

@@ -34,6 +34,8 @@ def prepare(folder: Path, scenario: Scenario) -> None:
     WORKLOADS[scenario.workload](scenario.widths[0]).save_graph(folder / "graph")
     if scenario.has("storm", "crowd"):
         social.save_followers(scenario.widths[0], folder / "graph")
+    if scenario.has("giants"):
+        social.save_giant(folder / "graph")
     if scenario.workload == "witnessed":
         (folder / "first.safetensors").write_bytes(stand_in())
     else:

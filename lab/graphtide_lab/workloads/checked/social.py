@@ -56,6 +56,11 @@ IDS = _badly_distributed_ids().astype(np.int64)
 # enough neighbours to be dear to read.
 FOLLOWERS = 2 * BALLAST - 1 - np.arange(140_000)
 DENSE = FOLLOWERS[1:3001]
+_PAIRS = np.tile(FOLLOWERS[-4000:].reshape(2, -1), 2)
+RIDERS = {  # by client
+    "glut": np.vstack([np.repeat([ADD, REMOVE], 2000), _PAIRS]),
+    "giants": np.array([[SET_FEATURES], [FOLLOWERS[0]], [0]]),
+}
 
 
 class Workload:
@@ -66,6 +71,7 @@ class Workload:
 
     def __init__(self, width: int) -> None:
         self.width, self._random = width, np.random.default_rng()
+        self.rider = np.zeros((3, 0), np.int64)  # ballast that ends each batch: op, src and dst
 
     def ids(self, which: np.ndarray) -> np.ndarray:
         return np.asarray(IDS[which])
@@ -78,10 +84,10 @@ class Workload:
         return [(None, np.ones(len(which), bool))]
 
     def updates(self, batch: Batch) -> graphtide.Updates:
-        rows = np.zeros((len(batch.op), batch.features.shape[1]), np.float32)
-        rows[batch.op == SET_FEATURES] = batch.features
-        src, dst = self.ids(batch.src), self.ids(batch.dst)
-        return graphtide.Updates(batch.op, src, dst, batch.kind, rows)
+        op, src, dst = np.hstack([[batch.op, self.ids(batch.src), self.ids(batch.dst)], self.rider])
+        rows = np.zeros((len(op), batch.features.shape[1]), np.float32)
+        rows[np.flatnonzero(batch.op == SET_FEATURES)] = batch.features
+        return graphtide.Updates(op, src, dst, np.pad(batch.kind, (0, self.rider.shape[1])), rows)
 
     def is_valid(self, batch: Batch) -> bool:
         return bool((np.abs(batch.features) <= 1e4).all())
@@ -249,6 +255,13 @@ def save_followers(width: int, folder: Path) -> None:
     src, dst = np.concatenate(pairs, axis=1)
     table = pa.table({"src": src, "dst": dst, "kind": np.zeros(len(src), np.uint8)})
     pq.write_table(table, folder / "edges/1.parquet")
+
+
+def save_giant(folder: Path) -> None:
+    """Give the first of the loaded ballast so many edges that changes to it take turns."""
+    src, kind = np.tile(FOLLOWERS, 8), np.arange(8, dtype=np.uint8).repeat(len(FOLLOWERS))
+    table = pa.table({"src": src, "dst": np.full_like(src, FOLLOWERS[0]), "kind": kind})
+    pq.write_table(table, folder / "edges/2.parquet")
 
 
 def save_model(widths: tuple[int, ...], path: Path) -> None:

@@ -26,6 +26,8 @@ PARTS = {  # a module is imported only by those that it is for
     "storm": "writers.storm_writer",
     "swarm": "writers.swarming_writer",
     "throng": "writers.swarming_writer",
+    "glut": "writers.waiting_writer",
+    "giants": "writers.waiting_writer",
     "bursts": "writers.bursting_writer",
     "forking": "forks.forking_client",
     "forks": "forks.early_forks",

@@ -18,7 +18,7 @@ from graphtide_lab.runners.chaos.clients.caller import (
 )
 from graphtide_lab.runners.chaos.stage import Stage
 from graphtide_lab.workloads.checked.batches import SET_FEATURES
-from graphtide_lab.workloads.checked.social import FOLLOWERS
+from graphtide_lab.workloads.checked.social import FOLLOWERS, RIDERS
 
 
 @blocking
@@ -123,6 +123,26 @@ def swarming_writer(stage: Stage) -> None:
         )
 
     asyncio.run(main())
+
+
+@concurrent
+async def waiting_writer(caller: Caller) -> None:
+    """Its batches wait at the sequencer: a glut's to be paced, and giants' for their turns.
+
+    Many time out there and are repeated, and some are sent again after they were saved.
+    """
+    name, numbers = caller.stage.name, itertools.count()
+    caller.workload.rider = RIDERS[name]
+
+    async def keep_writing() -> None:
+        async for turn in caller.turns(0.1):
+            if caller.stage.says(name):
+                is_named = turn % 2 == 1
+                request = caller.request(next(numbers), caller.workload.trifle(), named=is_named)
+                if await caller.settle(request) and turn % 4 == 1:
+                    await caller.settle(request)
+
+    await asyncio.gather(*(keep_writing() for _ in range({"glut": 100, "giants": 8}[name])))
 
 
 @concurrent
