@@ -1,5 +1,7 @@
 # Finding a maximum again
 
+Hubs have since gained [runners-up](runners-up.md), and only large ones keep bounds.
+
 ## The problem
 
 A sum forgets a neighbour by subtraction. A maximum cannot: when its holder leaves or falls, the
