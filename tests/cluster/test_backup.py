@@ -40,8 +40,15 @@ from tests.snapshots.stores.servers import StoreCluster, eventually
 SAVED_AFTER = (5, 30, 17)  # batches, by partition
 
 
+@pytest.fixture
+def many_files(monkeypatch):
+    """On several threads, as for a large graph."""
+    monkeypatch.setattr(backup, "_BYTES_IN_A_FILE", 1)
+    monkeypatch.setattr(backup, "_SNAPSHOT_BYTES_FOR_A_WRITER", 1)
+
+
 @pytest.mark.parametrize("schema", [Schema(3), TYPED], ids=["plain", "typed"])
-def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema):
+def test_a_backup_holds_each_edge_once_as_of_the_end_of_the_log(tmp_path, schema, many_files):
     random = np.random.default_rng(5)
     ids = random.integers(2**63, size=100)
     drawn = [updates for updates in churn(random, ids, schema.width, 60) if len(updates.op)]
