@@ -7,7 +7,7 @@ For 300M vertices to fit in 112 GiB, each may take 402 bytes with its 40 arcs. W
 | bytes a vertex | before | now | |
 |---|---|---|---|
 | lists, with their directories and pages | 176 | 176 | |
-| the index's table | 39.6 | 6.7 to 8.3 | a large one took 20 to 27, and 49 while it grew |
+| the index's table | 39.6 | 6.7 to 8.3 | a large one took 20 to 27, and 45 while it grew |
 | ids | 8 | 8 | |
 | hashes of ids | 4 | 0 | only workers that exchange rows keep them |
 | masters | 2 | 0 | a lone worker never writes them, so they take no page |

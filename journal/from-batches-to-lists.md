@@ -28,11 +28,11 @@ We kept the records, their two checksums and the exchange, though a lone worker 
 | sizing, routing and checking | 4.3 | 2.1 |
 | looking up, and numbering new vertices | 1.3 | 1.1 |
 | features | 0.5 | 0.3 |
-| changing lists | 4.3 to 8.7 | 4.6 |
+| changing lists | 8.7 | 4.6 |
 | finding the arcs into hubs, and classifying | 2.5 | 3.5 |
-| settling | 1.1 to 2.9 | 1.2 |
+| settling | 2.9 | 1.2 |
 
-The first column has 200 cuts, and the second 25. Both are from before the hubs' steps got smaller ranges and read each flag once. **That misses our aim of 4 ms.**
+The first column has 200 cuts, and shared its cores with two tests. The second has 25. Both are from before the hubs' steps got smaller ranges and read each flag once. **That misses our aim of 4 ms.**
 
 The second column understates what 20 cores can do. We blamed skew and false sharing for it, and then timed each shard with the cycle counter. The largest shard had 1.13 times the mean, and most took 0.65 ms, or 135 ns an arc, as on one thread.
 But only 10 to 12 of the 20 threads ever joined the call, and some took three times as long, so it took 2.8 ms.
