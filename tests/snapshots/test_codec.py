@@ -23,6 +23,13 @@ def saved(graph):
     return bytearray().join(take_image(graph, 7).pieces())
 
 
+@pytest.mark.parametrize("size", [0, 3000])
+def test_a_graph_comes_back_the_same_at_any_position(size):
+    graph = random_graph(300, size)
+    image = opened(bytearray().join(take_image(graph, 2**40).pieces()))
+    assert (image.position, held(restored(image, graph))) == (2**40, held(graph))
+
+
 @each_schema
 @pytest.mark.parametrize("split", [0, 5])
 def test_format_5_opens(schema, split):

@@ -14,7 +14,14 @@ from graphtide.cluster.ray.placement import Machine, PlacedWorker
 from graphtide.cluster.ray.placer import Placer
 from graphtide.cluster.replacement import Spares, Wish, replace_replicas
 from graphtide.log.registry import Registry
-from graphtide.metadata.stores import Store, StoreDirectory, choose, well_placed
+from graphtide.metadata.stores import (
+    FEW_WORKERS,
+    SMALL_GRAPH_BYTES,
+    Store,
+    StoreDirectory,
+    choose,
+    well_placed,
+)
 from graphtide.metadata.topology import Design, Layout, change_topology, current_topology
 from graphtide.node.linux import boot_id
 from graphtide.protocol.access import Access
@@ -27,6 +34,7 @@ from tests.keys import PARTITIONER
 from tests.log.helpers import found_cluster
 from tests.log.rig import TOKEN, LogCluster, free_ports
 from tests.snapshots.stores.servers import (
+    Bytes,
     StoreCluster,
     eventually,
     fetched,
@@ -157,6 +165,18 @@ def test_misplaced_copies_do_not_count_and_are_made_again_elsewhere(rig, workers
     eventually(lambda: all(each.is_whole() for each in rig.survey()))
     rig.stores.kill(*FIRST)
     assert rig.can_load_all()
+
+
+def test_a_snapshot_that_turns_out_smaller_than_expected_counts_where_it_was_put(rig):
+    class Overestimated(Bytes):
+        expected_bytes = SMALL_GRAPH_BYTES // FEW_WORKERS + 1
+
+    rig.layout = Layout(0, FEW_WORKERS)
+    rig.stores.start(*FIRST, is_beside_log=False)
+    rig.start_others()
+    assert rig.run(lambda registry: rig._snapshots(registry).save(0, Overestimated(1, b"a graph")))
+    status = rig.survey()[0]
+    assert (status.copies, status.wanted, status.lacking) == (2, 2, ())
 
 
 def test_a_store_that_left_before_the_last_boot_is_not_taken_for_a_second_machine(rig):

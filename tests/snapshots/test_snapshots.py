@@ -447,11 +447,12 @@ def test_a_snapshot_without_copies_is_replaced_at_the_same_position(rig, partiti
     assert endangered() is None
 
 
-def test_an_upload_that_is_cut_short_or_wrong_leaves_nothing(rig, partition):
+@pytest.mark.parametrize("seed", ["", "7" * 16], ids=["of an earlier release", "in parts"])
+def test_an_upload_that_is_cut_short_or_wrong_leaves_nothing(rig, partition, seed):
     assert rig.save(partition, 1)
     rig.settles_on(partition, 1)
     before = rig.stores.files(0, partition)
-    request = wire.Request(TOKEN, "put", Blob(0, partition, 99, 1000, checksum=1))
+    request = wire.Request(TOKEN, "put", Blob(0, partition, 99, 1000, checksum=1, seed=seed))
     with wire.ask(rig.stores.addresses[0], request, 10) as connection:
         wire.send(connection, wire.PartHeader(1000))
         connection.sendall(bytes(500))

@@ -96,10 +96,10 @@ async def survey_snapshots(
         found = partial(SnapshotStatus, snapshot.position, size_bytes=blob.size_bytes, age_s=age_s)
         if not named:
             return found(None if blob in verified[BUCKET] else 0, ())
-        ring = ring_among(stores, retired, layout.workers, blob.size_bytes)
+        ring = ring_among(stores, retired, layout.workers, snapshot.placed_as_bytes)
         counted = well_placed(ring, [name for name in named if blob in verified[name]])
         lacking = tuple(name for name in named if name not in counted)
-        wanted = copies_wanted(ring, layout.workers, blob.size_bytes)
+        wanted = copies_wanted(ring, layout.workers, snapshot.placed_as_bytes)
         return found(len(counted), named, lacking, wanted)
 
     return [status(snapshot) if snapshot else None for snapshot in snapshots]

@@ -27,10 +27,16 @@ class Snapshot(msgspec.Struct, frozen=True):
     partitioner: str = ""  # the fingerprint of the one that chose its vertices
     began: int = -1  # the position at which its saving began. It may hold what was removed since
     saved_at_s: float | None = None  # Unix time, by its saver's clock; None up to release 0.2.0
+    expected_bytes: int = 0  # when its saving began
 
     def __post_init__(self) -> None:
         if self.began < 0:
             force_setattr(self, "began", self.position)
+
+    @property
+    def placed_as_bytes(self) -> int:
+        """The size that says where it belongs. Its stores were chosen before it had its own."""
+        return max(self.expected_bytes, self.blob.size_bytes)
 
     def is_before(self, began: int) -> bool:
         """Whether any snapshot that begins at this position is a better one."""

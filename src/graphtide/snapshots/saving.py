@@ -287,8 +287,8 @@ class Snapshots:
             self._progress = None
         blob = replace(blob, size_bytes=stored_bytes(progress.size_bytes))
         self._sightings.append((blob, time.monotonic()))
-        fingerprint = self.partitioner.fingerprint
-        return Snapshot(source.position, blob, stores, fingerprint, source.began, time.time())
+        making = self.partitioner.fingerprint, source.began, time.time(), expected_bytes
+        return Snapshot(source.position, blob, stores, *making)
 
     async def _has_saver(self, partition: int, manifest: Manifest) -> bool:
         under = self.layout.number, partition

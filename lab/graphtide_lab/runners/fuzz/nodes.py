@@ -144,6 +144,23 @@ def loader_segment() -> Target:
     return Target(list(map(pack, edges)), attempt)
 
 
+def loader_vertices() -> Target:
+    def attempt(data: bytes) -> bool:
+        try:
+            vertices = shuffle.unpack(_array(data).data, checked_rows.Table.VERTICES, SCHEMA)
+        except InvalidInput:
+            return False
+        load(graph := Partition(SCHEMA), Source([[vertices].copy], []))
+        samples.require_sound(graph)
+        return True
+
+    def segment(count: int) -> bytes:
+        features = np.ones((count, SCHEMA.width), np.float32)
+        return pack(check(Updates(Op.SET_FEATURES, range(count), features=features), SCHEMA))
+
+    return Target([segment(2), segment(12)], attempt)
+
+
 def snapshot() -> Target:
     """As if its checksum were right, and as far as a graph that then changes."""
     later, listed = samples.routed(30), SplitList(np.array([3, 5]))
@@ -241,6 +258,7 @@ TARGETS = [
     exchange_records,
     exchange_rows,
     loader_segment,
+    loader_vertices,
     snapshot,
     cut,
     log_server,

@@ -168,8 +168,8 @@ class Upkeep:
         kept = await self._well_placed(snapshot, layout, [s for s in holders if s not in lost])
         if len(kept) >= COPIES:
             return
-        ring = await self._directory.ring(layout.workers, snapshot.blob.size_bytes)
-        if len(kept) >= (copies := copies_wanted(ring, layout.workers, snapshot.blob.size_bytes)):
+        ring = await self._directory.ring(layout.workers, snapshot.placed_as_bytes)
+        if len(kept) >= (copies := copies_wanted(ring, layout.workers, snapshot.placed_as_bytes)):
             return
         first = sum(store <= min(kept, default=store) for store in ring)
         chosen = await asyncio.to_thread(
@@ -203,7 +203,7 @@ class Upkeep:
         known = await self._directory.list_recent()
         known = [store for store in known if store.name not in {each.name for each in holders}]
         stores = [*known, *(store._replace(is_lost=False) for store in holders)]
-        ring = ring_among(stores, self._retired, layout.workers, snapshot.blob.size_bytes)
+        ring = ring_among(stores, self._retired, layout.workers, snapshot.placed_as_bytes)
         names = well_placed(ring, (store.name for store in holders))
         return [store for store in holders if store.name in names]
 

@@ -63,6 +63,8 @@ class CopyWatch:
             async with asyncio.TaskGroup() as tasks:
                 if self._snapshots.layout.workers == 1:
                     tasks.create_task(self._keep_caching())
+                else:  # which only deletes what it cached as a whole copy, before a resize
+                    await self._snapshots.keep_on_own_disk(self._partition)
                 while True:
                     await self._look()
                     await asyncio.sleep(self._interval_s)
