@@ -20,7 +20,7 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
-from graphtide.protocol.updates import Batch, Op, Updates, check, type_tables
+from graphtide.protocol.updates import Batch, Op, type_tables
 
 
 class _EagerPool(Pool):
@@ -73,7 +73,7 @@ def compile_kernels(model: Model | None = None) -> None:
 def _remove_a_busy_vertex(model: Model) -> None:
     graph = Partition(model.schema, pool=_EagerPool(2, largest_grain=4), encoder=model.encoder)
     edges = _batch(Op.ADD_EDGE, np.zeros(16, np.int64), np.arange(16), model.schema)
-    removal = check(Updates(Op.REMOVE_VERTEX, edges.src[:1]), model.schema)
+    removal = _batch(Op.REMOVE_VERTEX, edges.src[:1], edges.dst[:1], model.schema)
     for batch in (edges, removal):
         graph.apply(*route(batch, 1, widths=graph.widths)[0])
     graph.fullness()
@@ -87,10 +87,10 @@ def compile_for(model: Model) -> None:
 
 
 def _batch(op: Op, src: Int64s, dst: Int64s, schema: Schema) -> Batch:
-    """Edges of kind 0, or features of their sources."""
-    tables, count, is_edge = type_tables(schema), len(src), op != Op.SET_FEATURES
+    """Updates to edges of kind 0, or to their sources."""
+    tables, count, is_edge = type_tables(schema), len(src), op <= Op.REMOVE_EDGE
     src_type, dst_type = tables.src_types[0], tables.dst_types[0]
-    shape = (0 if is_edge else count, tables.feature_widths[src_type])
+    shape = (count * (op == Op.SET_FEATURES), tables.feature_widths[src_type])
     features = np.full(shape, schema.feature_limit / 2, np.float32)
     return Batch(
         np.full(count, op, np.uint8),
