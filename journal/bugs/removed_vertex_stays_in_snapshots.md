@@ -1,17 +1,21 @@
-# A removed vertex's id stayed in later snapshots (open for split vertices)
+# A removed vertex's id stayed in later snapshots
 
 **How it showed.** Reads, dumps and backups no longer had the vertex, but its 8 bytes were in every later snapshot, for over ten minutes and across a restart. An id may be a customer's number.
 
 **Found by.** The review of `7adf3aaf`.
 
 **Cause.** An image listed the id of every number that the worker had given out. Numbers are released in sweeps, and only when many are idle.
+It also held the split list, on which a removed vertex stays for 1,024 quiet windows and then two rounds of snapshots. Release 0.2.0 mended only the first.
 
-**Fix.** An image names only the neighbours that its entries refer to. Releasing the number at once would not have been enough: no number is released while a dump or a snapshot is being made.
+**Fix.** A snapshot names only vertices that have edges or features. In place of the split list it has that list's version, and the *serials* of the listings whose edges it lacks.
+A serial is the version that a listing gave the list, so it says nothing of the id. A snapshot is restored under the registry's list, and fits that if all its serials are still there.
 
-**Still open.** A snapshot also holds the split list. A split vertex, which only a replica of several workers has, stays on that for 1,024 quiet windows and then two rounds of snapshots.
-Storing a digest in place of the id would pass a search for its bytes, but a small number is found again by trying, so we did not build that. The fix is to take a removed vertex off the list at once,
-and to save the list's version in place of the list. That changes the snapshots' format.
+| rejected | |
+|---|---|
+| A digest of the id | A small number is found again by trying |
+| The version alone | It cannot tell a vertex that stayed from one that left and was listed again, behind others whose edges its owner must then keep |
+| Leaving out only the ids of dead vertices | A split vertex's owner may have none of its edges, so only derived state knows whether it lives |
 
-**Test.** `test_no_later_image_has_the_id_of_a_removed_vertex`, in `tests/graph/test_removals.py`. Its case with a split vertex is expected to fail.
+**What remains.** The registry's split list has the id until the vertex leaves that, as before. A snapshot that was being saved during the removal may hold it too, and is replaced in the worker's next turn.
 
-**Cost.** One more pass over the image's entries, with a random access for each.
+**Test.** `test_no_later_image_has_the_id_of_a_removed_vertex`, in `tests/graph/test_removals.py`.
