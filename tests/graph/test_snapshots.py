@@ -1,5 +1,7 @@
 """Saves that go on while the graph changes, and what is read back from them."""
 
+import base64
+import zlib
 from collections import Counter
 
 import numpy as np
@@ -99,3 +101,19 @@ def test_an_edge_takes_the_bits_of_one_number_and_a_giant_has_many_pieces():
     sizes = [each.size_bytes for each in save_during(graph, bool, 10_000).find(Kind.EDGES)]
     assert len(sizes) >= 5 and 2 <= sum(sizes) / len(ids) < 2.1
     assert 0.9 < snapshot_bytes(graph) / take_image(graph, 0).content.size_bytes < 1.2
+
+
+def test_format_6_opens_as_it_was_first_written():
+    """With a piece of every kind. The edge from 7 to 8 was removed during the save."""
+    sample = (
+        "eJxzDynOSyxgY3heIVuYoLUqmQEI2ICYmQECGBlQGexQLgeU5oTS7lBzLhhKfGZ6qyDDCDWHEd2c////1yOZz8DQ"
+        "YA8kHIDIAdkcNdaXLz8EzZFggtrJCDODCc1AuMHY+TDzTnALnln1tuEYC1CMC2oMCDMyYvcnjOaCifNwoIijWw+z"
+        "Z/Ob0h297u8amdH8D3M2Fv8D/b0AiA+g+F/0zMrTaoynGjD8jx4xMIO50MTR3HVacN0bv5hZ71gZUOOXBVU5krtQ"
+        "AQC06TjM"
+    )
+    image = Image.of([zlib.decompress(base64.b64decode(sample))])
+    assert (image.position, {place.kind for place in image.places}) == (3, set(Kind))
+    assert held(restored(image, Partition(SCHEMA))) == (
+        {7: [1, 2, 3], 8: [4, 5, 6], 9: [0, 0, 0]},
+        {(7, 7, 514): 1, (7, 7, 515): 1, (8, 9, 11): 1, (9, 8, 10): 1},
+    )

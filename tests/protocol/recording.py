@@ -277,7 +277,7 @@ def _snapshots() -> Format:
     stored = {
         "sample": [content[:6] + content[8:]],  # all but the format's number
         "typed-sample": [of_typed[8:]],
-        # Other pieces take kernels to make. `tests/snapshots/test_codec.py` has a sample.
+        # Other pieces take kernels to make. `tests/graph/test_snapshots.py` has a sample.
         "summary": [bytes(Summary(9, 4, typed.widths, 3, _IDS[1:3]).piece())],
         "entry": [f"{entries.TAG_BITS} bits of tag, {entries.COPY_BITS} of copies"],
     }

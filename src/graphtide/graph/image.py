@@ -25,6 +25,9 @@ class Content(Protocol):
         Blocks, in any thread, and may raise `StorageError`. It is fast in roughly rising order.
         """
 
+    def drop_cache(self) -> None:
+        """A pass has ended. A resize may have hundreds of snapshots open."""
+
 
 class InMemory:
     """A `Content` that is all there."""
@@ -35,6 +38,9 @@ class InMemory:
 
     def read(self, offset: int, count: int) -> memoryview:
         return self._whole[offset : offset + count]
+
+    def drop_cache(self) -> None:
+        """It has none."""
 
 
 class Place(NamedTuple):
@@ -64,7 +70,9 @@ class Image(NamedTuple):
             offset += places[-1].size_bytes
             progress(min(1, offset / content.size_bytes))
         require_sound(0 < offset == content.size_bytes and places[-1].kind is Kind.SUMMARY)
-        return cls(content, places, Summary.of(_words_at(content, places[-1])))
+        summary = Summary.of(_words_at(content, places[-1]))
+        content.drop_cache()
+        return cls(content, places, summary)
 
     @classmethod
     def of(cls, pieces: Iterable[memoryview]) -> Self:
@@ -99,6 +107,7 @@ class Image(NamedTuple):
         size_bytes = bytes_for_a_core * pool.cores
         for some in in_groups(self.find(*readers), lambda place: place.size_bytes, size_bytes):
             yield some, pool.run(partial(read, place) for place in some)
+        self.content.drop_cache()
 
     def lacks_edges_for(self, listed: SplitList) -> bool:
         """Whether another split list assigns edges here that the image may not have."""

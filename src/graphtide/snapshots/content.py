@@ -63,6 +63,9 @@ class InFile:
             filled += more
         return buffer[:filled]
 
+    def drop_cache(self) -> None:
+        """It has none."""
+
 
 class InParts:
     """A `Content` that fetches parts ahead of its readers, and keeps the latest few."""
@@ -94,6 +97,11 @@ class InParts:
         if len(views) == 1:
             return views[0]
         return np.concatenate([np.empty(0, np.uint8), *map(np.asarray, views)]).data
+
+    def drop_cache(self) -> None:
+        if self._count > _PARTS_AHEAD:  # a smaller one may no longer be in storage
+            with self._lock:
+                self._parts.clear()
 
     def _part(self, index: int) -> memoryview:
         with self._lock:
