@@ -32,6 +32,7 @@ from graphtide.graph.buckets import HEADER
 from graphtide.graph.cells import count_segments
 from graphtide.graph.changes import Changes
 from graphtide.graph.entries import NUMBER_SHIFT
+from graphtide.graph.features import PlainFeatures
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import Index
 from graphtide.graph.lists import Lists
@@ -137,8 +138,17 @@ def overwrite_without_an_undo_log(publish, rows):
     return published
 
 
-def overwrite_one_row_without_an_undo_log(write, rows, vertices, values):
-    write(rows, vertices, values)
+def overwrite_one_row_without_an_undo_log(compute, layer, vertices):
+    compute(layer, vertices)
+    lose_the_last_old_row(layer.outputs, vertices)
+
+
+def set_features_without_an_undo_log(write, features, vertices, values):
+    write(features, vertices, values)
+    lose_the_last_old_row(features.rows, vertices)
+
+
+def lose_the_last_old_row(rows, vertices):
     if len(vertices) and (slot := rows.versions.slots[vertices[-1]]):
         rows.versions.undo[slot - 1] = rows.array[vertices[-1]]
 
@@ -289,7 +299,8 @@ def test_the_trials_pass_without_a_bug(setup):
         (Partition, "apply", forget_what_came_before_a_top_up, SCANS),
         (Lists, "change", remove_from_a_published_list_in_place, DELTAS),
         (Rows, "publish", overwrite_without_an_undo_log, SCANS),
-        (Rows, "write", overwrite_one_row_without_an_undo_log, SCANS),
+        (Layer, "compute", overwrite_one_row_without_an_undo_log, SCANS),
+        (PlainFeatures, "write", set_features_without_an_undo_log, DELTAS),
         (Rows, "settle", leave_the_last_row_in_the_undo_log, DELTAS),
         (Deltas, "_apply", never_raise_a_bound, DELTAS),
         (HubAggregates, "rescan", bound_a_segment_without_its_second_leaf, CROWDED),
