@@ -108,7 +108,7 @@ def _loaded(cluster: Cluster, loads: list[str]) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         if "glut" in loads:
             stack.enter_context(in_background(partial(_slow_the_workers, cluster)))
-            time.sleep(8)  # writes are paced only once the workers have fallen behind
+            time.sleep(12)  # writes are paced only once the workers have fallen behind
         time.sleep(random.uniform(3, 4) if loads else 0)
         yield
         time.sleep(3 if loads else 0)

@@ -133,16 +133,17 @@ async def waiting_writer(caller: Caller) -> None:
     """
     name, numbers = caller.stage.name, itertools.count()
     caller.workload.rider = RIDERS[name]
+    tasks, pause_s = {"glut": (100, 0.7), "giants": (8, 0.1)}[name]
 
     async def keep_writing() -> None:
-        async for turn in caller.turns(0.1):
+        async for turn in caller.turns(pause_s):
             if caller.stage.says(name):
                 is_named = turn % 2 == 1
                 request = caller.request(next(numbers), caller.workload.trifle(), named=is_named)
                 if await caller.settle(request) and turn % 4 == 1:
                     await caller.settle(request)
 
-    await asyncio.gather(*(keep_writing() for _ in range({"glut": 100, "giants": 8}[name])))
+    await asyncio.gather(*(keep_writing() for _ in range(tasks)))
 
 
 @concurrent
