@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from graphtide_lab.checkers.black_box.judge import judge
-from graphtide_lab.checkers.black_box.record import FailedRead, Fault
+from graphtide_lab.checkers.black_box.record import Answer, FailedRead, Fault
 from tests.lab.chaos.histories import A, Script
 
 CLIENTS = (A, "steady", "watcher", "backups", "ingest")
@@ -29,6 +29,11 @@ def verdict(
 
 def fails_at(ended: float) -> Callable[[Script], object]:
     return lambda script: script.events.append(FailedRead("watcher", ended - 1, ended, 1))
+
+
+def refuses_at(ended: float) -> Callable[[Script], object]:
+    refusal = Answer("steady", ended - 1, ended, 30, ("steady", 99), "Overloaded", 0, "")
+    return lambda script: script.events.append(refusal)
 
 
 def logs(message: str, at: float = 8) -> Callable[[Script], object]:
@@ -54,6 +59,9 @@ def backs_up(held: int, named: int) -> Callable[[Script], object]:
     [
         ("kill order log-0", 2.4, fails_at(8), []),
         ("kill order log-0", 2.6, id, ["fails_over_in_2_s"]),
+        ("glut+kill order log-0", 2.6, id, ["fails_over_in_2_s"]),
+        ("glut+kill order log-0", 4.5, refuses_at(3), []),
+        ("glut+kill order log-0", 4.5, refuses_at(4), ["fails_over_in_2_s"]),
         ("stutter order log-0", 4.1, id, ["writes_wait_under_4_s"]),
         ("kill_everything", 15, id, []),
         ("kill_everything", 15.2, id, ["writes_resume"]),

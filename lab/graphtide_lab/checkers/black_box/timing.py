@@ -91,9 +91,13 @@ def writes_wait_under_4_s(case: Case) -> Iterator[str]:
 
 @rule(needs="steady")
 def fails_over_in_2_s(case: Case) -> Iterator[str]:
-    """The documents say "at most about 2 s", which is taken to mean under 2.5."""
+    """The documents say "at most about 2 s", which is taken to mean under 2.5.
+
+    In a glut, writes are meant to be refused, so the sequencer's refusals count as answers too.
+    """
     for each in case.episodes:
-        if LOST_LEADER.search(each.fault) and wait(case, each) >= 2.5:
+        measure = _silence if "glut" in each.fault else wait
+        if LOST_LEADER.search(each.fault) and measure(case, each) >= 2.5:
             yield cost(case, each)
 
 
@@ -240,6 +244,14 @@ def _gaps(case: Case, start: float, end: float) -> list[tuple[float, float]]:
     """From one of the steady writer's acknowledgements to the next."""
     acks = sorted(answer.ended for key, answer in case.saved.items() if key[0] == "steady")
     return [(a, b) for a, b in itertools.pairwise(acks) if a < end and b > start]
+
+
+def _silence(case: Case, each: Episode) -> float:
+    """The longest between answers to named writes, which no client can refuse by itself."""
+    named = (a for a in case.record.answers if a.client in ("steady", "glut"))
+    times = sorted(a.ended for a in named if a.outcome in ("saved", "Overloaded"))
+    gaps = (b - a for a, b in itertools.pairwise(times) if a < each.until and b > each.began)
+    return max(gaps, default=np.inf)
 
 
 def _resumed(case: Case, each: Episode) -> float:

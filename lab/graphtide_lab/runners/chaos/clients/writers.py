@@ -138,7 +138,7 @@ async def waiting_writer(caller: Caller) -> None:
     async def keep_writing() -> None:
         async for turn in caller.turns(pause_s):
             if caller.stage.says(name):
-                is_named = turn % 2 == 1
+                is_named = name == "glut" or turn % 2 == 1  # see `fails_over_in_2_s`
                 request = caller.request(next(numbers), caller.workload.trifle(), named=is_named)
                 if await caller.settle(request) and turn % 4 == 1:
                     await caller.settle(request)
