@@ -72,3 +72,12 @@ At 1,000 shares the generator takes 92 ns for each reading of an edge, where it 
 
 `up --graph` of 20 shares in Parquet files served after 40 s. The building loader's peak was 2,372 MiB, and the worker's 2,806. Each of the four other loaders took 500 to 620.
 A backup of that cluster took 24 s and 847 MiB, on one writing thread, with files twice as large as now.
+
+## The first run at full size
+
+On a Zen 3 it loaded, with 105 GiB in use on the machine, but took 577 s, and 57 more for the first window: about 190 s to count and 270 to place. That is four times the projection from the Zen 5, and misses the 10 minutes.
+We do not know how much of that is the machine, the larger tables, or poor scaling.
+
+The generator's random order mispredicted a branch about once for each edge. Without that it takes 57 ns an edge at full size, against 110 just before on the same busy Zen 5, and gives the same edges. That is the lab's cost, and no gain for users.
+
+`status` also said that the worker had hung. The dataflow's thread only waits while other threads read, and runs no round. Now a rise in the fraction that is restored counts as a sign of life.

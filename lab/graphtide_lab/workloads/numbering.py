@@ -141,7 +141,6 @@ def find_edges(
         kinds[row] = FOLLOW if listing < CELEBRITIES else (random & 0xFFFFF) % _KIND_COUNT
 
 
-@compiled
 def find_turns(edges: int, salt: int, own: tuple[int, int], first: int, numbers: Int64s) -> None:
     """What a writer removes at its turns from `first` on. It adds the edges `edges` higher.
 
@@ -149,18 +148,32 @@ def find_turns(edges: int, salt: int, own: tuple[int, int], first: int, numbers:
     length of this writer's part. It goes round that part again and again, and removes at each
     visit what it added at the last.
     """
+    _find_turns(edges, salt, own, first, numbers, np.arange(len(numbers)))
+
+
+@compiled
+def _find_turns(
+    edges: int, salt: int, own: tuple[int, int], first: int, numbers: Int64s, rows: Int64s
+) -> None:
     half = 1
     while 1 << 2 * half < edges:
         half += 1
-    mask = (1 << half) - 1
+    mask, (first_lap, start) = (1 << half) - 1, divmod(first, own[1])
+    place, count = start, len(numbers)
     for row in range(len(numbers)):
-        lap, number = divmod(first + row, own[1])
-        number += own[0]
-        while True:  # a Feistel network, repeated until it comes out in range
-            left, right = number >> half, number & mask
+        numbers[row], place = own[0] + place, (place + 1) * (place + 1 < own[1])
+    # A Feistel network, repeated until it comes out in range. Going over all the rows that are
+    # left, and not finishing each in turn, leaves no branch to mispredict.
+    while count:
+        due, count = rows[:count], 0
+        for row in due:
+            left, right = numbers[row] >> half, numbers[row] & mask
             for step in range(4):
                 left, right = right, left ^ _mix(salt + step, right) & mask
-            number = left << half | right
-            if number < edges:
-                break
-        numbers[row] = lap * edges + number
+            numbers[row] = left << half | right
+        for row in due:
+            rows[count] = row
+            count += numbers[row] >= edges
+    for lap, begin in enumerate(range(-start, len(numbers), own[1]), first_lap):
+        for row in range(max(0, begin), min(begin + own[1], len(numbers))):
+            numbers[row] += lap * edges

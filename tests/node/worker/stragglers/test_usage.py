@@ -24,7 +24,7 @@ from graphtide.node.worker.dumps import Dumps
 from graphtide.node.worker.freshness import Lags
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Fault, diagnose
-from graphtide.node.worker.stragglers.usage import HangTest, UsageMeter
+from graphtide.node.worker.stragglers.usage import HangTest, UsageMeter, UsageTotals, is_hung
 from graphtide.node.worker.threads import process_cpu_s
 from tests.client.fakes import fake_cluster, on_loop, until
 
@@ -180,3 +180,9 @@ def test_a_thread_that_waits_for_a_child_stands_still_only_if_the_child_does():
         finally:
             is_done.set()
             child.kill()
+
+
+def test_a_dataflow_that_only_waits_has_not_hung_while_its_graph_grows():
+    idle = UsageTotals(3.0, *[0.0] * 7)
+    assert is_hung(idle)
+    assert not is_hung(idle._replace(restored=0.001))

@@ -25,7 +25,7 @@ SIGN_OF_COMPILING = 0.02  # of a core
 
 
 class UsageTotals(NamedTuple):
-    """Running totals. All but the bytes and the rounds are in seconds."""
+    """Running totals. All but the bytes and the last two are in seconds."""
 
     clock: float
     working: float
@@ -39,6 +39,7 @@ class UsageTotals(NamedTuple):
     waiting: float = 0.0  # for peers, in an epoch
     waited: float = 0.0  # the same by the dataflow's own count, to which it adds as it wakes
     rounds: float = 0.0
+    restored: float = 0.0  # the fraction of its graph
 
 
 def denied_s(spent: UsageTotals) -> float:
@@ -53,11 +54,13 @@ def denied_s(spent: UsageTotals) -> float:
 def is_hung(spent: UsageTotals) -> bool:
     """Whether the dataflow stood still for nobody's sake, while the rest of the process ran.
 
-    Even with nothing to do it takes part in a round several times a second.
+    Even with nothing to do it takes part in a round several times a second. While it builds its
+    graph it runs no round, and may only be waiting for other threads, or for a store.
     """
     wanted_cpu = spent.dataflow_ran + spent.dataflow_queued > SIGN_OF_LIFE * spent.clock
     was_paused = spent.stalled > spent.clock / 2
-    return not (spent.rounds or spent.waited or spent.meeting or wanted_cpu or was_paused)
+    has_advanced = spent.rounds or spent.restored
+    return not (has_advanced or spent.waited or spent.meeting or wanted_cpu or was_paused)
 
 
 class HangTest:
@@ -193,4 +196,5 @@ class UsageMeter:
             self._waiting_s,
             traffic.waited_s,
             traffic.rounds,
+            self._driver.worker.restored,
         )
