@@ -107,11 +107,11 @@ async def store_port(token, folder):
 @asynccontextmanager
 async def loader_port(token, _):
     class Empty:
-        def read(self, buckets):
+        def read(self, *_):
             return []
 
     listening = socket.create_server((HOST, 0))
-    address, request = listening.getsockname(), shuffle.ShuffleRequest(token, 0, 0, 1)
+    address, request = listening.getsockname(), shuffle.ShuffleRequest(token, 0, 0, 1, (0, 1))
     with shuffle.ShuffleSource(token, Layout(0, 1), Empty(), None).serving(listening):
         yield address[1], lambda: asyncio.to_thread(ask, address, request)
 
