@@ -57,7 +57,7 @@ def reserve_for(worker: Worker) -> Reserve:
         int(share * old_bytes) + (dump.unused_bytes if dump else 0) + unreserved_bytes(),
         saving_bytes(graph),
         _working_bytes(worker, stored.hub_lengths, share) + stored.longest_list_bytes(),
-        stored.doublings(),
+        stored.doublings(keeps_old=share == 1),
         stored.hub_bytes_per_end(),
         int(share * old_bytes) if share < 1 else 0,
     )

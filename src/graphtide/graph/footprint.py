@@ -11,6 +11,7 @@ from graphtide.protocol.arrays import Float64s, Int64s
 _LISTS_OF_AN_ARC = 2  # that of its vertex, and between hubs that of its links
 _SEGMENTS_FOR_A_SHORT_LIST = 16  # in a new hub's directory, and in those that it has outgrown
 _DIRECTORY_BYTES = 16  # for a segment
+_LONG = 7 / 8  # of a short list's limit
 _BEGUN_PAGES = 32  # for each core: about one of each usual size class
 
 
@@ -49,12 +50,13 @@ class Footprint:
         """It is read whole, to be removed."""
         return self._graph.lists.entry_bytes * int(self.hub_lengths.max(initial=0))
 
-    def doublings(self) -> Doublings:
+    def doublings(self, keeps_old: bool = True) -> Doublings:
         """Each block may widen with its next arc, or if it is long become a hub. After the blocks
-        come each hub's segments, and the index."""
+        come each hub's segments, and the index. Old blocks count if it always `keeps_old` ones."""
         lists, (blocks, block_bytes, _) = self._graph.lists, self._usage
-        is_long = 2 * block_bytes > lists.cell_bytes << lists.short_order
-        of_blocks = blocks * (2 * _LISTS_OF_AN_ARC * block_bytes + is_long * self._new_hub_bytes)
+        is_long = block_bytes > _LONG * (lists.cell_bytes << lists.short_order)
+        copies = _LISTS_OF_AN_ARC * (1 + keeps_old)
+        of_blocks = blocks * (copies * block_bytes + is_long * self._new_hub_bytes)
         of_hubs = 2 * lists.count_segments(self._hubs) * self._segment_bytes
         free_in_index, of_index = self._graph.index.next_growth()
         ends = np.concatenate([blocks, lists.room_in_segments(self._hubs) + 1, [free_in_index + 1]])
@@ -63,8 +65,9 @@ class Footprint:
         )
 
     def hub_bytes_per_end(self) -> float:
-        """Any list may become a hub's. Unless it is among `doublings`, it is at most half way."""
-        return self._new_hub_bytes / (1 << self._graph.lists.short_order - 1) * self._arcs_per_end
+        """Any list may become a hub's. Unless it is among `doublings`, it is not yet long."""
+        to_go = (1 - _LONG) * (1 << self._graph.lists.short_order)
+        return self._new_hub_bytes / to_go * self._arcs_per_end
 
     @property
     def _arcs_per_end(self) -> int:

@@ -35,8 +35,8 @@ SHORTEST_INTERVAL_S, LONGEST_INTERVAL_S = 0.25, 1.0  # between measurements
 MEASURING_SHARE = 0.01  # of a core
 
 _ENDS_IN_A_LIMIT = 50_000_000  # no hard limit of a partition is reached with fewer ends of edges
-_BOOKKEEPING_BYTES = 500  # for one end: indexes, lists, the window's records, and their reserve
-_COPIES_OF_A_ROW = 4  # the owner's, a mirror, and one of each to undo or in transit
+_BOOKKEEPING_BYTES = 300  # for a new vertex: index, lists, the window's records, and their reserve
+_COPIES_OF_A_ROW = 2  # one is to undo, or in transit
 _UNDO_BYTES = 8  # for a row that changes, besides its old value
 _COPIES_OF_ATTRIBUTES = 12  # in two lists, as published and in links; a snapshot; the window's
 _INTAKE_BYTES = 16 << 20  # for each core, and as much again: the records of all that a feed offers
@@ -55,10 +55,10 @@ def bytes_per_end(model: Model, workers: int) -> int:
     """The most memory that one end of an edge takes, with its reserve, if no table doubles: a new
     vertex, with a new neighbour. What hubs keep is apart, in the `Reserve`."""
     rows = [layer.aggregation.row_type.itemsize * layer.input_width for layer in model.layers]
-    copied_bytes = 4 * (model.schema.width + model.layers[-1].output_width)  # to save, and to dump
     raw_bytes = 4 * model.schema.width if model.encoder else 0  # which only the owner keeps
-    of_edge = _BOOKKEEPING_BYTES + _COPIES_OF_ATTRIBUTES * 4 * model.schema.attribute_width
-    of_end = of_edge + copied_bytes + raw_bytes + _COPIES_OF_A_ROW * sum(rows)
+    sides = min(2, workers)  # with mirrors, an end may bring two vertices
+    of_edge = _BOOKKEEPING_BYTES * sides + _COPIES_OF_ATTRIBUTES * 4 * model.schema.attribute_width
+    of_end = of_edge + raw_bytes + _COPIES_OF_A_ROW * sides * sum(rows)
     # However many workers share the ends, new features can reach a mirror on every one.
     return max(of_end, int((rows[0] + _UNDO_BYTES) / ends_per_addition(workers)))
 
@@ -159,18 +159,15 @@ class Capacity:
         self.should_trim = has_surplus and is_near(MEMORY, at)
         ends = {name: (refusing_at(name) - at) * _ENDS_IN_A_LIMIT for name, at in hard.items()}
         spare_bytes = refusing_at(MEMORY) * limit_bytes - peak_bytes
-        # Additions that all cost their worst may take a reserve that the worker can do without.
-        is_lent = at < refusing_at(MEMORY)
-        ends[MEMORY] = prices.ends_for(
-            spare_bytes + is_lent * min(_LENT_FACTOR * spare_bytes, reserve.optional_bytes)
-        )
+        free_bytes = int(_FOR_OLD_ROWS * limit_bytes) - peak_bytes + reserve.optional_bytes
+        # Additions that all cost their worst may take the room of old values that it can give up.
+        is_lent = reserve.optional_bytes > 0 and at < refusing_at(MEMORY)
+        lent_bytes = is_lent * min(_LENT_FACTOR * spare_bytes, free_bytes - spare_bytes)
+        ends[MEMORY] = prices.ends_for(spare_bytes + lent_bytes)
         self.dump_bytes = int(
             min(spare_bytes, max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES))
         )
-        free_bytes = int(_FOR_OLD_ROWS * limit_bytes) - peak_bytes
-        self._old_bytes = (
-            max(0, free_bytes + reserve.optional_bytes) if reserve.optional_bytes else ANY_AMOUNT
-        )
+        self._old_bytes = max(0, free_bytes) if reserve.optional_bytes else ANY_AMOUNT
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
         reason = describe_fullness(self._node, limit, self.fullness[limit])
