@@ -39,7 +39,6 @@ ROW_GROUP_BYTES = 16 << 20
 
 _REQUEST_S = 2.0
 _POLL_S = 0.05
-_COPYING = 0.25  # of the progress that is shown
 _answers: msgspec.msgpack.Decoder[Answer] = msgspec.msgpack.Decoder(Answer)
 
 logger = logging.getLogger(__name__)
@@ -119,8 +118,8 @@ async def _attempt_patiently(
                 schema = (await read_description(Registry(log))).schema
                 at_least = await newest_position(log)
             replica = serving[-attempt % len(serving)]
-            copies = _Copies(log, replica, _Columns(replica, schema, only_type), limits, report)
-            return await _write(path, copies, at_least)
+            copies = _Copies(log, replica, _Columns(replica, schema, only_type), limits)
+            return await _write(path, copies, at_least, report)
         except (_Interrupted, TimeoutError) as error:
             reason = str(error) or "the log does not answer"
             if attempt < ATTEMPTS:
@@ -131,20 +130,13 @@ async def _attempt_patiently(
 class _Copies:
     """Those that one replica makes under one dump id."""
 
-    def __init__(
-        self,
-        log: Log,
-        replica: Replica,
-        columns: _Columns,
-        limits: Limits,
-        report: Callable[[float], None],
-    ) -> None:
+    def __init__(self, log: Log, replica: Replica, columns: _Columns, limits: Limits) -> None:
         self.replica = replica
         self.columns = columns
         self.position: int | None = None  # known once there is a piece
+        self.share = 0.0  # that has been fetched of the latest partition
         self._log = log
         self._limits = limits
-        self._report = report
         self._dump_id = secrets.randbits(62) + 1
 
     async def begin(self, at_least: int) -> None:
@@ -164,8 +156,7 @@ class _Copies:
             rows = np.frombuffer(piece.embeddings, np.float32)
             yield self.columns.of(ids, rows.reshape(len(ids), self.replica.output_width))
             row += len(ids)
-            fetched = (partition + (row + 1) / (piece.total_rows + 1)) / self.replica.workers
-            self._report(_COPYING + (1 - _COPYING) * fetched)
+            self.share = row / piece.total_rows if row else 0.0
             if row == piece.total_rows:
                 return
 
@@ -192,15 +183,15 @@ class _Copies:
                     break
                 if answer > made:
                     deadline_s, made = time.monotonic() + self._limits.timeout_s, answer
-                    if partition == 0:
-                        self._report(_COPYING * made)
             except NoAnswer as error:
                 logger.debug("asking again: %s", error)
             await asyncio.sleep(_POLL_S)
         raise _Interrupted(f"replica {assignment.replica}, partition {partition} {otherwise}")
 
 
-async def _write(path: Path, copies: _Copies, at_least: int) -> Dumped:
+async def _write(
+    path: Path, copies: _Copies, at_least: int, report: Callable[[float], None]
+) -> Dumped:
     replica, schema, rows = copies.replica, copies.columns.schema, 0
     group: list[pa.RecordBatch] = []
     with pq.ParquetWriter(path, schema, compression="none", use_dictionary=["type"]) as file:
@@ -213,6 +204,8 @@ async def _write(path: Path, copies: _Copies, at_least: int) -> Dumped:
                     if sum(each.nbytes for each in group) >= ROW_GROUP_BYTES:
                         await asyncio.to_thread(file.write_table, pa.Table.from_batches(group))
                         group.clear()
+                        report((partition + copies.share) / replica.workers)
+                report((partition + 1) / replica.workers)
         finally:
             copies.release()
         file.write_table(pa.Table.from_batches(group, file.schema))

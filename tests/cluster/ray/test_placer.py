@@ -90,7 +90,7 @@ def test_a_lost_workers_successor_does_not_wait_for_it_again(tmp_path, monkeypat
                 return started
 
             await run_until(placer, has_started)
-            seeking = search.find_assignment(Registry(log), programs._worker(started[0]))
+            seeking = search.find_assignment(Registry(log), programs._worker(started[0], tmp_path))
             assert (await asyncio.wait_for(seeking, 60))[0] == Assignment(0, 0)
 
     with LogCluster(tmp_path / "log", sequencers=False) as cluster:
