@@ -12,6 +12,23 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 
 - [reading.md](reading.md): what others do about streaming aggregators, windows and fan-out
 
+**One machine holds the whole graph**
+
+- [one-call-for-all-threads.md](one-call-for-all-threads.md): running a kernel on every core without the interpreter lock
+- [windows-cost-what-they-change.md](windows-cost-what-they-change.md): queues by owner, two rows for each hub, and where dense passes still win
+- [runners-up.md](runners-up.md): runners-up, bounds or both, for hubs' maxima
+- [cheaper-gathers.md](cheaper-gathers.md): scans were bound by instructions, and not by memory
+- [bytes-of-a-vertex.md](bytes-of-a-vertex.md): an index of 8 bytes an id, which grows in place
+- [from-batches-to-lists.md](from-batches-to-lists.md): kernels in place of serial steps, and busy vertices
+- [a-bounded-reserve.md](a-bounded-reserve.md): giving up the readers' view, and the memory of dumps and audits
+- [building-in-bulk.md](building-in-bulk.md): loading straight into the final lists
+- [snapshots-that-stream.md](snapshots-that-stream.md): ranges of vertices with their later changes, and each edge once
+- [snapshots-in-checked-parts.md](snapshots-in-checked-parts.md): transfers that resume
+- [restarting-from-the-own-disk.md](restarting-from-the-own-disk.md): a cache of the one snapshot
+- [the-log-at-full-rate.md](the-log-at-full-rate.md): what 1.5M updates a second cost the writers, the log and the feed
+- [pacing-writes.md](pacing-writes.md): accepting writes at the workers' rate, and the log's room
+- [pacing-giants.md](pacing-giants.md): batches that reach over a million arcs take turns
+
 **The dataflow**
 
 - [one-graph-for-all-cores.md](one-graph-for-all-cores.md): the threaded worker, deltas or a scan, and what one core lost
