@@ -21,8 +21,9 @@ from graphtide.graph.columns import distinct, room_for
 from graphtide.graph.partition import Partition
 from graphtide.graph.queries import degrees_of
 from graphtide.graph.views import HUB, OWNED, SPLIT
+from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.threads import Work, claims, fetch_add
+from graphtide.kernels.threads import Work, claims
 from graphtide.protocol.arrays import Bytes, Float32s, Floats, Int64s
 
 _VERTICES_AT_ONCE = 1 << 18

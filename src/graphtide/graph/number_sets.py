@@ -12,9 +12,10 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
 
 from graphtide.graph.columns import Column
+from graphtide.kernels.atomics import compare_and_swap
 from graphtide.kernels.compiling import inline, kernel, uncompiled
 from graphtide.kernels.lanes import prefetch
-from graphtide.kernels.threads import Pool, Work, claims, compare_and_swap
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Int64s
 
 _WORD_SHIFT = 6

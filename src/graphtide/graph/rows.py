@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.graph.columns import give_back, room_for
+from graphtide.kernels.atomics import fence, fetch_add
 from graphtide.kernels.compiling import brief_kernel, inline, kernel
 from graphtide.kernels.lanes import (
     LANES,
@@ -28,7 +29,7 @@ from graphtide.kernels.lanes import (
     prefetch_row,
 )
 from graphtide.kernels.queues import Queues, receive, scatter
-from graphtide.kernels.threads import Pool, Work, claims, fence, fetch_add
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Bools, Floats, Int32s, Int64s
 
 _AHEAD = 24

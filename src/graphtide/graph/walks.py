@@ -17,9 +17,10 @@ from graphtide.graph.cells import (
 )
 from graphtide.graph.number_sets import Members, is_member
 from graphtide.graph.pages import MOST_CELLS_IN_A_BLOCK
+from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch
-from graphtide.kernels.threads import Pool, fetch_add
+from graphtide.kernels.threads import Pool
 from graphtide.protocol.arrays import Int64s
 
 EVERY_LIST = Members(np.zeros(0, np.int64), np.zeros(0, np.bool_))

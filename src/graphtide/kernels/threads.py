@@ -24,9 +24,6 @@ from numba import types
 from numba.core.imputils import RefType, iternext_impl
 from numba.extending import intrinsic, lower_builtin, models, register_model
 
-from graphtide.kernels.atomics import compare_and_swap as compare_and_swap
-from graphtide.kernels.atomics import fence as fence
-from graphtide.kernels.atomics import fetch_add as fetch_add
 from graphtide.kernels.compiling import inline
 from graphtide.kernels.crew import Crew
 from graphtide.kernels.parcels import Parcel

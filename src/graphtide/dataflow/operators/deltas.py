@@ -39,10 +39,11 @@ from graphtide.graph.walks import (
     walk_blocks,
     walk_short_lists,
 )
+from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import CACHE_LINE_BYTES, address_of, prefetch, prefetch_at
 from graphtide.kernels.queues import RUN, Queues, empty_queues, receive, send
-from graphtide.kernels.threads import Work, claims, fetch_add
+from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Int32s, Int64s
 

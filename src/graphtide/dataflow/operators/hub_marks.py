@@ -10,8 +10,9 @@ import numpy as np
 from graphtide.graph.columns import Column
 from graphtide.graph.number_sets import is_member
 from graphtide.graph.views import HubSet
+from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
-from graphtide.kernels.threads import Pool, Work, claims, fetch_add
+from graphtide.kernels.threads import Pool, Work, claims
 from graphtide.protocol.arrays import Int64s
 
 # Its output must be computed; it must be repaired first; it must be scanned, and takes no deltas.

@@ -37,6 +37,7 @@ from graphtide.graph.cells import (
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
 from graphtide.graph.rows import Versions, has_undo, published_address, write_row
 from graphtide.graph.views import OWNED
+from graphtide.kernels.atomics import fence
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     LANES,
@@ -52,7 +53,7 @@ from graphtide.kernels.lanes import (
     store,
     store_at,
 )
-from graphtide.kernels.threads import Work, claims, fence
+from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
 from graphtide.model.update import GROUP, Group, Update, empty_group, run_update, type_of
 from graphtide.model.weights import Weights

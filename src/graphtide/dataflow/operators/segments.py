@@ -38,6 +38,7 @@ from graphtide.dataflow.operators.scan import (
 )
 from graphtide.graph.cells import count_segments, half_of, length_of, prefetch_block
 from graphtide.graph.entries import MAX_COPIES
+from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import (
     CACHE_LINE_BYTES,
@@ -54,7 +55,7 @@ from graphtide.kernels.lanes import (
     store,
     where,
 )
-from graphtide.kernels.threads import Work, claims, fetch_add
+from graphtide.kernels.threads import Work, claims
 from graphtide.model.aggregation import Aggregation
 from graphtide.model.update import GROUP
 from graphtide.protocol.arrays import Bools, Floats, Int64s

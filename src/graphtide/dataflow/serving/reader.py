@@ -14,8 +14,9 @@ import numpy as np
 
 from graphtide.dataflow.operators.scan import Scratch, empty_scratch
 from graphtide.dataflow.serving.view import LAST_EDITION, Memo, View, empty_memo, fold
+from graphtide.kernels.atomics import fetch_add
 from graphtide.kernels.compiling import inline, kernel, unchecked
-from graphtide.kernels.threads import PerThread, Pool, Work, fetch_add
+from graphtide.kernels.threads import PerThread, Pool, Work
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.reads import UNPUBLISHED

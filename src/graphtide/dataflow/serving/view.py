@@ -15,9 +15,10 @@ import numpy as np
 from graphtide.dataflow.operators.hub_outputs import HubRows, published_row
 from graphtide.dataflow.operators.scan import Inputs, Scratch, compute_group
 from graphtide.graph.buckets import IdTable, look_up
+from graphtide.kernels.atomics import compare_and_swap, fence
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import aligned_zeros, copy_row, prefetch, prefetch_row
-from graphtide.kernels.threads import Work, claims, compare_and_swap, fence
+from graphtide.kernels.threads import Work, claims
 from graphtide.model.update import GROUP, type_of
 from graphtide.protocol.arrays import Float32s, Int32s, Int64s
 

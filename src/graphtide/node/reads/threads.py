@@ -24,9 +24,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphtide.dataflow.exchange.routing import owner_of
+from graphtide.kernels.atomics import compare_and_swap, fence, fetch_add
 from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import address_of, padded
-from graphtide.kernels.threads import compare_and_swap, fence, fetch_add
 from graphtide.node import tuning
 from graphtide.node.reads import system_calls as libc
 from graphtide.node.reads.openssl import OpenSslFunctions, move_records
