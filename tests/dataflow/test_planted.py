@@ -197,10 +197,10 @@ def leave_a_split_vertex_its_edges(cut, graph, split, changes, is_symmetric):
 
 
 def cut_the_edges_that_stay_with_their_owner(cut, graph, split, changes, is_symmetric):
-    search = graph._search_for_arcs_from
-    graph._search_for_arcs_from = lambda numbers, lists: search(numbers[:0], lists)
+    search = graph.search_for_arcs_from
+    graph.search_for_arcs_from = lambda numbers, lists: search(numbers[:0], lists)
     cut(graph, split, changes, False)
-    del graph._search_for_arcs_from
+    del graph.search_for_arcs_from
 
 
 def let_gathered_edges_go_stale(apply, graph, *given, **named):
