@@ -61,7 +61,8 @@ Larger graphs miss the memo and the cache more often, and were not measured.
 
 ## Other models
 
-Twenty models gave the same bits before and after `0eb72dbe`, in 20 windows on half a share. Eleven were timed
+Twenty models gave the same bits before and after `0eb72dbe`, in 20 windows on half a share. So did all 21 of the tests' families, typed ones included, in a small simulation with the final code.
+Eleven were timed
 in turns. GraphSAGE of width 64 and 128, with skips or with wide inputs, and weighted `GraphConv` took 10 to 24% less time. Directed GraphSAGE, std and
 the transformer took the same. GINE and two GATs took 5 to 14% more. Their hubs were being scanned region by region, each with a
 cold start, so a piece with no bounds is now scanned in one go. That has not been timed again. Reads of these models moved
