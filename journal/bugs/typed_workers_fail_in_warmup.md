@@ -8,4 +8,4 @@
 
 **Fix.** That update is built like the warm-up's others, from the schema.
 
-**Test.** `tests/dataflow/test_warmup.py` now has a typed model.
+**Test.** `tests/dataflow/test_warmup.py` now has a typed model. `tests/e2e/test_types.py` had failed of it too.

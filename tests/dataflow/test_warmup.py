@@ -4,6 +4,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+from graphtide.dataflow.warmup import compile_for
+from graphtide.model.files import load_model, save_program
+from tests.programs import FAMILIES
+
 PROGRAM = """
 from dataclasses import replace
 from numba.core import event
@@ -30,3 +34,9 @@ print(compiled)
 def test_no_kernel_is_compiled_or_loaded_after_warming_up():
     command, root = [sys.executable, "-c", PROGRAM], Path(__file__).parents[2]
     assert subprocess.check_output(command, text=True, cwd=root).strip() == "0"
+
+
+def test_a_model_with_several_types_warms_up():
+    model = load_model(save_program(FAMILIES["typed weighted"]()))
+    assert model.encoder and len(model.schema.vertex_types) > 1
+    compile_for(model)

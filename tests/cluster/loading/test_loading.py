@@ -31,7 +31,9 @@ from graphtide.cluster.loading.pool import processes
 from graphtide.dataflow.exchange.routing import route
 from graphtide.graph import loading as graph_loading
 from graphtide.graph.entries import COPY_BITS, MAX_COPIES, NUMBER_SHIFT
+from graphtide.graph.image import Image
 from graphtide.graph.partition import Partition
+from graphtide.graph.pieces import Kind, edges_in, kind_of, words_of
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.restoring import restore
 from graphtide.graph.snapshots import take_image
@@ -105,6 +107,18 @@ def contents(images: list[FlatImage]) -> tuple[dict[int, list[float]], Counter]:
     return features, arcs
 
 
+def all_of(image: Image, like: Partition) -> FlatImage:
+    """It must have no edge that the split list assigns elsewhere, which restoring would drop."""
+    graph, width = restored(image, like), like.widths.attributes
+    pieces = (words_of(each) for each in image.pieces() if kind_of(each) is Kind.EDGES)
+    copies = sum(arcs.copies.sum() for words in pieces for arcs in edges_in(words, width))
+    assert 2 * copies == graph.arc_count
+    found = flat(graph)
+    order = PARTITIONER.scramble(found.vertex_ids).tolist()
+    assert like.workers == 1 or order == sorted(set(order))
+    return found
+
+
 def snapshots(log: LogCluster, load: Load) -> list[FlatImage] | None:
     """What workers would start from."""
 
@@ -116,7 +130,7 @@ def snapshots(log: LogCluster, load: Load) -> list[FlatImage] | None:
                 source = Snapshots(registry, layout, storage, PARTITIONER)
                 schema, workers = load.description.schema, layout.workers
                 graphs = (Partition(schema, workers, at, PARTITIONER) for at in range(workers))
-                return [flat(restored(await source.load(each.worker), each)) for each in graphs]
+                return [all_of(await source.load(each.worker), each) for each in graphs]
         return None
 
     return asyncio.run(fetch())

@@ -136,19 +136,22 @@ class Upkeep:
         own = identities_in(described.value) if described else Identities()
         topology = as_topology(found.get(TOPOLOGY_KEY))
         layouts = {layout.number: layout for layout in topology.without("retiring").layouts}
-        held, lent = list[Snapshot](), self._folder.lent()
+        held, garbage = list[Snapshot](), list[Blob]()
         for blob, key in keys.items():
             if blob.cluster not in (own.identity, *own.former_identities):
                 continue  # it may be all that is left of a cluster that was here
             manifest = as_manifest(found.get(key))
             if topology.has_dropped(blob.layout) or manifest.is_garbage(blob):
-                if blob not in lent and not await self._is_held(blob):
-                    await asyncio.to_thread(self._folder.delete, blob)
+                garbage.append(blob)
             elif (
                 (saved := manifest.saved) and saved.blob == blob in whole and blob.layout in layouts
             ):
                 held.append(saved)
+        # Deleting takes a while, in which garbage must not be sent to stores that are rid of it.
         self._held, self._layouts, self._retired = held, layouts, as_retired(found.get(RETIRED_KEY))
+        for blob in set(garbage) - self._folder.lent():
+            if not await self._is_held(blob):
+                await asyncio.to_thread(self._folder.delete, blob)
 
     async def _is_held(self, blob: Blob) -> bool:
         """A large blob's reader goes through it more than once, with pauses, and on any store."""

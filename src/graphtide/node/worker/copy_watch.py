@@ -47,6 +47,7 @@ class CopyWatch:
 
     def __init__(self, log: Log, snapshots: Snapshots, partition: int) -> None:
         self.newest: Snapshot | None = None  # at the last look
+        self.is_lacking = False  # whether that had too few copies
         self._log = log
         self._snapshots = snapshots
         self._partition = partition
@@ -95,7 +96,8 @@ class CopyWatch:
     async def _look(self) -> None:
         self.newest = newest = await self._snapshots.newest(self._partition)
         try:
-            if newest and await self._snapshots.is_endangered(newest):
+            self.is_lacking = newest is not None and await self._snapshots.is_endangered(newest)
+            if self.is_lacking:
                 self._endangered = newest
             else:
                 self._endangered, self._pause_s, self._next_try_s = None, 0.0, 0.0

@@ -197,7 +197,7 @@ class Snapshotter:
             self._newest_known, self._schedule.size_bytes = newest.began, newest.blob.size_bytes
         elif newest is None or newest.is_before(self._driver.worker.position):
             await self._save(gives_way=True)
-        else:
+        elif not self._copies.is_lacking:
             self._snapshots.forget_save_failure()
 
     async def _save(self, endangered: Blob | None = None, *, gives_way: bool = False) -> None:
