@@ -50,6 +50,17 @@ At 64 shares on 4 cores, minutes apart:
 | of which the hubs' embeddings | 4 | it computes none |
 | a window with one celebrity's features | 437 | 296 |
 
+Later the two alternated three times, at that size. The engine's first run overlapped the end of the test suite, and was the one whose answers were checked: none of 10,012 was wrong.
+
+| ms | the engine | the yardstick |
+|---|---|---|
+| the median window | 156, 82, 73 | 63, 52, 60 |
+| one celebrity | 899, 455, 373 | 327, 252, 283 |
+
+A window with one edge, between a random vertex and a hub, took 0.52 ms at 64 shares on 2 cores (the median of 100). The layers were 0.08 ms of that, and publishing 0.12.
+
+Sharded workers did not slow down. In `micro.one_of_many --workers 16`, a window took 23 ms of CPU where 0.2.0 took 29, and with `--celebrities 2` 126 where it took 171. These are single runs, with all of that day's changes.
+
 ## Options
 
 - **Deltas of 8 bytes,** as in the yardstick. They have no room for a tag, copies or attributes, and need old and new rows copied side by side. On paper that copy moves
