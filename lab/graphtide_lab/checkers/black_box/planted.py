@@ -192,9 +192,14 @@ def _errors_that_fit(case: Case) -> Iterator[Error]:
     yield _added("a write is held for 3.1 s", "refuses_promptly", held)
     for each in [e for e in case.episodes if e.fault.startswith("move_clock")][:1]:
         yield _added("a failed read", "clocks_do_nothing", _failure("watcher", each.began + 2))
-    if lost := [each for each in case.episodes if timing.LOST_LEADER.search(each.fault)]:
-        began = min(lost, key=partial(timing.wait, case)).began
-        for rule, seconds in (("fails_over_in_2_s", 2.6), ("writes_wait_under_4_s", 4.1)):
+    lost = [each for each in case.episodes if timing.LOST_LEADER.search(each.fault)]
+    single = [each for each in lost if not timing.MANY.search(each.fault)]
+    for rule, seconds, judged in (
+        ("fails_over_in_2_s", 2.6, lost),
+        ("writes_wait_under_4_s", 4.1, single),
+    ):
+        if judged:
+            began = min(judged, key=partial(timing.wait, case)).began
             yield Error(f"no answer for {seconds} s", (rule,), partial(_delay, began, seconds))
     yield from _errors_of_recovery(case)
     if case.noted("source holds"):
