@@ -4,10 +4,11 @@ imagePullSecrets: []
 tokenSecret: ""  # a Secret whose key `token` holds what `graphtide token --tls` printed
 tls: true  # false lets the pods run with a token that was made without --tls, and so unencrypted
 
-# Log nodes never share a value of this label, and neither do workers of different replicas.
+# Log nodes never share a value of this label, and neither do a group's different replicas.
 topologyKey: kubernetes.io/hostname
 
 # For every pod: any GRAPHTIDE_* setting, and references to Secrets, such as one with S3's keys.
+# A size needs its unit, as in GRAPHTIDE_MEMORY_LIMIT: 16GiB.
 env: {}
 envFrom: []
 
@@ -24,12 +25,14 @@ log:
 worker:
   # The pods of each replica, by its number. A replica can answer every read. A new cluster has
   # the numbers from 0 up, and a resize or a rollout makes replicas with the next ones.
+  # A replica may have its own cores, memory, storage, nodeSelector and tolerations, and a `group`:
+  # it is kept apart only from that group's replicas. For a new cluster, prefer `pods: 1`.
   replicas:
     - {number: 0, pods: 2}
     - {number: 1, pods: 2}
   cores: 4
   memory: 16Gi
-  storage: 20Gi
+  storage: 20Gi  # cannot be changed for a replica that exists
   nodeSelector: {}
   tolerations: []
 
@@ -42,11 +45,14 @@ gateway:
   nodeSelector: {}
   tolerations: []
 
-# The job that gives a new cluster its model and graph.
+# The job that gives a new cluster its model and graph. It leaves any other cluster alone.
 init:
+  skip: false  # true makes no job: for when you run `init` yourself, or the volume below is gone
   workers: 0  # in each replica, and further pods are spares; by default, as many as the pods
   volume: {}  # any volume, such as {persistentVolumeClaim: {claimName: training}}
   model: ""  # a path in that volume; by default, an untrained model
   graph: ""  # likewise; by default, an empty graph
+  scratch: {}  # a volume for the loaders' files, up to 36 bytes an edge; by default, an emptyDir
   timeoutSeconds: 1800
-  resources: {}
+  resources:
+    requests: {cpu: 1, memory: 1Gi}  # for a large graph, ask for as much as a worker has

@@ -50,7 +50,8 @@ env:
   - {name: GRAPHTIDE_PLAINTEXT, value: "true"}
   {{- end }}
   {{- range $name, $value := .Values.env }}
-  - {name: {{ $name }}, value: {{ $value | quote }}}
+  {{- /* Helm reads numbers as floats, and would quote a million as 1e+06. */}}
+  - {name: {{ $name }}, value: {{ kindIs "float64" $value | ternary (toJson $value) $value | quote }}}
   {{- end }}
 {{- end }}
 

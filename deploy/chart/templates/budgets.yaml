@@ -9,6 +9,10 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   maxUnavailable: 1
+  {{- /* Not for the others: all are unready while a snapshot lacks copies, and all could then go. */}}
+  {{- if eq . "gateway" }}
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  {{- end }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
 {{- end }}

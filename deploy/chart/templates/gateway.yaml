@@ -11,6 +11,19 @@ spec:
   ports:
     - {name: {{ lower $scheme }}, port: {{ $gateway.port }}}
 ---
+# Each gateway has counters of its own, so Prometheus needs a name that lists them all.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-gateways
+  labels: {{- include "graphtide.labels" (list .Release.Name "metrics") | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- $labels | nindent 4 }}
+  ports:
+    - {name: {{ lower $scheme }}, port: {{ $gateway.port }}}
+---
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -44,6 +57,9 @@ spec:
             - {name: GRAPHTIDE_CERTIFICATE, value: /certificate/tls.crt}
             - {name: GRAPHTIDE_CERTIFICATE_KEY, value: /certificate/tls.key}
             {{- end }}
+          lifecycle:
+            preStop:  # the Service sends requests for a moment after a pod is told to stop
+              exec: {command: [sleep, "5"]}
           readinessProbe:
             httpGet: {path: /readyz, port: {{ $gateway.port }}, scheme: {{ $scheme }}}
             periodSeconds: 5

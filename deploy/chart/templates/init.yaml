@@ -1,12 +1,6 @@
-{{- /* It is no hook, because `helm install --wait` runs hooks only once the pods are ready. */}}
-{{- if .Release.IsInstall }}
+{{- define "graphtide.initSpec" -}}
 {{- $init := .Values.init }}
-{{- $labels := include "graphtide.labels" (list .Release.Name "init") }}
-apiVersion: batch/v1
-kind: Job
-metadata:
-  name: {{ .Release.Name }}-init
-  labels: {{- $labels | nindent 4 }}
+{{- $labels := include "graphtide.labels" (list .Release.Name "init") -}}
 spec:
   template:
     metadata:
@@ -16,11 +10,13 @@ spec:
       restartPolicy: OnFailure
       containers:
         - name: init
-          args: [init]
+          command: [tini, "--", python, -c]
+          args: [{{ .Files.Get "init_once.py" | toJson }}]
           {{- include "graphtide.container" . | nindent 10 }}
             - {name: GRAPHTIDE_WORKERS, value: "{{ $init.workers | default (first .Values.worker.replicas).pods }}"}
             - {name: GRAPHTIDE_REPLICAS, value: "{{ len .Values.worker.replicas }}"}
             - {name: GRAPHTIDE_TIMEOUT, value: "{{ int $init.timeoutSeconds }}"}
+            - {name: TMPDIR, value: /scratch}
             {{- with $init.model }}
             - {name: GRAPHTIDE_MODEL, value: "/input/{{ . }}"}
             {{- end }}
@@ -31,7 +27,21 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/graphtide}
             - {name: input, mountPath: /input, readOnly: true}
+            - {name: scratch, mountPath: /scratch}
       volumes:
         - {name: data, emptyDir: {}}
         - {{ merge (dict "name" "input") ($init.volume | default (dict "emptyDir" dict)) | toJson }}
+        - {{ merge (dict "name" "scratch") ($init.scratch | default (dict "emptyDir" dict)) | toJson }}
+{{- end }}
+
+{{- /* It is no hook, because `helm install --wait` runs hooks only once the pods are ready. */}}
+{{- if not .Values.init.skip }}
+{{- $spec := include "graphtide.initSpec" . }}
+apiVersion: batch/v1
+kind: Job
+metadata:
+  {{- /* A job cannot be changed, so one that differs takes another name. */}}
+  name: {{ .Release.Name }}-init-{{ sha256sum $spec | trunc 8 }}
+  labels: {{- include "graphtide.labels" (list .Release.Name "init") | nindent 4 }}
+{{ $spec }}
 {{- end }}

@@ -1,9 +1,17 @@
-{{- $worker := .Values.worker }}
+{{- $replicas := .Values.worker.replicas }}
 {{- $all := 0 }}
-{{- range $worker.replicas }}{{ $all = add $all .pods }}{{ end }}
+{{- range $replicas }}{{ $all = add $all .pods }}{{ end }}
 {{- $labels := include "graphtide.labels" (list .Release.Name "worker") }}
-{{- range $worker.replicas }}
+{{- range $replicas }}
 {{- $replica := .number }}
+{{- $worker := mergeOverwrite (deepCopy $.Values.worker) . }}
+{{- $group := .group | default "" | toString }}
+{{- $others := list }}
+{{- range $replicas }}
+{{- if and (ne (int .number) (int $replica)) (eq (.group | default "" | toString) $group) }}
+{{- $others = append $others (toString .number) }}
+{{- end }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -27,13 +35,23 @@ spec:
       nodeSelector: {{ toJson $worker.nodeSelector }}
       tolerations: {{ toJson $worker.tolerations }}
       affinity:
+        podAffinity:  # a replica that spreads out may leave the others no place
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: {{ $.Values.topologyKey }}
+                labelSelector:
+                  matchLabels: {{- $labels | nindent 20 }}
+                    graphtide/replica: "{{ $replica }}"
+        {{- if $others }}
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: {{ $.Values.topologyKey }}
               labelSelector:
                 matchLabels: {{- $labels | nindent 18 }}
                 matchExpressions:
-                  - {key: graphtide/replica, operator: NotIn, values: ["{{ $replica }}"]}
+                  - {key: graphtide/replica, operator: In, values: {{ toJson $others }}}
+        {{- end }}
       containers:
         - name: worker
           args: [node]
