@@ -87,9 +87,10 @@ def test_new_features_are_priced_as_reaching_every_worker():
     assert 0 < room.additions * 64 < (950 - 500 - ROUTING_MIB) * MIB
 
 
-def measure(capacity, monkeypatch, *readings, is_compared=True):
+def measure(capacity, monkeypatch, *readings, is_compared=True, published=7):
     """Run `keep_measuring` on readings of (resident MiB, scratch MiB, whether it is recovering)."""
     worker = SimpleNamespace(graph=Partition(16), is_compared=is_compared, recovering=False)
+    worker.published = published
     driver, left = SimpleNamespace(worker=worker, feed=EmptyFeed(), fullness={}), list(readings)
 
     def read(*_):
@@ -110,6 +111,18 @@ def test_a_survivor_that_fills_up_in_a_replay_starts_over(capacity, monkeypatch)
     measure(capacity, monkeypatch, (500, 0, False), (780, 0, True), is_compared=False)
     with pytest.raises(StartOver):
         measure(capacity, monkeypatch, (500, 0, False), (780, 0, True))
+
+
+def test_one_that_has_given_up_its_view_does_not(capacity, monkeypatch):
+    measure(capacity, monkeypatch, (500, 0, False), (780, 0, True), published=None)
+    assert capacity.has_outgrown_its_view
+
+
+def test_a_dump_leaves_room_for_additions_in_a_worker_that_had_any(capacity):
+    noted(capacity, 900 - ROUTING_MIB)
+    dumping = reserve_of(state_mib=capacity.dump_bytes / MIB)
+    assert capacity.dump_bytes > 25 * MIB
+    assert noted(capacity, 900 - ROUTING_MIB, reserve=dumping).additions > 5000
 
 
 def test_a_worker_gives_memory_back_and_sizes_its_windows_as_it_measures(capacity, monkeypatch):

@@ -47,6 +47,7 @@ _ROUTING_FACTOR = 5  # the memory for routing and applying records, over their s
 _MOST_FOR_WINDOWS = 0.2  # of the limit
 _FOR_PASSING_VERTICES = 0.02  # of the limit: what a window may add when there is no room left
 _FOR_A_DUMP, _SMALL_BYTES = 0.09, 64 << 20  # of what the worker has, unless that is so little
+_SPARED_FOR_A_DUMP = 0.8  # of what is spare. Without the rest, writes would be refused meanwhile
 _FOR_OLD_ROWS = 0.99  # of the limit: a window that would go beyond it gives up the readers' view
 _WORTH_TRIMMING = 0.01  # of the limit
 
@@ -164,9 +165,8 @@ class Capacity:
         is_lent = reserve.optional_bytes > 0 and at < refusing_at(MEMORY)
         lent_bytes = is_lent * min(_LENT_FACTOR * spare_bytes, free_bytes - spare_bytes)
         ends[MEMORY] = prices.ends_for(spare_bytes + lent_bytes)
-        self.dump_bytes = int(
-            min(spare_bytes, max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES))
-        )
+        wanted_bytes = max(_FOR_A_DUMP * memory.resident_bytes, _SMALL_BYTES)
+        self.dump_bytes = int(min(_SPARED_FOR_A_DUMP * spare_bytes, wanted_bytes))
         self._old_bytes = max(0, free_bytes) if reserve.optional_bytes else ANY_AMOUNT
         self._spare_ends = int(spare_bytes / self._bytes_per_end)
         limit = min(ends, key=ends.__getitem__)
@@ -209,7 +209,8 @@ async def keep_measuring(
         numbers = len(driver.worker.graph.ids)
         memory, reserve, scratch_bytes, cost_s = await asyncio.to_thread(_measure, gauge, driver)
         capacity.note(position, memory, reserve, scratch_bytes, driver.fullness)
-        if capacity.has_outgrown_its_view and driver.worker.is_compared:
+        has_view = driver.worker.published is not None  # a whole copy may have given it up
+        if capacity.has_outgrown_its_view and has_view and driver.worker.is_compared:
             raise StartOver("there is no memory to keep old rows for readers during this replay")
         driver.worker.budget = capacity.budget(numbers)
         driver.dump_memory_bytes = capacity.dump_bytes
