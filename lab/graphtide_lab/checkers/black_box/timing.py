@@ -247,8 +247,12 @@ def _gaps(case: Case, start: float, end: float) -> list[tuple[float, float]]:
 
 
 def _silence(case: Case, each: Episode) -> float:
-    """The longest between answers to named writes, which no client can refuse by itself."""
-    named = (a for a in case.record.answers if a.client in ("steady", "glut"))
+    """The longest between answers to named writes, which no client can refuse by itself.
+
+    The glut's writes are named if their number is odd.
+    """
+    answers = case.record.answers
+    named = (a for a in answers if a.client == "steady" or (a.client == "glut" and a.key[1] % 2))
     times = sorted(a.ended for a in named if a.outcome in ("saved", "Overloaded"))
     gaps = (b - a for a, b in itertools.pairwise(times) if a < each.until and b > each.began)
     return max(gaps, default=np.inf)

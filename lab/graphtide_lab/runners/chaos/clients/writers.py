@@ -136,11 +136,11 @@ async def waiting_writer(caller: Caller) -> None:
     tasks, pause_s = {"glut": (100, 0.7), "giants": (8, 0.1)}[name]
 
     async def keep_writing() -> None:
-        async for turn in caller.turns(pause_s):
+        async for _ in caller.turns(pause_s):
             if caller.stage.says(name):
-                is_named = name == "glut" or turn % 2 == 1  # see `fails_over_in_2_s`
-                request = caller.request(next(numbers), caller.workload.trifle(), named=is_named)
-                if await caller.settle(request) and turn % 4 == 1:
+                number = next(numbers)
+                request = caller.request(number, caller.workload.trifle(), named=number % 2 == 1)
+                if await caller.settle(request) and number % 4 == 1:
                     await caller.settle(request)
 
     await asyncio.gather(*(keep_writing() for _ in range(tasks)))
