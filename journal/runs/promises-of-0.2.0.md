@@ -1,6 +1,30 @@
 # The first check of 0.2.0's promises
 
-[The list of promises](../../checks/PROMISES.md#the-runs) has the runs' sizes and each result. This page has what they did, and what went less well.
+The runs against [the list of promises](../../checks/PROMISES.md), what they did, and what went less well.
+
+## The runs
+
+Someone who had not written the code made these. Every node was its own process. Each ran once, and none is left out. Two to four runs shared seven cores, which were nearly always full, and 20 GiB.
+The first two used the checkers that were in `checks/` at their commit. The others' command is `graphtide-lab chaos` and the words given.
+
+| run | commit | workers | faults | batches | rows checked |
+|---|---|---|---|---|---|
+| `tls`, with a relay and a resize | `6ebba035` | two whole copies, then three shards | 18 | 12,688 | 6.4M |
+| `typed` | `6ebba035` | two shards | 8 | 16,293 | 0.5M |
+| `drawn`: `--seed 4301` | `ca778a46` | three shards | 15 | 17,592 | 1.7M |
+| `copies`: `scenario two-replicas --clients light` | `ca778a46` | two whole copies | 8 | 9,551 | 2.2M |
+| `disks`: `scenario disks --clients light` | `354dbd81` | two shards | 5 | 5,925 | 1.2M |
+| `storm`: `scenario storm-wide --clients basic`, with a resize | `354dbd81` | three shards, then one whole copy | 5 | 5,075 | 1.4M |
+| `connectors`: `scenario connectors --clients light` | `354dbd81` | two shards | 4 | 5,703 | 1.0M |
+| `replace`: `--seed 4302 --replace --faults 5` | `354dbd81` | one to five shards, and four models | 5 | 10,812 | 1.2M |
+| `typed-copies`: `scenario typed` | `354dbd81` | two whole copies | 2 | 3,076 | 0.2M |
+| **all** | | | **70** | **86,715** | **15.8M** |
+
+**No row was wrong, no batch was lost or doubled, no position fell, and no old row was unmarked.** The judges caught every error that was planted: 15 in the record of `tls`, 21 in that of `drawn` and 31 in that of `connectors`.
+The 15 trials of `graphtide-lab trials interface` held at `354dbd81`. Only `copies`, `disks` and `connectors`, *the timed runs*, had the clients by which most times, HTTP and `ingest` are judged.
+
+**Not run:** split vertices or more than five workers, moved or frozen clocks, crowds of reads, stragglers, S3, fleets, Ray, Feast, Debezium, upgrades, `rollout --graph`, the other nine groups of trials, and the soak.
+Nor was any graph large, or any load near a rated one. `116cd555` changed `export` after the last run.
 
 ## The faults
 
@@ -42,3 +66,60 @@ We compared it with the four judges at `7adf3aaf` by reading both, and the 37 sc
 | The scenario `nats`, and its three faults | The promise is withdrawn. |
 | The seed's choice of the partitioner's key | `up` has no option for it, so a drawn run is a little less repeatable. |
 | Planting errors after every run of `independent` | It takes `chaos plant` now. The suite does it for one run. |
+
+## The results that the next check replaced
+
+| | result |
+|---|---|
+| P1 | Held (all runs). |
+| P2 | Held (all runs). |
+| P3 | Held (all runs). |
+| P4 | Held (all runs), at a light load. |
+| P7 | Held (`storm`, `drawn`), with no split vertices. |
+| P8 | Held (all runs). |
+| P9 | Held (all runs). |
+| P10 | Held (all runs). |
+| P11 | Held for an empty, an old and a damaged disk (`tls`, `drawn`, `copies`, `replace`). |
+| P12 | Held (`disks`), with unsynced writes dropped. |
+| P13 | Held for 5,096 repeats (all runs). |
+| P19 | Held (all runs): at worst 0.21 of the tolerance. |
+| P20 | Partly: held over 17,000 batches (`drawn`). |
+| P25 | Held (all runs). |
+| P26 | Held for tokens (all runs) and forks (`tls`, `storm`, the timed runs). |
+| P27 | Held (all runs). |
+| P29 | Held (all runs): the oldest unmarked row was 1.97 s old. No clock was frozen. |
+| P31 | Partly (the timed runs): held for 67 s between faults, at a light load. |
+| P32 | Held (`copies`): no row was marked in any fault of one copy. |
+| P33 | Held (`copies`): while the whole log was paused, reads were marked, and none failed. |
+| P34 | Held for 3,289 refusals (all runs). |
+| P35 | Held (all runs but `drawn` and `replace`; `interface`). |
+| P36 | Held (all runs). |
+| P37 | Partly (all runs): held for the recorded reads and writes, with 1 to 5 s of slack. |
+| P38 | Partly (the timed runs): no lone write was held over 3 s, unless the log was at fault. |
+| P42 | Held (all runs). |
+| P45 | **In doubt.** Held in `drawn`, `storm` and `connectors`. In `typed`, writes were refused for 10 to 17 s in each fault of a worker: [while one is away](#what-was-slow), the graph may grow only by what its last report allowed. |
+| P46 | **BROKEN** on full cores, as seen on 0.1.0: [a known issue](../bugs/restarted_worker_loads_kernels_niced.md). Held with an empty disk, in 21.5 s (`connectors`). A kill in the only replica was not timed. |
+| P47 | Held (`drawn`, `storm`, `typed`). |
+| P48 | Partly (`tls`, `storm`, both typed runs): held for all workers at once, but not for all their disks. |
+| P49 | Held (`copies`): no read failed or was marked in a kill, a pause, a cut, an empty disk and an old one. |
+| P54 | Held (the timed runs): writes waited 0.7 to 1.3 s. |
+| P55 | Partly (`drawn`): writes waited at most 1.3 s in five faults of a log node's links. No slow disk. [Known issues](../../docs/known-issues.md#not-reached-run-or-explained) break it on full cores. |
+| P57 | Held (`tls`, `drawn`, `copies`, `replace`). |
+| P59 | Held (`disks`): writes waited under 9 s. On full cores they waited 13 s, and `up` took 55 s (`connectors`). |
+| P61 | Held (`drawn`, `disks`), for one full disk and for two nearly full ones. |
+| P63 | Held in the timed runs. **Barely** in `replace`: on full cores, in a resize, the cluster was whole 59 s after a pause. |
+| P65 | Held (`tls`, `typed`, `disks`, `connectors`, `interface`). |
+| P76 | Held (`tls`, `storm`, `replace`), with nodes killed meanwhile. On full cores, some writes were refused in `replace`. |
+| P81 | Held (the timed runs). |
+| P82 | Held (the timed runs). |
+| P83 | Held (the timed runs). |
+| P85 | Held (the timed runs). |
+| P86 | Held (the timed runs). |
+| P95 | Held for 65 dumps (all runs but `drawn` and `replace`). |
+| P97 | Held for 21 backups under faults (the timed runs), and the last of every run. |
+| P136 | **BROKEN** for some minutes, for a vertex that was split: [a known issue](../bugs/removed_vertex_stays_in_snapshots.md). Not checked otherwise. |
+| P102 | **BROKEN** for [two kinds of model](../bugs/export_misses_what_no_trial_reaches.md) that export. Held for one model through faults (both typed runs). |
+| P107 | Partly (both typed runs): held for three types of vertex. |
+| P108 | Held (both typed runs). |
+| P142 | **BROKEN**, as P102 is. Not checked otherwise. |
+| P143 | Held (both typed runs). |
