@@ -5,6 +5,7 @@ Each page keeps its runs as they were reported, with commits, machines and failu
 | | |
 |---|---|
 | [One machine](one-machine.md) | The standard rig: rates, faults, wide models, PyG and Pathway, and what each release gained or lost. |
+| [The first full-size runs](first-full-size.md) | 300M vertices in one worker, and 64 shares against the yardstick. |
 | [Many machines](many-machines.md) | From 8 workers to 931, and the graph of 6B edges on 125. |
 | [Families of model](model-families.md) | GCN, attention, types and wide layers on the standard rig. |
 | [Soaks](soaks.md) | Eight hours with a fault every minute. |
