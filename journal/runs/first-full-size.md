@@ -34,3 +34,14 @@ Where the second's time went:
 - The dataflow had 15 cores. Windows took 1 to 2.4 s, three quarters of it in layer 2, whose threads waited for a core a quarter of the time. A helper that a read preempts keeps the items that it has claimed, which may hold up the others.
 - An audit took 0.07 s, and a snapshot a tenth of each window.
 - The rig showed the worker up to 44 s behind, far beyond what admission allows. The readers were a minute late by the end, which may explain that. We have not confirmed it.
+
+## 200 shares, with real loaders and stores
+
+Once, on the Zen 3, at `ae5f7596`: `bench steady --rig large --shares 200 --real-stores --slowdown 2 --seconds 120 --celebrities 0`. All 89,170 checked rows were right.
+
+- Fresh after 269 s, with nothing compiled at first. The restore took 48 s of that, and the first window 7.
+- It took all 150,000 updates a second, with an acknowledgement p99 of 143 ms and no stale read. The peak was 112.4 MiB a share.
+- A save had a tenth of the time, and **did not end within the run.** It is meant to take a minute.
+- **A third of the reads were refused, while the worker used 10 of its 24 cores.** It answered a steady 333,000 ids a second, which is one core at 3 µs each. One thread at a time serves a connection, and this rig has few readers.
+  That would also explain the 5 cores at full size, with six readers. We have not confirmed it by adding connections.
+- The dataflow's threads waited for a core for 0.7 of the time that they ran, though cores were idle. Perhaps woken helpers stay on their waker's core while they yield. That is unexplored.
