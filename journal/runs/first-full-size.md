@@ -14,6 +14,20 @@ The Zen 3's host kept its CPUs waiting for up to 122 s in a run, so that row say
 On the Zen 5, the phases took: route 1.3 to 2.0, apply 4.0 to 6.3, layer 1 2.8 to 3.8, layer 2 13.4 to 15.9, publish 1.2. "Layer 2" includes computing the first layer's short lists.
 Both programs gather about 11M rows. So about 10 ms are in steps that take the yardstick 2, and those are the first to attack.
 
+## 1,000 shares, with no log
+
+`windows steady --shares 1000 --cores 24 --windows 9 --celebrities 1` at `39b5fc32`, seed 2413558577, and then the yardstick on 24 threads. Each ran once on the quiet Zen 5. All 10,015 checked rows were right.
+
+| | median window | celebrity | a read, ns an id |
+|---|---|---|---|
+| ours | 534 ms | 2.65 s | 2,546 |
+| `257 257 1`, which keeps the state that we do | 425 | 1.92 | 1,741 |
+| `64 1 8` | 288 | 1.50 | 286 |
+
+Ours was route 6, apply 60, layer 1 30, layer 2 429 and publish 12, for 167M gathers and 33M deltas. Loading took 342 s, and the peak was 105.9 MiB a share.
+So even the C program would barely keep up with the state that we keep. The rig needs `64 1 8`'s: aggregators for listings, and the last layer in slices.
+Its 288 ms are over 250, so the rig's rates may be divided by 1.15 on this machine. We made no such run.
+
 ## The large rig
 
 | | Zen 3, `6eaa26ff`, a third of the rates, 60 s | Zen 5, the same kernels as above, full rates, 180 s, seed 1814446405 |
