@@ -28,6 +28,7 @@ Each bug found in or after the review of `4293658` has a file in [bugs](bugs/REA
 - [the-log-at-full-rate.md](the-log-at-full-rate.md): what 1.5M updates a second cost the writers, the log and the feed
 - [pacing-writes.md](pacing-writes.md): accepting writes at the workers' rate, and the log's room
 - [pacing-giants.md](pacing-giants.md): batches that reach over a million arcs take turns
+- [an-init-job-that-outlives-upgrades.md](an-init-job-that-outlives-upgrades.md): why the chart asks `status` before it runs `init`
 
 **The dataflow**
 
