@@ -44,6 +44,7 @@ from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
+from graphtide.protocol.reads import NO_TIME
 
 _AUDITS_KEPT = 16
 _BYTES_FOR_A_CHANGE = 24  # besides a row's old value: its number, in three lists
@@ -139,6 +140,7 @@ class Worker:
             tuning.quiet_windows,
         )
         self.position = start.position if start else 0
+        self.clock = NO_TIME  # the log's, at that position
         self._unrestored = start
         self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
@@ -401,7 +403,7 @@ class Worker:
             hubs = hub_outputs.publish(self.graph.slots_given_up)
             inputs = Inputs(weights, lists, versions[-1])
             view = View(0, table, inputs, slots, hubs, self._blank_embeddings)
-            self.reader.publish(self.position, view)
+            self.reader.publish(self.position, view, self.clock)
         self._audit_reader.publish(self.position, view)
         self._view = view
         self._count_window()
@@ -432,7 +434,7 @@ class Worker:
             # The index may have moved since, and only its present table has lost these ids.
             self._view = view._replace(table=self.graph.lookup.table)
             # A new edition: the memo goes by numbers, and these may go to another type.
-            self.reader.publish(self.published, self._view)
+            self.reader.publish(self.published, self._view, self.reader.clock)
 
     def _read_own(self, ids: Int64s) -> Float32s:
         return self._audit_reader.read(ids)[1]

@@ -41,6 +41,7 @@ CLOCK_RATE_SLACK = 0.01
 MAX_IDS = 4096
 ID_BYTES = 8
 UNPUBLISHED = -1  # the position of a worker that has nothing to read yet
+NO_TIME = -(2**63)  # the log's clock, where it has none
 ANY_PARTITION = 2**32 - 1  # in a greeting to a relay
 MAX_SILENCE_S = 1.0  # how long a healthy server may leave a request without any answer
 BUSY_AFTER_S = 0.1  # of reads queueing all the time
@@ -48,12 +49,13 @@ STALE, BUSY = 1, 2  # an answer's flags
 UNSURE = 2  # beside STALE in a relayed row: the relay cannot reach every replica
 UNPROVEN = 4  # in a relayed row: its worker's clock may have stood still unnoticed
 
-FORMAT = b"GTr3"
+FORMAT = b"GTr4"
 GREETING = struct.Struct("<4s32sII")  # format, digest of the token, replica, partition
 # Ids that follow, whether eager, position watched for or ticket, deadline.
 REQUEST = struct.Struct("<I?xxxqd")
-# Kind, flags, pause in ms, bytes that follow, position or ticket, clock in seconds.
-ANSWER = struct.Struct("<BBHIqd")
+# Kind, flags, pause in ms, bytes that follow, position or ticket, the log's clock at that position
+# in ms, the server's clock in seconds.
+ANSWER = struct.Struct("<BBHIqqd")
 REFUSAL = struct.Struct("<BBHIq")  # has no clock, so that every release can read the reason
 
 
@@ -70,9 +72,8 @@ class Answer(IntEnum):
 
 def relayed_row(width: int) -> np.dtype[np.void]:
     """A row as a relay sends it. `place` says which of the read's ids it is for."""
-    return np.dtype(
-        [("position", "<i8"), ("place", "<u2"), ("stale", "<u2"), ("embedding", "<f4", (width,))]
-    )
+    about = [("position", "<i8"), ("clock", "<i8"), ("place", "<u2"), ("stale", "<u2")]
+    return np.dtype([*about, ("embedding", "<f4", (width,))])
 
 
 def token_digest(token: str, partitioner: Partitioner = UNKEYED) -> bytes:

@@ -18,7 +18,7 @@ import torch
 
 from graphtide.client.asynchronous import Backlog
 from graphtide.client.methods import Methods, Query, output_width
-from graphtide.client.read.bundle import ReadResult
+from graphtide.client.read.bundle import TIME, ReadResult
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.reader import CLOSED
 from graphtide.client.shielding import shielded
@@ -144,18 +144,19 @@ class LocalClient(Methods[int, ReadResult]):
     def _read(self, query: Query) -> ReadResult:
         is_typed = self.schema.is_typed
         width = output_width(query, self._type_widths, self.schema) if is_typed else None
-        rows, position = shielded(partial(self._read_rows, query))
+        rows, position, clock = shielded(partial(self._read_rows, query))
         positions, stale = np.full(len(rows), position), np.zeros(len(rows), np.bool_)
-        return ReadResult(np.ascontiguousarray(rows[:, :width]), positions, stale, self._model_name)
+        rows, clocks = np.ascontiguousarray(rows[:, :width]), np.full(len(rows), clock).view(TIME)
+        return ReadResult(rows, positions, stale, self._model_name, clocks)
 
-    def _read_rows(self, query: Query) -> tuple[Float32s, int]:
+    def _read_rows(self, query: Query) -> tuple[Float32s, int, int]:
         least = max(query.at_least, self._seen[0]) + self._start
         with self._lock:
             if not self._lock.wait_for(lambda: self._catch_up().position >= least, query.timeout_s):
                 raise Unavailable(f"no write has reached position {least - self._start}")
             rows, position = self._catch_up().read(query.ids)[1], self._feed.end - self._start
             self._seen.lift(0, position)
-        return rows, position
+            return rows, position, self._catch_up().reader.clock
 
     def _catch_up(self) -> Worker:
         """Apply every write that has been handed over, in order."""

@@ -52,10 +52,11 @@ async def _read_by_type(
     )
     embeddings = np.zeros((len(ids), client.embedding_width), np.float32)
     positions, stale = np.empty(len(ids), np.int64), np.empty(len(ids), np.bool_)
+    clocks = np.empty(len(ids), parts[0].clocks.dtype)
     for chosen, part in zip(rows.values(), parts, strict=True):
         embeddings[chosen, : part.embeddings.shape[1]] = part.embeddings
-        positions[chosen], stale[chosen] = part.positions, part.stale
-    return ReadResult(embeddings, positions, stale, parts[0].model)
+        positions[chosen], stale[chosen], clocks[chosen] = part.positions, part.stale, part.clocks
+    return ReadResult(embeddings, positions, stale, parts[0].model, clocks)
 
 
 class _Seen:

@@ -181,7 +181,7 @@ def _answer_leading_reads(worker: Worker, data: bytes) -> tuple[list[bytes], byt
 
 def _answers_to_reads(received: bytes) -> Iterator[bytes]:
     while received:
-        kind, _, _, size, _, _ = reads.ANSWER.unpack_from(received)
+        kind, _, _, size, *_ = reads.ANSWER.unpack_from(received)
         if kind != reads.Answer.STATUS:
             yield received[reads.ANSWER.size :][:size]
         received = received[reads.ANSWER.size + size :]

@@ -12,12 +12,15 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphtide.client.read.lookup import MISSING, Lookup, ReplicaSet
 from graphtide.client.read.relayed import RelayedRoute
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.errors import Unavailable
 from graphtide.protocol.reads import STALE, UNPROVEN
+
+TIME = np.dtype("datetime64[ms]")
 
 
 class ReadResult(NamedTuple):
@@ -27,12 +30,20 @@ class ReadResult(NamedTuple):
     positions    int64 [n]: each row is exact for the batches up to its position
     stale        bool [n]: the row may lack a batch acknowledged over 2 s before the read began
     model        the name of the one model that all the rows came from
+    clocks       datetime64[ms] [n]: the clock at each row's position; NaT without `keep`
     """
 
     embeddings: Float32s
     positions: Int64s
     stale: Bools
     model: str
+    clocks: NDArray[np.datetime64] = np.zeros(0, TIME)
+
+
+def put_rows(result: ReadResult, rows: slice | Bools, new: ReadResult) -> None:
+    """Overwrite some of a result's rows."""
+    result.embeddings[rows], result.positions[rows] = new.embeddings, new.positions
+    result.stale[rows], result.clocks[rows] = new.stale, new.clocks
 
 
 class Read(NamedTuple):
@@ -90,6 +101,7 @@ class Bundle:
         lookup = self.lookup
         embeddings, positions, marks = lookup.embeddings, lookup.positions, lookup.marks
         stale, may_be_unproven = (marks & STALE).view(np.bool_), marks.max() >= UNPROVEN
+        clocks = lookup.clocks.view(TIME)
         lowest = np.minimum.reduceat(positions[lookup.rows], self._starts).tolist()
         for index, read in list(self._reads.items()):
             if read.result.done():  # its caller was cancelled
@@ -97,7 +109,7 @@ class Bundle:
             elif lowest[index] != MISSING:
                 rows = self._rows(index)
                 columns = embeddings.take(rows, 0), positions[rows], stale[rows]
-                result = ReadResult(*columns, self._model)
+                result = ReadResult(*columns, self._model, clocks[rows])
                 del self._reads[index]
                 if may_be_unproven and (is_unproven := marks[rows] == UNPROVEN).any():
                     self._on_unproven(read, result, is_unproven)

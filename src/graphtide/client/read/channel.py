@@ -21,6 +21,7 @@ from graphtide.protocol.reads import (
     ANSWER,
     BUSY,
     MAX_SILENCE_S,
+    NO_TIME,
     REFUSAL,
     STALE,
     Answer,
@@ -81,6 +82,7 @@ class ServerChannel(ABC):
         self.trouble: str | None = CONNECTING  # why there is no working connection
         self.tried = asyncio.Event()  # the first attempt to connect has ended, either way
         self.backlog = ConnectionBacklog()
+        self.log_clock = NO_TIME  # at the position of its last answer
         self._clock_s = -math.inf  # the server's, in its last answer
         self.heard_s = -math.inf  # when anything last came
         self._clock_offset_s = math.inf  # the server's clock less ours, or a little below that
@@ -122,7 +124,7 @@ class ServerChannel(ABC):
         received += data
         self.heard_s = now_s
         while len(received) >= ANSWER.size:
-            kind, flags, pause_ms, size, number, clock_s = ANSWER.unpack_from(received)
+            kind, flags, pause_ms, size, number, log_clock, clock_s = ANSWER.unpack_from(received)
             start = REFUSAL.size if kind == Answer.REFUSED else ANSWER.size
             end = start + size
             if len(received) < end:
@@ -130,6 +132,7 @@ class ServerChannel(ABC):
             body = received[start:end]
             del received[:end]
             self._pacer.hear(pause_ms)
+            self.log_clock = log_clock
             stale = bool(flags & STALE)
             self._clock_s, self._clock_offset_s = clock_s, clock_s - now_s
             self.backlog.busy_until_s = now_s + BUSY_FOR_S if flags & BUSY else 0.0

@@ -69,5 +69,6 @@ class Detours:
             is_new = (part.positions[part.rows] != MISSING) & (whole.positions[rows] == MISSING)
             to, come = rows[is_new], part.rows[is_new]
             whole.embeddings[to] = part.embeddings[come]
+            whole.clocks[to] = part.clocks[come]
             whole.positions[to], whole.marks[to] = part.positions[come], part.marks[come]
         whole.on_progress()

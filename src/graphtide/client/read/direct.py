@@ -170,11 +170,13 @@ class _PendingRequest:
         self._expected.clear()
         return parts
 
-    def _deliver(self, part: PartitionRead, position: int, mark: int, embeddings: Float32s) -> None:
+    def _deliver(
+        self, part: PartitionRead, position: int, clock: int, mark: int, embeddings: Float32s
+    ) -> None:
         self._min_positions.lift(part.partition, position)
         lookup, rows = self._lookup, self.missing.pop(part)
         lookup.embeddings[rows] = embeddings.reshape(len(part.ids), -1)
-        lookup.positions[rows] = position
+        lookup.positions[rows], lookup.clocks[rows] = position, clock
         lookup.marks[rows] = mark
         self._stop_expecting(part)
 

@@ -43,6 +43,7 @@ class Lookup:
         self.on_progress = on_progress
         self.embeddings = np.empty((len(self.ids), replica_set.width), np.float32)
         self.positions = np.full(len(self.ids), MISSING, np.int64)
+        self.clocks = np.empty(len(self.ids), np.int64)  # the log's, in ms
         self.marks = np.zeros(len(self.ids), np.uint8)  # `STALE`, `UNPROVEN`, both or neither
 
     def close(self) -> None:

@@ -11,7 +11,7 @@ from functools import partial
 
 import numpy as np
 
-from graphtide.client.read.bundle import Bundle, Read, ReadResult, fail
+from graphtide.client.read.bundle import TIME, Bundle, Read, ReadResult, fail, put_rows
 from graphtide.client.read.direct import MEETING_S, Addresses
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.overload import FEW_IDS, ReadAdmission
@@ -96,11 +96,11 @@ class ReplicaSetReader:
             np.empty(len(ids), np.int64),
             np.empty(len(ids), np.bool_),
             self.replica_set.model,
+            np.empty(len(ids), TIME),
         )
         for start in range(0, len(ids), self._full):
             rows = slice(start, start + self._full)
-            piece = await self._gather(ids[rows], at_least, deadline)
-            result.embeddings[rows], result.positions[rows], result.stale[rows], _ = piece
+            put_rows(result, rows, await self._gather(ids[rows], at_least, deadline))
         return result
 
     def close(self, error: Callable[[], Exception] = lambda: Unavailable(CLOSED)) -> None:

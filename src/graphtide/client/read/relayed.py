@@ -264,7 +264,7 @@ class RelayedRoute:
     def _accept(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:
         self.direct.min_positions.lift_each(lookup.owners[rows], came["position"])
         lookup.embeddings[rows] = came["embedding"]
-        lookup.positions[rows] = came["position"]
+        lookup.positions[rows], lookup.clocks[rows] = came["position"], came["clock"]
         lookup.marks[rows] = came["stale"]
         lookup.on_progress()
 

@@ -28,7 +28,8 @@ class PartitionRead:
     ids: Int64s
     min_position: int
     deadline: float  # by `time.monotonic`
-    deliver: Callable[["PartitionRead", int, int, Float32s], None]  # position, mark, flattened rows
+    # It is given the position, the clock there, the mark, and the flattened rows.
+    deliver: Callable[["PartitionRead", int, int, int, Float32s], None]
     hold_up: Callable[["PartitionRead"], None]  # told that the answer will not come promptly
     done: bool = False  # answered, or no longer wanted
     sent_back: bool = False  # an answer was passed over for the trailing replica's
@@ -108,7 +109,7 @@ class Replicas:
             self.submit(part)
         else:
             self.abandon(part)
-            part.deliver(part, link.position, link.mark, rows)
+            part.deliver(part, link.position, link.log_clock, link.mark, rows)
 
     def expired(self, link: WorkerLink[PartitionRead], part: PartitionRead) -> None:
         """See `LinkListener`."""

@@ -10,7 +10,7 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from graphtide.client.read.bundle import Read, ReadResult, fail
+from graphtide.client.read.bundle import Read, ReadResult, fail, put_rows
 from graphtide.client.read.recent_positions import SHARE_OF_TIMEOUT, RecentPositions
 from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.errors import Unavailable
@@ -54,6 +54,6 @@ class UnprovenRows:
                 new = await self._read_again(
                     read.ids[rows], int(fresh_from), deadline, read.began_s
                 )
-                result.embeddings[rows], result.positions[rows], result.stale[rows], _ = new
+                put_rows(result, rows, new)
         if not read.result.done():
             read.result.set_result(result)

@@ -19,7 +19,7 @@ from graphtide.kernels.compiling import inline, kernel, unchecked
 from graphtide.kernels.threads import PerThread, Pool, Work
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.reads import UNPUBLISHED
+from graphtide.protocol.reads import NO_TIME, UNPUBLISHED
 
 _IDS_AT_ONCE = 256
 _IDS_FOR_A_THREAD = 1024  # at width 16: about half a millisecond, which is worth waking one for
@@ -34,6 +34,7 @@ class Published(NamedTuple):
     position: int  # with `UNPUBLISHED`, the rest must not be used
     last_layer: View  # Numba would take an attribute named `view` for the method of arrays
     memo: Memo
+    clock: int  # the log's, at the position
 
 
 @inline
@@ -64,6 +65,7 @@ class Reader:
 
     def __init__(self, model: Model, short_order: int, pool: Pool, memo_bytes: int) -> None:
         self.position: int | None = None
+        self.clock = NO_TIME
         self.width = model.output_width
         self.gate, self._lock = np.zeros(2, np.int64), threading.Lock()
         self.on_publish: Callable[[Published], object] = lambda _: None  # while the gate is closed
@@ -87,12 +89,12 @@ class Reader:
             yield
             _set_gate(self.gate, True)
 
-    def publish(self, position: int, view: View) -> None:
+    def publish(self, position: int, view: View, clock: int = NO_TIME) -> None:
         """Switch to a new view, which is given its edition here. It must be `exclusive`."""
         edition = self._view.edition % LAST_EDITION + 1 if self._view else 1
         if edition == 1:
             self._memo.stamps[:] = 0
-        self.position, self._view = position, view._replace(edition=edition)
+        self.position, self.clock, self._view = position, clock, view._replace(edition=edition)
         self.on_publish(self._published())
 
     def withdraw(self) -> None:
@@ -106,7 +108,7 @@ class Reader:
         ids = np.array(ids, np.int64)  # a copy has the one layout that `fold` is compiled for
         embeddings = np.empty((len(ids), self._memo.rows.shape[1]), np.float32)
         with self._lock:
-            position, view, _ = self._published()
+            position, view, *_ = self._published()
             is_small = len(ids) <= _FEW_CLAIMS * _IDS_AT_ONCE
             (self._fold_here if is_small else self._fold)(view, ids, embeddings)
         return position, np.ascontiguousarray(embeddings[:, : self.width])
@@ -131,4 +133,4 @@ class Reader:
     def _published(self) -> Published:
         if self._view is None or self.position is None:
             raise AssertionError("read before the first window was published")
-        return Published(self.position, self._view, self._memo)
+        return Published(self.position, self._view, self._memo, self.clock)

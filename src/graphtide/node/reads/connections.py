@@ -116,7 +116,9 @@ class Server(ABC):
     def _answer(
         self, connection: "ReadConnection", kind: Answer, number: int, flags: int, body: bytes = b""
     ) -> None:
-        header = ANSWER.pack(kind, flags, self.pause_ms, len(body), number, time.monotonic())
+        header = ANSWER.pack(
+            kind, flags, self.pause_ms, len(body), number, reads.NO_TIME, time.monotonic()
+        )
         if not self._unsent:
             self._loop.call_soon(self._flush)
         self._unsent.setdefault(connection, []).extend((header, body))

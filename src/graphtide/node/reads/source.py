@@ -84,7 +84,7 @@ def _read(view_cell: Any, context_cell: Any, count: int) -> int:
     own = unwrap(context_cell)
     while not enter(own.gate):
         libc.usleep(_GATE_POLL_US)
-    position, view, memo = unwrap(view_cell)
+    position, view, memo, own.call.log_clock[0] = unwrap(view_cell)
     own.call.fresh_until_s[0] = own.fresh_until_s[0]  # before a later position can raise it
     own.call.position[0] = UNPUBLISHED
     if own.call.fresh_until_s[0] > -np.inf and position != UNPUBLISHED:

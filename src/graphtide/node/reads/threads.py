@@ -38,6 +38,7 @@ from graphtide.protocol.reads import (
     BUSY_AFTER_S,
     ID_BYTES,
     MAX_IDS,
+    NO_TIME,
     REQUEST,
     STALE,
     UNPUBLISHED,
@@ -122,11 +123,12 @@ class SourceCall(NamedTuple):
     rows: Float32s  # [ids, padded width]
     position: Int64s  # [1]; with `UNPUBLISHED` there are no rows
     fresh_until_s: Float64s  # [1], by the boot clock
+    log_clock: Int64s  # [1], at the position
 
     @classmethod
     def empty(cls, width: int) -> Self:
         ids, rows = np.zeros(MAX_IDS, np.int64), np.zeros((MAX_IDS, padded(width)), np.float32)
-        return cls(ids, rows, np.full(1, UNPUBLISHED), np.full(1, -np.inf))
+        return cls(ids, rows, np.full(1, UNPUBLISHED), np.full(1, -np.inf), np.full(1, NO_TIME))
 
 
 class OwnedIds(NamedTuple):
@@ -396,7 +398,8 @@ def _frame(shared: _Shared, space: _Space, reads: int, has_status: bool, flags: 
         headers[at] = kind | flags << 8 | shared.control[0].pause_ms << 16
         headers[at + 1] = 4 * width * count
         headers[at + 2], headers[at + 3] = position, position >> 32
-        headers[at + 4], headers[at + 5] = clock_bits, clock_bits >> 32
+        headers[at + 4], headers[at + 5] = space.call.log_clock[0], space.call.log_clock[0] >> 32
+        headers[at + 6], headers[at + 7] = clock_bits, clock_bits >> 32
         at += _HEADER_FLOATS
         for each in range(row, row + count):
             for column in range(width):

@@ -263,7 +263,7 @@ class _Convoy:
         new, self._unsent = self._unsent[has_come], self._unsent[~has_come]
         rows = lookup.rows[new]
         table = np.empty(len(new), self._row)
-        table["position"] = lookup.positions[rows]
+        table["position"], table["clock"] = lookup.positions[rows], lookup.clocks[rows]
         table["place"] = self._places[new]
         table["stale"] = self._marks(rows)
         table["embedding"] = lookup.embeddings.take(rows, axis=0)
