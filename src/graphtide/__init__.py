@@ -7,6 +7,7 @@ if TYPE_CHECKING:
     from graphtide.client.asynchronous import AsyncClient, connect_async
     from graphtide.client.blocking import Client, connect
     from graphtide.client.read.bundle import ReadResult
+    from graphtide.protocol.keep import Keep
     from graphtide.protocol.updates import Op, Updates
     from graphtide.pyg.exporter import export
     from graphtide.pyg.saving import save_graph
@@ -26,6 +27,7 @@ __all__ = [
     "Client",
     "Error",
     "InvalidInput",
+    "Keep",
     "Op",
     "OutcomeUnknown",
     "Overloaded",
@@ -44,6 +46,7 @@ __all__ = [
 _MODULES = {
     "AsyncClient": "client.asynchronous",
     "Client": "client.blocking",
+    "Keep": "protocol.keep",
     "Op": "protocol.updates",
     "ReadResult": "client.read.bundle",
     "Updates": "protocol.updates",

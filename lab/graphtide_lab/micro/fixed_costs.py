@@ -48,6 +48,9 @@ class ListFeed(EmptyFeed):
         batches, self.batches = self.peek(position), []
         return batches
 
+    def clock_at(self, position: int) -> int:
+        return 0
+
 
 def draw(workers: int, count: int, ops: list[Op]) -> Batch:
     """One edge in ten has one of the first `workers` vertices at an end. Those are split."""

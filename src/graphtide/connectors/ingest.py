@@ -61,8 +61,9 @@ class _Reading:
     def __init__(self, source: InputBuffer, schema: Schema) -> None:
         self.source = source
         self.schema = schema
-        # Bookmarks from before there were attributes have no digest of them.
-        columns = len(Batch._fields) - (not schema.attribute_width)
+        # Bookmarks from before there were attributes or times have no digest of them.
+        last = "attributes" if schema.attribute_width else "features"
+        columns = Batch._fields.index("time" if schema.has_times else last) + 1
         self._digests = [xxhash.xxh3_64() for _ in range(columns)]
 
     async def gather(self, least: int, most: int) -> int:

@@ -34,7 +34,7 @@ Row = dict[str, Any]
 Length = tuple[int, int]  # updates, and the numbers in all their features and attributes
 
 # As plain integers, which NumPy converts several times faster.
-_ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX = map(int, Op)
+_ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX, _ = map(int, Op)
 _CELLS = 4  # of an update: op, src, dst and kind
 _BRIEFLY = reprlib.Repr()  # `repr` fails on a value that is nested too deeply
 _BRIEFLY.maxstring = _BRIEFLY.maxother = 80

@@ -13,7 +13,7 @@ from graphtide.protocol.updates import Batch
 
 
 class OneAtATime:
-    """A feed that offers one batch at a time, and has an audit after the last."""
+    """A feed that offers one batch at a time, and has an audit after the last. Its clock is 0."""
 
     def __init__(self, batches: list[Batch]) -> None:
         self._batches = batches
@@ -30,11 +30,14 @@ class OneAtATime:
 
     def peek(self, position: int) -> list[Batches]:
         held = enumerate(self._batches[self._position : position], self._position + 1)
-        return [Batches.of([each]) for each in held]
+        return [Batches.of([each]).at(0) for each in held]
 
     def take(self, position: int) -> list[Batches]:
         batches, self._position = self.peek(position), position
         return batches
+
+    def clock_at(self, position: int) -> int:
+        return 0
 
 
 def run_together(workers: Sequence[Iterator[Round]]) -> None:

@@ -6,6 +6,7 @@ It is given a `Feed`, and yields rounds to be carried out: see `graphtide.datafl
 from typing import NamedTuple, Protocol
 
 from graphtide.protocol.batches import Batches
+from graphtide.protocol.times import NO_TIME
 
 MAX_CHUNK_BYTES = 2 << 20
 ROUTINE_STRIPES = 256  # or more; an audit that somebody has asked for has fewer
@@ -68,6 +69,12 @@ class Feed(Protocol):
     def take(self, position: int) -> list[Batches]:
         """As `peek`, and hold them no longer."""
 
+    def clock_at(self, position: int) -> int:
+        """The clock at any position from the last `take` up to the offer, whoever has its batch.
+
+        It is `NO_TIME` if the feed does not know it, as at the position of the last `seek`.
+        """
+
 
 class EmptyFeed:
     """The `Feed` of a worker that has no share. It goes as far as the others can."""
@@ -88,3 +95,6 @@ class EmptyFeed:
 
     def take(self, position: int) -> list[Batches]:
         return []
+
+    def clock_at(self, position: int) -> int:
+        return NO_TIME

@@ -34,6 +34,7 @@ from graphtide.protocol.batches import Batches
 from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Op, decode, padding_bytes
 
 MAX_HELD_BYTES = 64 << 20
@@ -218,6 +219,10 @@ class LogFeed:
             freed_bytes = sum(each.cost_bytes for each in taken)
             self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
         return batches
+
+    def clock_at(self, position: int) -> int:
+        """The clock at a position from the last `take` up to the offer, or else `NO_TIME`."""
+        return NO_TIME
 
     async def run(self) -> None:
         """Fill the feed from wherever it was last told to seek, until cancelled."""

@@ -57,6 +57,8 @@ def shapes_of(program: Program) -> list[Shape]:
     """That of each operation's value. Raises `InvalidInput` if the program makes no sense."""
     _check_types(program)
     _check_conventions(program)
+    rules = len(program.edge_types) if program.vertex_types else 1
+    _require(len(program.keep) in (0, rules), "keep needs one entry for each type of edge")
     _require(len(program.operations) <= MAX_OPERATIONS, "it has too many operations")
     shapes: list[Shape] = []
     for number, operation in enumerate(program.operations):
@@ -132,6 +134,7 @@ def schema_of(program: Program, feature_limit: float) -> Schema:
         needs_kinds,
         words.merged(shown, program.conventions),
         undirected_kinds(program.edge_types, program.conventions),
+        keep=program.keep,
     )
 
 

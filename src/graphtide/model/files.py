@@ -8,7 +8,8 @@ Metadata that is not understood is refused, since it may ask for another computa
 import json
 import math
 from collections import Counter
-from typing import Any, Literal
+from datetime import timedelta
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -24,12 +25,21 @@ from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.conventions import Conventions
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
+from graphtide.protocol.keep import Keep, rules_of
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, MAX_WITHIN_MS, Schema
 
 _ENTRY = "graphtide"
 _FRAMEWORK = "format"  # an entry in which many tools note their framework, such as "pt"
 
 _Tensors = dict[str, Float64s]
+
+
+class _SageKeep(msgspec.Struct, forbid_unknown_fields=True):
+    within_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_WITHIN_MS / 1000)] | None = None
+    latest: int | None = None
+
+    def as_keep(self) -> Keep:
+        return Keep(timedelta(seconds=self.within_s) if self.within_s else None, self.latest)
 
 
 class _Sage(msgspec.Struct, forbid_unknown_fields=True):
@@ -38,6 +48,7 @@ class _Sage(msgspec.Struct, forbid_unknown_fields=True):
     architecture: Literal["sage"]
     aggr: Aggregator | tuple[Aggregator, ...]
     activation: Literal["relu"]
+    keep: _SageKeep | None = None
 
 
 def load_model(data: bytes, feature_limit: float = DEFAULT_FEATURE_LIMIT) -> Model:
@@ -57,7 +68,9 @@ def as_accepted(data: bytes) -> bytes:
     """For a file that a cluster has stored: the same, without what earlier releases ignored."""
     description = json.loads(_metadata(data)[_ENTRY])
     if description["architecture"] == "sage":
-        description = {key: description[key] for key in _Sage.__struct_fields__}
+        description = {
+            key: description[key] for key in _Sage.__struct_fields__ if key in description
+        }
     return safetensors.numpy.save(safetensors.numpy.load(data), {_ENTRY: json.dumps(description)})
 
 
@@ -101,11 +114,13 @@ def _save(described: Program | Chain) -> bytes:
         tensors[key := f"tensors.{len(tensors)}"] = np.ascontiguousarray(tensor)
         return key
 
-    description = msgspec.json.encode(described, enc_hook=name).decode()
-    return safetensors.numpy.save(tensors, {_ENTRY: description})
+    description = msgspec.to_builtins(described, enc_hook=name)
+    if not description.get("keep"):  # so the file, and its digest, are those of earlier releases
+        description.pop("keep", None)
+    return safetensors.numpy.save(tensors, {_ENTRY: msgspec.json.encode(description).decode()})
 
 
-def stand_in(width: int = 16, seed: int = 0, depth: int = 2) -> bytes:
+def stand_in(width: int = 16, seed: int = 0, depth: int = 2, keep: Keep | None = None) -> bytes:
     """The file of an untrained `GraphSAGE(width, width, depth, aggr=["mean", "max"])`."""
     random = np.random.default_rng(seed)
     shapes = {
@@ -118,7 +133,14 @@ def stand_in(width: int = 16, seed: int = 0, depth: int = 2) -> bytes:
         for layer in range(depth)
         for name, (shape, inputs) in shapes.items()
     }
-    description = {"architecture": "sage", "aggr": ["mean", "max"], "activation": "relu"}
+    description: dict[str, object] = {
+        "architecture": "sage",
+        "aggr": ["mean", "max"],
+        "activation": "relu",
+    }
+    if keep:
+        limits = {"within_s": keep.rule().within_ms / 1000, "latest": keep.rule().latest}
+        description["keep"] = {name: limit for name, limit in limits.items() if limit}
     return safetensors.numpy.save(tensors, {_ENTRY: json.dumps(description)})
 
 
@@ -166,17 +188,19 @@ def _take(tensors: _Tensors, name: str) -> Float64s:
     return tensors.pop(name)
 
 
-def _read_sage(tensors: _Tensors, description: dict[str, Any]) -> Chain:
+def _read_sage(tensors: _Tensors, description: dict[str, Any]) -> Program:
     architecture, activation = description["architecture"], description.get("activation")
     if (architecture, activation) != ("sage", "relu"):
         raise InvalidInput(f"the model is {architecture} with {activation}, not sage with relu")
-    aggr = msgspec.convert(description, _Sage).aggr
-    names = (aggr,) if isinstance(aggr, str) else aggr
+    sage = msgspec.convert(description, _Sage)
+    names = (sage.aggr,) if isinstance(sage.aggr, str) else sage.aggr
     first = _take_conv(tensors, "convs.0", names)
     steps: list[Step] = [first]
     while f"{(prefix := f'convs.{len(steps) // 2 + 1}')}.lin_l.weight" in tensors:
         steps += [Relu(), _take_conv(tensors, prefix, names)]
-    return Chain(first.weight.shape[1] // (len(names) + 1), "both", steps)
+    program = program_of(Chain(first.weight.shape[1] // (len(names) + 1), "both", steps))
+    rules = rules_of(sage.keep.as_keep() if sage.keep else None, Schema(program.width))
+    return msgspec.structs.replace(program, keep=rules)
 
 
 def _take_conv(tensors: _Tensors, prefix: str, aggr: tuple[Aggregator, ...]) -> Aggregate:

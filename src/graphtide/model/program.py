@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.conventions import Conventions
-from graphtide.protocol.schema import EdgeType, VertexType
+from graphtide.protocol.schema import EdgeType, KeepRule, VertexType
 
 Value = int
 
@@ -178,5 +178,6 @@ class Program(_Strict, frozen=True):
     edge_types: tuple[EdgeType, ...] = ()
     name: str = ""  # of the model's class, for people
     conventions: Conventions = ()  # those that its operations do not show
+    keep: tuple[KeepRule, ...] = ()  # as in `Schema`
     architecture: Literal["program"] = "program"
     version: Literal[1] = 1

@@ -1,7 +1,7 @@
 """Many batches as one run of updates, so that what is done to them costs nothing for each batch."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 
 import numpy as np
@@ -9,6 +9,7 @@ import numpy as np
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import NO_TIMES
 from graphtide.protocol.updates import (
     Batch,
     attribute_widths,
@@ -16,6 +17,7 @@ from graphtide.protocol.updates import (
     feature_widths,
     join_records,
     require_little_padding,
+    stamped,
 )
 
 _UPDATES, _FEATURES, _ATTRIBUTES = range(3)
@@ -28,6 +30,7 @@ class Batches:
     positions: Int64s  # which rise
     bounds: Int64s  # [batches + 1, 3]: where each one's updates, features and attributes begin
     updates: Batch  # of them all
+    clocks: Int64s = field(default_factory=NO_TIMES.view)  # at each position, if edges have times
 
     @classmethod
     def of(cls, batches: Sequence[tuple[int, Batch]]) -> "Batches":
@@ -47,7 +50,8 @@ class Batches:
         sizes = np.concatenate([np.diff(each.bounds, axis=0) for each in runs])
         columns = zip(*(each.updates for each in runs), strict=True)
         positions = np.concatenate([each.positions for each in runs])
-        return cls(positions, _bounds_of(sizes), Batch._make(map(np.concatenate, columns)))
+        clocks = np.concatenate([each.clocks for each in runs])
+        return cls(positions, _bounds_of(sizes), Batch._make(map(np.concatenate, columns)), clocks)
 
     @classmethod
     def decode(
@@ -68,6 +72,12 @@ class Batches:
                 require_little_padding(batch, schema)
         return batches
 
+    def at(self, clocks: Int64s | int) -> "Batches":
+        """With the clock at their positions, which is the time of additions that have no other."""
+        each = np.full(len(self), clocks, np.int64)
+        updates = stamped(self.updates, each.repeat(np.diff(self.bounds[:, _UPDATES])))
+        return Batches(self.positions, self.bounds, updates, each)
+
     @property
     def ends(self) -> Int64s:
         """How many updates there are up to the end of each batch."""
@@ -87,13 +97,14 @@ class Batches:
         first, last = self.positions.searchsorted([after, max(after, end)], side="right")
         bounds = self.bounds[first : last + 1]
         updates = self._view(bounds[0].tolist(), bounds[-1].tolist())
-        return Batches(self.positions[first:last], bounds - bounds[0], updates)
+        positions, clocks = self.positions[first:last], self.clocks[first:last]
+        return Batches(positions, bounds - bounds[0], updates, clocks)
 
     def _view(self, starts: Sequence[int], ends: Sequence[int]) -> Batch:
         rows, of_features, of_attributes = map(slice, starts, ends)
-        op, src, dst, kind, features, attributes = self.updates
+        op, src, dst, kind, features, attributes, time = self.updates
         columns = op[rows], src[rows], dst[rows], kind[rows]
-        return Batch(*columns, features[of_features], attributes[of_attributes])
+        return Batch(*columns, features[of_features], attributes[of_attributes], time[rows])
 
 
 def _bounds_of(sizes: Int64s) -> Int64s:

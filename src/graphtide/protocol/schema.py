@@ -5,7 +5,9 @@ in the top bits, and an edge's kind is the number of its type. So the log, the p
 lists need no further column for either.
 """
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
+
+import msgspec
 
 from graphtide.protocol.conventions import EDGES, UNDIRECTED, Conventions
 
@@ -14,6 +16,8 @@ KINDS = 256
 TYPE_SHIFT = 56
 MAX_VERTEX_TYPES = 1 << (63 - TYPE_SHIFT)
 MAX_TYPED_ID = (1 << TYPE_SHIFT) - 1
+MAX_WITHIN_MS = 3_652_425 * 86_400_000  # 10,000 years
+MAX_LATEST = 2**31 - 1
 
 
 class VertexType(NamedTuple):
@@ -35,6 +39,13 @@ class EdgeType(NamedTuple):
     is_undirected: bool = False  # each pair is written once, and carries a message both ways
 
 
+class KeepRule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Which edges of one type count, as in `graphtide.Keep`. A limit of 0 is no limit."""
+
+    within_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_WITHIN_MS)] = 0
+    latest: Annotated[int, msgspec.Meta(ge=0, le=MAX_LATEST)] = 0
+
+
 class Schema(NamedTuple):
     """What a cluster accepts. Attributes have the same limit as features."""
 
@@ -48,6 +59,12 @@ class Schema(NamedTuple):
     conventions: Conventions = ()
     undirected_kinds: tuple[int, ...] = ()  # whose edges a removal finds in either order
     undirected_after: int = 0  # a position. Older releases wrote the log up to there, without that
+    keep: tuple[KeepRule, ...] = ()  # by edge type. A plain graph has one for all its kinds
+
+    @property
+    def has_times(self) -> bool:
+        """Whether edges have times, and the log a clock. It holds for all types, or for none."""
+        return bool(self.keep)
 
     @property
     def is_typed(self) -> bool:

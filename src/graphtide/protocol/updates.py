@@ -31,6 +31,7 @@ from graphtide.protocol.columns import (
 )
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.times import NO_KEEP, NO_TIME, NO_TIMES, Times, as_times, require_times
 from graphtide.protocol.type_names import (
     NEEDS_KIND,
     NO_EDGE_TYPES,
@@ -50,7 +51,9 @@ _TYPED_ID_ADVICE = " (2^56 - 1), as ids are in a graph with types: keep 56 bits 
 _HEADER = struct.Struct("<4sIII")  # format, updates, and two numbers that depend on the format:
 _PLAIN = b"GTb1"  # rows of features, and their width
 _FLAT = b"GTb2"  # how many numbers the features have in all, and how many the attributes
+_TIMED = b"GTb3"  # as the last. Each update has a time, as in all batches of a model with `keep`
 _UPDATE_BYTES = 18
+_TIME_BYTES = 8
 
 MAX_UPDATES = MAX_BATCH_BYTES // _UPDATE_BYTES
 
@@ -62,11 +65,12 @@ class Op(IntEnum):
     REMOVE_EDGE = 1
     SET_FEATURES = 2
     REMOVE_VERTEX = 3
+    CLEAR_EDGES = 4
 
 
 # As plain integers, which NumPy compares an array with several times faster.
-_ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX = map(int, Op)
-_IS_OF_A_VERTEX = bytes(op >= _SET_FEATURES for op in range(256))
+_ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX, _CLEAR_EDGES = map(int, Op)
+_IS_OF_A_VERTEX = bytes(op in (_SET_FEATURES, _REMOVE_VERTEX) for op in range(256))
 
 
 @dataclass(frozen=True)
@@ -79,6 +83,10 @@ class Updates:
 
     `attributes` is [n] or [n, edge width]. In a graph with types, `type` names a vertex's, and
     `kind` an edge's. Where types differ in width, `features` and `attributes` are lists of rows.
+
+    `time` is for models with `keep`: datetime64, one for all the rows or one for each. NaT or None
+    means the clock in an addition, and the oldest copy in a removal. Op 4 removes every copy of an
+    edge, and ignores `attributes`. Ops 2 to 4 ignore `time`.
     """
 
     op: ArrayLike
@@ -88,6 +96,7 @@ class Updates:
     features: Rows | None = None
     attributes: Rows | None = None
     type: Names | None = None
+    time: Times | None = None
 
 
 class Batch(NamedTuple):
@@ -95,7 +104,10 @@ class Batch(NamedTuple):
 
     Each update whose op is 2 has its features, in order: a row of [rows, width] in a plain graph,
     and in a typed one its type's width of a flat array. Each update of an edge has its kind's width
-    of `attributes`, which is flat and never holds -0.0.
+    of `attributes`, which is flat and never holds -0.0. Op 4 has none.
+
+    If the schema has times, each update has one, which is `NO_TIME` for the default and in ops 2
+    to 4. Otherwise `time` is empty.
     """
 
     op: Bytes
@@ -104,6 +116,7 @@ class Batch(NamedTuple):
     kind: Bytes
     features: Float32s
     attributes: Float32s = NO_ATTRIBUTES
+    time: Int64s = NO_TIMES
 
 
 class TypeTables(NamedTuple):
@@ -126,6 +139,20 @@ def type_tables(schema: Schema) -> TypeTables:
     widths = np.array([each.width for each in schema.vertex_types] or [schema.width], np.int64)
     is_weighted = np.isin(np.arange(len(kinds)), schema.weighted_kinds)
     return TypeTables(widths, attribute_widths, src_types, dst_types, is_weighted)
+
+
+def are_edges(op: NDArray[Any]) -> Bools:
+    """Which of these ops have a dst and a kind."""
+    found: Bools = (op <= _REMOVE_EDGE) | (op == _CLEAR_EDGES)
+    return found
+
+
+def stamped(batch: Batch, clocks: Int64s | int) -> Batch:
+    """With the clock as the time of each addition that has none: one for all, or one for each."""
+    if not len(batch.time):
+        return batch
+    is_default = (batch.time == NO_TIME) & (batch.op == _ADD_EDGE)
+    return batch._replace(time=np.where(is_default, clocks, batch.time))
 
 
 def feature_widths(batch: Batch, schema: Schema) -> Int64s:
@@ -151,8 +178,8 @@ def check(updates: Updates, schema: Schema) -> Batch:
     count = None if np.isscalar(updates.op) else len(as_integers("op", updates.op))
     src = as_integers("src", updates.src, count)
     op = repeated_integers("op", updates.op, len(src))
-    require_range("op", op, _REMOVE_VERTEX)
-    is_edge = op <= _REMOVE_EDGE
+    require_range("op", op, _CLEAR_EDGES)
+    is_edge = are_edges(op)
     if updates.dst is None:
         refuse_rows(is_edge, "an edge needs a dst")
         dst = np.zeros(len(op), np.int64)
@@ -161,7 +188,8 @@ def check(updates: Updates, schema: Schema) -> Batch:
     name = _typed_columns if schema.is_typed else _plain_columns
     batch = Batch(op.astype(np.uint8), *name(updates, src, dst, is_edge, schema), NO_ATTRIBUTES)
     features = _features(updates.features, batch, schema)
-    return Batch(*batch[:4], features, _attributes(updates.attributes, batch, schema))
+    attributes = _attributes(updates.attributes, batch, schema)
+    return Batch(*batch[:4], features, attributes, _times(updates.time, batch.op, schema))
 
 
 def check_ids(ids: ArrayLike, schema: Schema, type_number: int = 0) -> Int64s:
@@ -176,25 +204,27 @@ def check_ids(ids: ArrayLike, schema: Schema, type_number: int = 0) -> Int64s:
 
 def encode(batch: Batch) -> bytes:
     """The batch as a record of the log. Raises `InvalidInput` if it is too large for one."""
-    count = len(batch.op)
-    _require_few_bytes(count, encoded_size(count, batch.features.size + len(batch.attributes)))
+    count, numbers = len(batch.op), batch.features.size + len(batch.attributes)
+    _require_few_bytes(count, encoded_size(count, numbers, has_times=len(batch.time) > 0))
     return pack(batch)
 
 
 def pack(batch: Batch) -> bytes:
     """As `encode`, whatever its size."""
-    op, src, dst, kind, features, attributes = batch
-    if features.ndim == 2 and not len(attributes):
+    op, src, dst, kind, features, attributes, time = batch
+    if len(time):
+        header = _HEADER.pack(_TIMED, len(op), features.size, len(attributes))
+    elif features.ndim == 2 and not len(attributes):
         header = _HEADER.pack(_PLAIN, len(op), *features.shape)
     else:
         header = _HEADER.pack(_FLAT, len(op), features.size, len(attributes))
-    columns = (src, dst, features, attributes, op, kind)
+    columns = (src, dst, time, features, attributes, op, kind)
     return b"".join([header, *(np.ascontiguousarray(each).ravel().data for each in columns)])
 
 
-def encoded_size(updates: int, numbers: int) -> int:
+def encoded_size(updates: int, numbers: int, *, has_times: bool = False) -> int:
     """The bytes of a batch with so many updates, and so many features and attributes in all."""
-    return _HEADER.size + updates * _UPDATE_BYTES + numbers * 4
+    return _HEADER.size + updates * (_UPDATE_BYTES + _TIME_BYTES * has_times) + numbers * 4
 
 
 def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool = True) -> Batch:
@@ -206,7 +236,7 @@ def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool 
     if has_size_limits:
         _require_few_bytes(len(batch.op), len(record))
         require_little_padding(batch, schema)
-    require_range("op", batch.op, _REMOVE_VERTEX)
+    require_range("op", batch.op, _CLEAR_EDGES)
     require_range("src", batch.src, MAX_ID)
     require_range("dst", batch.dst, MAX_ID)
     if schema.is_typed:
@@ -220,11 +250,15 @@ def decode(record: bytes | memoryview, schema: Schema, *, has_size_limits: bool 
     if due:
         _require_bounded("features", batch.features, batch, schema)
     features = batch.features if schema.is_typed else batch.features.reshape(rows, schema.width)
+    if len(batch.time):
+        require_times("time", batch.time)
+        refuse_rows((batch.op > _REMOVE_EDGE) & (batch.time != NO_TIME), "this op has no time")
     if not schema.attribute_width and not len(batch.attributes):
-        return Batch(*batch[:4], features)
+        return Batch(*batch[:4], features, NO_ATTRIBUTES, batch.time)
     if len(batch.attributes) != attribute_widths(batch, schema).sum():
         raise InvalidInput("the record's attributes do not match its edges")
-    return Batch(*batch[:4], features, _sound_attributes(batch.attributes, batch, schema))
+    attributes = _sound_attributes(batch.attributes, batch, schema)
+    return Batch(*batch[:4], features, attributes, batch.time)
 
 
 def join_records(
@@ -235,15 +269,17 @@ def join_records(
     Only their lengths are checked. Raises `InvalidInput`.
     """
     sizes, columns = [], list[memoryview]()
+    time_bytes = _TIME_BYTES * schema.has_times
     for record in [memoryview(each) for each in records]:
         count, features, _ = size = _read_header(record, schema)
         if has_size_limits:
             _require_few_bytes(count, len(record))
-        dst, rows = _HEADER.size + 8 * count, _HEADER.size + 16 * count
+        dst, time = _HEADER.size + 8 * count, _HEADER.size + 16 * count
+        rows = time + time_bytes * count
         attributes, op, kind = rows + 4 * features, len(record) - 2 * count, len(record) - count
         sizes.append(size)
-        columns += record[_HEADER.size : dst], record[dst:rows], record[rows:attributes]
-        columns += record[attributes:op], record[op:kind], record[kind:]
+        columns += record[_HEADER.size : dst], record[dst:time], record[time:rows]
+        columns += record[rows:attributes], record[attributes:op], record[op:kind], record[kind:]
     parts = [memoryview(_HEADER.pack(_FLAT, *map(sum, zip(*sizes, strict=True))))]
     for column in range(len(Batch._fields)):
         parts += columns[column :: len(Batch._fields)]
@@ -263,7 +299,7 @@ def slices_at(batch: Batch, schema: Schema, ends: Iterable[int]) -> Iterator[Bat
         rows = feature_widths(some, schema).sum() // (1 if schema.is_typed else schema.width)
         own_features, features = np.split(features, [rows])
         own_attributes, attributes = np.split(attributes, [attribute_widths(some, schema).sum()])
-        yield some._replace(features=own_features, attributes=own_attributes)
+        yield some._replace(features=own_features, attributes=own_attributes, time=batch.time[at])
 
 
 def take(batch: Batch, places: Int64s, schema: Schema) -> Batch:
@@ -279,7 +315,8 @@ def take(batch: Batch, places: Int64s, schema: Schema) -> Batch:
 
     features = of_places(batch.features, feature_widths)
     columns = (column.take(places) for column in batch[:4])
-    return Batch._make([*columns, features, of_places(batch.attributes, attribute_widths)])
+    time = batch.time.take(places) if len(batch.time) else NO_TIMES
+    return Batch._make([*columns, features, of_places(batch.attributes, attribute_widths), time])
 
 
 def concatenated(batches: Sequence[Batch]) -> Batch:
@@ -340,7 +377,8 @@ def most_additions(size_bytes: int) -> int:
 def most_updates(schema: Schema) -> int:
     """How many updates fit in a batch, whatever their ops and types."""
     widest = max(schema.width, schema.attribute_width)
-    return (MAX_BATCH_BYTES - _HEADER.size) // (_UPDATE_BYTES + 4 * widest)
+    update_bytes = _UPDATE_BYTES + _TIME_BYTES * schema.has_times + 4 * widest
+    return (MAX_BATCH_BYTES - _HEADER.size) // update_bytes
 
 
 def _require_few_bytes(updates: int, size_bytes: int) -> None:
@@ -358,9 +396,12 @@ def _read_header(record: bytes | memoryview, schema: Schema) -> tuple[int, int, 
     found_format, count, features, attributes = _HEADER.unpack_from(record)
     if found_format == _PLAIN and attributes == schema.width and not schema.is_typed:
         features, attributes = features * schema.width, 0
-    elif found_format != _FLAT:
+    elif found_format not in (_FLAT, _TIMED):
         raise InvalidInput(f"the record is not a batch of width {schema.width}")
-    if len(record) != encoded_size(count, features + attributes):
+    has_times = found_format == _TIMED
+    if count and has_times != schema.has_times:
+        raise InvalidInput("a record has times if the model has `keep`, and only then")
+    if len(record) != encoded_size(count, features + attributes, has_times=has_times):
         raise InvalidInput("the record's length does not match its header")
     return count, features, attributes
 
@@ -368,11 +409,11 @@ def _read_header(record: bytes | memoryview, schema: Schema) -> tuple[int, int, 
 def _unpack(record: bytes | memoryview, schema: Schema) -> Batch:
     """With flat features, and nothing checked but the lengths."""
     count, features, attributes = _read_header(record, schema)
-    ids = np.frombuffer(record, np.int64, 2 * count, _HEADER.size)
+    ids = np.frombuffer(record, np.int64, (2 + schema.has_times) * count, _HEADER.size)
     numbers = np.frombuffer(record, np.float32, features + attributes, _HEADER.size + ids.nbytes)
     ends = np.frombuffer(record, np.uint8, offset=len(record) - 2 * count)
-    op, src, dst, kind = ends[:count], ids[:count], ids[count:], ends[count:]
-    return Batch(op, src, dst, kind, numbers[:features], numbers[features:])
+    op, src, dst, kind = ends[:count], ids[:count], ids[count : 2 * count], ends[count:]
+    return Batch(op, src, dst, kind, numbers[:features], numbers[features:], ids[2 * count :])
 
 
 def _plain_columns(
@@ -424,7 +465,7 @@ def _types_of_ends(kind: Bytes, is_edge: Bools, schema: Schema) -> tuple[Int64s,
 
 
 def _require_types(batch: Batch, schema: Schema) -> None:
-    is_edge, types = batch.op <= _REMOVE_EDGE, batch.src >> TYPE_SHIFT
+    is_edge, types = are_edges(batch.op), batch.src >> TYPE_SHIFT
     refuse_rows(batch.kind >= np.where(is_edge, len(schema.edge_types), 1), "no such edge type")
     require_range("type", types, len(schema.vertex_types) - 1)
     src_types, dst_types = _types_of_ends(batch.kind, is_edge, schema)
@@ -449,6 +490,14 @@ def _attributes(given: Rows | None, batch: Batch, schema: Schema) -> Float32s:
         given = np.zeros((len(batch.op), 0))
     values = _numbers("attributes", given, batch.op <= _REMOVE_EDGE, batch, schema)
     return _sound_attributes(values, batch, schema)
+
+
+def _times(given: Times | None, op: Bytes, schema: Schema) -> Int64s:
+    if schema.has_times:
+        return np.where(op <= _REMOVE_EDGE, as_times("time", given, len(op)), NO_TIME)
+    if given is not None:
+        raise InvalidInput(NO_KEEP)
+    return NO_TIMES
 
 
 def _widths(name: str, batch: Batch, schema: Schema) -> Int64s:

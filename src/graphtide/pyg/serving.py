@@ -82,6 +82,9 @@ class _Feed:
         batches, self._position = self.peek(position), position
         return batches
 
+    def clock_at(self, position: int) -> int:
+        return 0
+
 
 @dataclass
 class _Write:

@@ -122,6 +122,9 @@ class _Log(EmptyFeed):
         self._cuts = [some for cut in self._cuts if (some := cut.between(position, UNLIMITED))]
         return taken
 
+    def clock_at(self, position: int) -> int:
+        return 0
+
 
 def run_windows(
     scenario: Scenario,

@@ -60,6 +60,9 @@ class _Feed:
         batches, self._taken = self.peek(position), position
         return batches
 
+    def clock_at(self, position: int) -> int:
+        return 0
+
 
 def _rounds_of(worker: Worker, feed: Feed) -> Iterator[Round]:
     yield from worker.join(feed)

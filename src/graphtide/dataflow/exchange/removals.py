@@ -34,11 +34,12 @@ def take_removals(
     details = positions[removals] << POSITION_SHIFT | int(Op.REMOVE_VERTEX) << OP_SHIFT
     records = np.stack([updates.src[removals], np.zeros_like(details), details], axis=1)
     lasts = ~_are_undone(updates, positions, removals)
-    op, src, dst, kind, features, attributes = updates
+    op, src, dst, kind, features, attributes, time = updates
     rows = widths.select(src[op == Op.SET_FEATURES], features, lasts[op == Op.SET_FEATURES])
     if widths.attributes:
         attributes = attributes[lasts.repeat(widths.count_attributes(op, kind))]
-    lasting = Batch(op[lasts], src[lasts], dst[lasts], kind[lasts], rows, attributes)
+    time = time[lasts] if len(time) else time
+    lasting = Batch(op[lasts], src[lasts], dst[lasts], kind[lasts], rows, attributes, time)
     return records, lasting, positions[lasts]
 
 

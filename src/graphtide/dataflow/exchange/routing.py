@@ -284,13 +284,13 @@ class _Addressed(NamedTuple):
 
 def join_batches(runs: Sequence[Batches], widths: Widths) -> Batches:
     """As one run, which may be empty, with its columns as kernels take them."""
-    none = Batches(np.zeros(0, np.int64), np.zeros((1, 3), np.int64), Batch._make(np.zeros((6, 0))))
+    none = Batches(np.zeros(0, np.int64), np.zeros((1, 3), np.int64), Batch._make(np.zeros((7, 0))))
     joined = Batches.join([each for each in runs if len(each)] or [none])
-    types = (np.uint8, np.int64, np.int64, np.uint8, np.float32, np.float32)
+    types = (np.uint8, np.int64, np.int64, np.uint8, np.float32, np.float32, np.int64)
     pairs = zip(joined.updates, types, strict=True)
     updates = Batch._make(np.require(column, dtype, ["C", "W", "A"]) for column, dtype in pairs)
     updates = updates._replace(features=updates.features.reshape(-1, widths.unit))
-    return Batches(joined.positions, joined.bounds, updates)
+    return Batches(joined.positions, joined.bounds, updates, joined.clocks)
 
 
 def _owners(batch: Batch, workers: int, partitioner: Partitioner, pool: Pool) -> Int32s:
