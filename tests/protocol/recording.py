@@ -26,6 +26,7 @@ from graphtide.connectors.streams import OffsetBookmark
 from graphtide.graph import entries
 from graphtide.graph.pieces import Summary
 from graphtide.graph.vertex_cut import SplitList
+from graphtide.graph.widths import Widths
 from graphtide.log import cuts, graph_outline, health, messages, registry
 from graphtide.log.nats import streams
 from graphtide.log.nats.server.pings import Echo, Ping
@@ -274,11 +275,14 @@ def _snapshots() -> Format:
     content, of_typed = (  # as they are understood now
         bytes(encode_flat(decode_flat(memoryview(encode_flat(each))))) for each in (image, typed)
     )
+    summary = Summary(9, 4, typed.widths, 3, _IDS[1:3])
+    timed = summary._replace(widths=Widths(2, has_times=True), clock=77)
     stored = {
         "sample": [content[:6] + content[8:]],  # all but the format's number
         "typed-sample": [of_typed[8:]],
         # Other pieces take kernels to make. `tests/graph/test_snapshots.py` has a sample.
-        "summary": [bytes(Summary(9, 4, typed.widths, 3, _IDS[1:3]).piece())],
+        "summary": [b"GTsnap\6\0" + summary.piece()[8:]],  # numbered as when it was first recorded
+        "timed-summary": [bytes(timed.piece()[8:])],
         "entry": [f"{entries.TAG_BITS} bits of tag, {entries.COPY_BITS} of copies"],
     }
     return Format("snapshot", codec.SNAPSHOT_FORMAT, codec.OLDEST_SNAPSHOT_FORMAT, stored, {})

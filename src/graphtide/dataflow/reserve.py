@@ -76,7 +76,7 @@ def _undo_bytes(worker: Worker) -> int:
 def _working_bytes(worker: Worker, hub_lengths: Int64s, share: float) -> int:
     graph = worker.graph
     queues_bytes = worker.layers[0].owned_hubs.deltas.size_bytes(int(hub_lengths.sum()))
-    attribute_bytes = 4 * graph.widths.attributes
+    attribute_bytes = 4 * graph.widths.payload
     of_hubs = int(share * len(hub_lengths)) * _hub_bytes(worker)[0] + queues_bytes * min(
         2, graph.workers
     )

@@ -124,5 +124,5 @@ def _are_edges(edges: Int64s, widths: Widths) -> bool:
         (edges[:, :4] >= [0, 0, 0, 1]).all()
         and (edges[:, 2:4] <= [TAG_MASK, MAX_COPIES]).all()
         and widths.are_known(edges[:, :2])
-        and np.isfinite(attributes_of(edges, widths.attributes)).all()
+        and np.isfinite(attributes_of(edges, widths.payload)).all()
     )

@@ -63,7 +63,7 @@ def compile_kernels(model: Model | None = None) -> None:
     restore(
         Partition(model.schema, 2, pool=_EagerPool(), encoder=model.encoder), workers[0].image()
     )
-    nothing = Arcs.empty(1, model.schema.attribute_width)
+    nothing = Arcs.empty(1, workers[0].graph.widths.payload)
     nothing.copies[:] = 0
     Save(workers[0].graph, lambda _: None).arcs_changed(nothing)
     edges_piece(Kind.EDGES, nothing.first(0))

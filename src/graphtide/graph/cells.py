@@ -15,7 +15,7 @@ itself when it gets any other arc, or many copies of one, and no other block pay
     wide cell    | entry: 64           |  payload
 
 The *payload* is a fixed number of 32-bit words, which are part of the arc's identity, and move with
-its cell. They are its edge's attributes.
+its cell. They are its edge's attributes, and then its time: see `graphtide.graph.times`.
 
 Directories grow by linear hashing. With n leaves, 2^level <= n < 2^(level + 1), leaf i has the arcs
 whose hash ends in the bits of i. Leaves i and i + 2^level are *segment* i. An arc stays in its

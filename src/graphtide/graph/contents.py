@@ -134,7 +134,7 @@ class _Reader:
 
         def edges(words: Int64s) -> list[Features | Edges]:
             parts: list[Features | Edges] = []
-            for arcs in edges_in(words, self.widths.attributes):
+            for arcs in edges_in(words, self.widths.payload):
                 ends = self.ids.take(arcs.vertices), self.ids.take(arcs.neighbours)
                 part = Edges(*ends, arcs.keys & TAG_MASK, arcs.copies.copy(), arcs.attributes)
                 parts.append(held_back.other_edges(part, arcs) if held_back else part)

@@ -6,7 +6,8 @@ The number is that of the vertex which the arc comes from, and `graphtide.graph.
 tag. A key's copies may be spread over several entries.
 
 Where edges have *attributes*, each entry has a row of them, which all its copies share. They are
-finite, and no zero among them is negative, so equal attributes have equal bits.
+finite, and no zero among them is negative, so equal attributes have equal bits. Where edges have
+times, each row ends in two more numbers, which `graphtide.graph.times` reads.
 """
 
 from typing import NamedTuple

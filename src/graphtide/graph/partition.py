@@ -107,7 +107,7 @@ class Partition:
         self.pool = pool or Pool()
         hash_key = secrets.randbits(63) if hash_key is None else hash_key
         self.index = Index(self.pool, has_hashes=workers > 1)
-        self.lists = Lists(hub_order, self.pool, hash_key, widths.attributes)
+        self.lists = Lists(hub_order, self.pool, hash_key, widths.payload)
         self.raw_features = features_for(widths, encoder, self.index, self.pool)
         self.features = self.raw_features.rows
         self._all_rows = [self.features]
@@ -119,6 +119,7 @@ class Partition:
         self.edits = 0  # likewise
         self.gathered: Partition | None = None  # with all edges of the owned vertices in `leaving`
         self.owned_count = self._swept_to = self._unswept = 0
+        self.clock = 0  # the log's, at the graph's position, in Unix milliseconds
         self.missed_removals = 0  # of edges that were not there. Each counts at one worker
         self._undirected = Undirected.of(self.schema)
         self.feature_rows = 0  # that the owned vertices' features take in an image

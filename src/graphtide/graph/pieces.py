@@ -38,7 +38,8 @@ from graphtide.protocol.formats import UnknownFormat
 from graphtide.protocol.schema import MAX_VERTEX_TYPES
 
 MAGIC = b"GTsnap"
-SNAPSHOT_FORMAT = 6  # covers the bits of a tag too
+SNAPSHOT_FORMAT = 7  # covers the bits of a tag too
+OLDEST_FORMAT_OF_PIECES = 6  # which is the same, but has no times
 HEADER = struct.Struct("<6sHQII")
 HEADER_WORDS = HEADER.size // 8
 
@@ -64,20 +65,24 @@ class Summary(NamedTuple):
     widths: Widths  # without those of each kind
     list_version: int  # of the split list, which itself may name a vertex that has been removed
     partial: Int64s  # as `SplitList.partial`
+    clock: int = 0  # at the position. It is stored only if edges have times: first, and negative
 
     def piece(self) -> memoryview:
         widths = self.widths
         counts = (self.position, self.numbers, self.list_version, widths.unit, widths.attributes)
         words = np.array([*counts, len(widths.of_types), *widths.of_types], np.int64)
-        return seal(Kind.SUMMARY, words, self.partial)
+        clock = np.array([~self.clock] * widths.has_times, np.int64)
+        return seal(Kind.SUMMARY, clock, words, self.partial)
 
     @classmethod
     def of(cls, words: Int64s) -> Self:
+        has_times = bool((words[:1] < 0).any())
+        clock, words = ~int(words[0]) if has_times else 0, words[has_times:]
         require_sound(len(words) >= 6 and words.min() >= 0)
         position, numbers, version, unit, attributes, types = words[:6].tolist()
         require_sound(numbers <= _MOST_NUMBERS and types <= min(MAX_VERTEX_TYPES, len(words) - 6))
-        widths = Widths(unit, tuple(words[6 : 6 + types].tolist()), attributes)
-        return cls(position, numbers, widths, version, words[6 + types :].copy())
+        widths = Widths(unit, tuple(words[6 : 6 + types].tolist()), attributes, (), has_times)
+        return cls(position, numbers, widths, version, words[6 + types :].copy(), clock)
 
 
 def require_sound(is_sound: bool | np.bool_) -> None:
@@ -101,7 +106,9 @@ def seal_in_place(kind: Kind, room: Int64s) -> memoryview:
 
 def is_sealed(piece: memoryview) -> bool:
     """Whether it is as `seal` left it."""
-    return HEADER.unpack_from(piece)[:3] == (MAGIC, SNAPSHOT_FORMAT, _checksum(piece))
+    magic, version, checksum, *_ = HEADER.unpack_from(piece)
+    is_known = OLDEST_FORMAT_OF_PIECES <= version <= SNAPSHOT_FORMAT
+    return bool(is_known and (magic, checksum) == (MAGIC, _checksum(piece)))
 
 
 def kind_of(piece: memoryview) -> Kind:

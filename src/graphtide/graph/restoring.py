@@ -254,7 +254,7 @@ class _Restoring:
 
     def _arcs_in(self, words: Int64s, is_selected: Bools | None) -> Iterator[Arcs]:
         """One of each edge or, from a patch, all that come into its vertices."""
-        for arcs in edges_in(words, self._graph.widths.attributes):
+        for arcs in edges_in(words, self._graph.widths.payload):
             if is_selected is None:
                 yield arcs
             else:

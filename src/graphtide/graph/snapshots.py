@@ -70,7 +70,7 @@ class Save:
         self, graph: Partition, emit: Callable[[memoryview], None], cells: int = _CELLS_IN_A_STEP
     ) -> None:
         self._graph, self._emit = graph, emit
-        self._cells = max(1, cells // (1 + graph.widths.attributes))
+        self._cells = max(1, cells // (1 + graph.widths.payload))
         # Checksums are of runs of numbers, and one run's lists may be too many for a step. So
         # names and features go ahead to the end of the run, and the check of its lists waits.
         self._checked_to = self._listed_to = self._named_to = 0
@@ -153,7 +153,7 @@ class Save:
         """The number at which the next step stops, and at least how many cells it reads."""
         graph, first = self._graph, self._listed_to
         heads = graph.adjacency.heads[first : len(graph.ids)]
-        of_vertex = (_CELLS_FOR_A_VERTEX + graph.width) // (1 + graph.widths.attributes) + 1
+        of_vertex = (_CELLS_FOR_A_VERTEX + graph.width) // (1 + graph.widths.payload) + 1
         count, cells = _lists_within(heads, of_vertex, self._cells * graph.pool.cores)
         stop = first + count
         if stop < len(graph.ids) and stop - stop % NUMBERS_IN_A_RUN > first:
@@ -219,7 +219,8 @@ class Save:
         numbers = len(graph.ids) + self._add_gathered()
         is_owned = graph.partitioner.owners(listed.ids, graph.workers) == graph.worker
         widths = replace(graph.widths, of_kinds=())
-        summary = Summary(position, numbers, widths, listed.version, listed.partial(is_owned))
+        partial = listed.partial(is_owned)
+        summary = Summary(position, numbers, widths, listed.version, partial, graph.clock)
         self._emit(summary.piece())
         self.close()
         return summary
@@ -237,7 +238,7 @@ class Save:
         if len(strangers := distinct(ids[numbers == 0])):
             numbers[numbers == 0] = len(graph.ids) + strangers.searchsorted(ids[numbers == 0])
             self._emit(names_piece(len(graph.ids) + np.arange(len(strangers)), strangers))
-        self._emit(edges_piece(Kind.EDGES, as_arcs(edges, numbers, graph.widths.attributes)))
+        self._emit(edges_piece(Kind.EDGES, as_arcs(edges, numbers, graph.widths.payload)))
         return len(strangers)
 
 
@@ -270,7 +271,7 @@ def snapshot_bytes(graph: Partition) -> int:
     """About how large one would be. Any thread may ask."""
     # One cell may count many copies.
     edges = min(graph.arc_count, graph.lists.size_bytes // graph.lists.cell_bytes) // 2
-    edge_bits = len(graph.ids).bit_length() + _BITS_FOR_A_TAG + 32 * graph.widths.attributes
+    edge_bits = len(graph.ids).bit_length() + _BITS_FOR_A_TAG + 32 * graph.widths.payload
     of_vertices = 10 * graph.vertex_count + 4 * graph.widths.unit * graph.feature_rows
     return of_vertices + edges * edge_bits // 8
 

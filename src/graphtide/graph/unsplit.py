@@ -23,7 +23,7 @@ def edges_of(graph: Partition, ids: Int64s) -> Int64s:
     arcs = graph.lists.arcs(graph.index.find(ids))
     ends = graph.ids[arcs.vertices], graph.ids[arcs.neighbours]
     edges = np.column_stack([*ends, arcs.keys & TAG_MASK, arcs.copies])
-    return with_attributes(edges, graph.widths.attributes, arcs.attributes)
+    return with_attributes(edges, graph.widths.payload, arcs.attributes)
 
 
 def as_arcs(edges: Int64s, numbers: Int64s, attribute_width: int) -> Arcs:
@@ -104,6 +104,6 @@ def _hand_over(graph: Partition, mirrors: Int64s, changes: Changes) -> None:
 def _add_edges(graph: Partition, edges: Int64s, changes: Changes) -> None:
     ids = edges[:, :2].T.flatten()
     graph.add_vertices(ids[graph.index.find(ids) == 0])
-    arcs = as_arcs(edges, graph.index.find(ids), graph.widths.attributes)
+    arcs = as_arcs(edges, graph.index.find(ids), graph.widths.payload)
     at_mirrors = arcs.select(graph.flags[arcs.neighbours] & OWNED == 0).reversed()
     graph.change_arcs(Arcs.join(arcs, at_mirrors), changes)

@@ -26,6 +26,7 @@ class Widths:
     of_types: tuple[int, ...] = ()  # of features. A plain graph has no types
     attributes: int = 0  # of the widest kind
     of_kinds: tuple[int, ...] = ()  # of attributes. In a plain graph all kinds are alike
+    has_times: bool = False
 
     @staticmethod
     def of(schema: Schema | int) -> "Widths":
@@ -38,6 +39,11 @@ class Widths:
             schema.attribute_width,
             tuple(each.attribute_width for each in schema.edge_types),
         )
+
+    @property
+    def payload(self) -> int:
+        """The words that each arc carries: its attributes, and then two for its time."""
+        return self.attributes + 2 * self.has_times
 
     @property
     def widest(self) -> int:

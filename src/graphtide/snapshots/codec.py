@@ -4,7 +4,7 @@ import struct
 from collections.abc import Callable
 
 from graphtide.graph.image import Content, Image
-from graphtide.graph.pieces import MAGIC, SNAPSHOT_FORMAT
+from graphtide.graph.pieces import MAGIC, OLDEST_FORMAT_OF_PIECES, SNAPSHOT_FORMAT
 from graphtide.graph.vertex_cut import SplitList
 from graphtide.protocol.formats import UnknownFormat, require_format
 from graphtide.snapshots.migration import decode_flat, upgrade
@@ -27,6 +27,6 @@ def decode(
     if magic != MAGIC:
         raise UnknownFormat(f"the snapshot begins with {magic!r}, not {MAGIC!r}")
     require_format("the snapshot", version, SNAPSHOT_FORMAT, OLDEST_SNAPSHOT_FORMAT)
-    if version < SNAPSHOT_FORMAT:
+    if version < OLDEST_FORMAT_OF_PIECES:
         return upgrade(decode_flat(content.read(0, content.size_bytes)), listed)
     return Image.open(content, progress).under(listed)

@@ -89,7 +89,7 @@ class Deltas:
 
     def __init__(self, graph: Partition, counters: Counters) -> None:
         self._graph, self._counters, cores = graph, counters, graph.pool.cores
-        self._limit, self._width = QUEUED_DELTAS * cores, 2 + bool(graph.widths.attributes)
+        self._limit, self._width = QUEUED_DELTAS * cores, 2 + bool(graph.widths.payload)
         self._room = self._limit + cores * (RUN + most_cells_at_once(graph.adjacency))
 
     def size_bytes(self, deltas: int) -> int:
