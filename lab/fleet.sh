@@ -2,8 +2,8 @@
 # One machine's part in a benchmark on many. Run each step on all machines at once, in this order.
 # A machine that has nothing to do in a step returns at once. Nothing is started from afar.
 #
-#   fleet.sh start                     meters, the graph's files, and the nodes or Ray
-#   fleet.sh load                      returns once the graph is saved; a run waits for the rest
+#   fleet.sh start                     meters, and the nodes or Ray; also on a replaced machine
+#   fleet.sh load                      makes the graph from its seed; a run waits until it is served
 #   fleet.sh run NAME WORKLOAD [...]   with options of `bench-fleet load`; as often as you like
 #   fleet.sh end                       cuts the present run short; it is still judged and checked
 #   fleet.sh check                     the answers of all runs; only the load machines need be left
@@ -17,9 +17,10 @@
 #
 #   HOST                    this machine, which is in one of the next three
 #   LOG_HOSTS               three
-#   WORKER_HOSTS            the first WORKERS load the graph; those left with no assignment are spares
+#   WORKER_HOSTS            the first WORKERS make the graph; those left with no assignment are spares
 #   LOAD_HOSTS              they run the clients, the relays and the oracle, and may start late
 #   WORKERS, SHARES, SEED   and REPLICAS, if there is more than one
+#   SHARES_PER_RELAY        8 by default; with 0, clients read from the workers themselves
 #   WORK, RESULTS           folders
 #   GRAPHTIDE_TOKEN         from `graphtide token --tls`
 #   GRAPHTIDE_PLAINTEXT     set it to 1 to run without TLS, with a token from `graphtide token`
@@ -28,7 +29,7 @@
 #   RAY_AUTH_TOKEN          with RAY_PORT: from `ray get-auth-token --generate`
 set -euo pipefail
 
-SHARES_PER_RELAY=8
+SHARES_PER_RELAY=${SHARES_PER_RELAY:-8}
 PATIENCE_S=900
 REPLICAS=${REPLICAS:-1}
 
@@ -39,6 +40,7 @@ for n in "${!workers[@]}"; do [[ ${workers[n]} != "$HOST" ]] || kind=worker part
 for n in "${!loads[@]}"; do [[ ${loads[n]} != "$HOST" ]] || kind=load part=$n; done
 [[ $kind != worker ]] || ((part < WORKERS)) || kind=spare
 market=(--shares "$SHARES" --seed "$SEED" --scale "${SCALE:-1}")
+shape=(--workers "$WORKERS" --replicas "$REPLICAS" --loaders "$WORKERS" --unchecked --timeout $PATIENCE_S)
 mkdir -p "$WORK" "$RESULTS/meter"
 ulimit -n "$(ulimit -Hn)"
 export OPENBLAS_NUM_THREADS=1
@@ -74,8 +76,7 @@ ray.init('$address', logging_level='ERROR')
 while len(ray.nodes()) < $machines: time.sleep(0.5)"
   for host in ${LOG_HOSTS//,/ }; do placed+=(--host "log-$((n++))=$host"); done
   [[ ${GRAPHTIDE_PLAINTEXT:-} ]] || placed+=(--tls)
-  in_background up graphtide up --ray "$address" --dir "$WORK/cluster" "${placed[@]}" \
-    --workers "$WORKERS" --replicas "$REPLICAS" --loaders "$WORKERS" --timeout $PATIENCE_S
+  in_background up graphtide up --ray "$address" --dir "$WORK/cluster" "${placed[@]}" "${shape[@]}"
   until [[ -e $WORK/cluster/loaders.toml ]]; do kill -0 $! && sleep 0.5 || exit 1; done
   sed 's/^log = /GRAPHTIDE_LOG=/; s/^token = /GRAPHTIDE_TOKEN=/; /^plaintext/d' "$WORK/cluster/loaders.toml"
 }
@@ -88,26 +89,21 @@ start() {
   elif [[ $kind == worker || $kind == spare ]]; then  # or a spare would compile them when needed
     in_background kernels python -c "from graphtide.node.worker.warmup import *; compile_all()"
   fi
-  if [[ $kind == worker ]]; then
-    graphtide-lab bench-fleet graph "$WORK/graph" "${market[@]}" --part $part --parts "$WORKERS" &
-    making=$!
-  fi
   if [[ ${RAY_PORT:-} && ($kind != load || $part == 0) ]]; then
     start_ray
     [[ $kind != load ]] || up_on_ray
   fi
-  [[ $kind != worker ]] || wait $making
 }
 
 load() {
   if [[ $kind == worker ]]; then
-    graphtide load --part $part --host "$HOST" --graph "$WORK/graph" --scratch "$WORK" --timeout $PATIENCE_S
-    rm -r "$WORK/graph"
+    graphtide-lab bench-fleet graph "${market[@]}" --part $part --host "$HOST" --scratch "$WORK"
   elif [[ $kind == load ]]; then
+    ((SHARES_PER_RELAY)) || return 0
     local relays=$(((SHARES - 1) / SHARES_PER_RELAY / ${#loads[@]} + 1))
     in_background relays graphtide node --role relay --relays $relays --host "$HOST" --dir "$WORK/relays"
   elif [[ -z ${RAY_PORT:-} && $HOST == "${LOG_HOSTS%%,*}" ]]; then
-    graphtide init --workers "$WORKERS" --replicas "$REPLICAS" --loaders "$WORKERS" --timeout $PATIENCE_S
+    graphtide init "${shape[@]}"
   fi
 }
 

@@ -15,6 +15,7 @@ from graphtide_lab.checkers.replay import Checked, saved_batches, thinned
 from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.bench.records import NOT_SAVED, Recording, Rows, Table, select_rows
 from graphtide_lab.runners.fleet.team import Team
+from graphtide_lab.workloads import giants
 from graphtide_lab.workloads.changes import concatenate
 from graphtide_lab.workloads.marketplace import Purpose
 from graphtide_lab.workloads.requests import every_landmark, followers_and_others
@@ -39,6 +40,12 @@ class Evidence(NamedTuple):
     quiet: Rows  # read after the last write
 
 
+def writers_of(team: Team, scenario: Scenario) -> tuple[range, int]:
+    """A member's ordinary writers, and how many giants' writers follow them. The last has all."""
+    is_last = team.index == team.size - 1
+    return team.part_of(scenario.writers), len(giants.writers(scenario)) if is_last else 0
+
+
 def gather_evidence(team: Team, scenario: Scenario, recording: Recording, read: Read) -> Evidence:
     """Call it once every member's writes have ended."""
     sampler = _Sampler(team, scenario)
@@ -57,7 +64,8 @@ def check(team: Team, oracle: SlicedOracle, evidence: Evidence) -> tuple[Checked
         if len(rows.numbers) and (expected := oracle.embeddings(rows.numbers)) is not None:
             checked.compare(rows.embeddings, expected)
 
-    _learn(oracle, evidence, team.part_of(evidence.scenario.market.shares))
+    writers, of_giants = writers_of(team, evidence.scenario)
+    _learn(oracle, evidence, range(writers.start, writers.stop + of_giants))
     live, quiet = Checked(), Checked()
     for position, rows in evidence.live:
         oracle.advance(position)

@@ -10,6 +10,7 @@ import typer
 
 from graphtide.cli import options as shared
 from graphtide.cli import parsing
+from graphtide.cluster.settings import LOOPBACK
 from graphtide.protocol.access import Address
 from graphtide_lab.cli import bench
 from graphtide_lab.workloads.choices import Workload
@@ -26,18 +27,27 @@ State = Annotated[Path, typer.Option(help="A folder to keep between runs on one 
 
 @app.command()
 def graph(
-    folder: Annotated[Path, typer.Argument(help="Gets vertices/*.parquet and edges/*.parquet.")],
     shares: bench.Shares,
     seed: Seed,
     part: Part = 0,
-    parts: Annotated[int, typer.Option(min=1, help="How many machines make the graph.")] = 1,
+    host: Annotated[str, typer.Option(help="Where the other loaders reach this one.")] = LOOPBACK,
+    scratch: Annotated[Path | None, typer.Option(help="A folder for temporary files.")] = None,
     width: bench.Width = 16,
     scale: bench.Scale = 1.0,
+    timeout: Annotated[float, typer.Option(help="Seconds to wait for `init`.")] = 900,
+    log: shared.LogUrls = None,
+    token: shared.Token = None,
 ) -> None:
-    """Write this machine's shares of the graph."""
+    """As `graphtide load`, but the rows are made from the seed. `init` needs `--unchecked`."""
+    from graphtide.cluster.loading import loader
+    from graphtide.node.tuning import keep_freed_memory
+    from graphtide_lab.workloads.loading import GeneratedGraph
     from graphtide_lab.workloads.marketplace import Marketplace
 
-    Marketplace(shares, seed, width, scale).write_parquet(folder, range(part, shares, parts))
+    keep_freed_memory()
+    rows = GeneratedGraph(Marketplace(shares, seed, width, scale))
+    own = loader.Part(part, rows, True, host, scratch)
+    loader.load_part(shared.as_admin(log, token), own, timeout)
 
 
 @app.command()
@@ -75,6 +85,10 @@ def load(
     scale: bench.Scale = 1.0,
     workers: Annotated[
         int | None, typer.Option(min=1, help="By default, as the cluster says.")
+    ] = None,
+    calm_rate: Annotated[
+        float | None,
+        typer.Option(min=1, help="Updates/s around an overload. By default, the base rate."),
     ] = None,
     celebrity_at: Annotated[
         list[float] | None,
@@ -117,9 +131,9 @@ def load(
     plain = bench.scenario_of(
         workload, shares, workers, rate or "1x", read_rate, seconds, seed, width, scale
     )
-    whole = replace(plain, celebrity_changes_at=tuple(celebrity_at or ()))
+    whole = replace(plain, celebrity_changes_at=tuple(celebrity_at or ()), is_on_fleet=True)
     if workload is Workload.OVERLOAD:
-        whole = replace(whole, recovery_seconds=RECOVERY_SECONDS)
+        whole = replace(whole, recovery_seconds=RECOVERY_SECONDS, calm_rate=calm_rate)
     writers_per_client = writers_per_client or (1 if workload is Workload.PURGE else 8)
     nap_s, should_end = reader_nap_ms / 1000, threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: should_end.set())

@@ -1,7 +1,7 @@
 """When the largest vertices get new features, and which writers send those.
 
-A *giant* has over a million arcs. On the large rig, new features for one come in a batch and from a
-writer of their own, and so do those of the celebrities and of what is on sale, whatever their size.
+A *giant* has over a million arcs. On the large rig and on a fleet, new features for one come in a
+batch and from a writer of their own. So do those of the celebrities and of what is on sale.
 """
 
 import math
@@ -50,7 +50,7 @@ def timetable(scenario: Scenario) -> list[tuple[int, int]]:
 @lru_cache(1)
 def kept_apart(scenario: Scenario) -> frozenset[int]:
     """The vertices whose features no ordinary writer sets."""
-    if not scenario.is_large:
+    if not scenario.is_lean:
         return frozenset()
     top = np.arange(_MOST_GIANTS, dtype=np.int32) * LISTING_STRIDE
     loaded = top[scenario.market.degrees(top) > GIANT_ARCS].tolist()

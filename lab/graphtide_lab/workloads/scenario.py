@@ -50,6 +50,16 @@ class Scenario:
     # no search, and giants' features from writers of their own.
     is_large: bool = False
     slowdown: float = 1.0  # the rates have been divided by it, and giants get so much more time
+    is_on_fleet: bool = False
+    calm_rate: float | None = None  # updates/s before and after an overload, if not the base rate
+
+    @property
+    def is_lean(self) -> bool:
+        """Whether giants have writers of their own, and batches are cheap to make.
+
+        A purge that searches follows every writer's changes of features, one tick at a time.
+        """
+        return self.is_large or (self.is_on_fleet and self.workload is not Workload.PURGE)
 
     @property
     def writers(self) -> int:
@@ -95,8 +105,8 @@ class Scenario:
         per_second = self.updates_per_second / self.writers
         is_calm_before = self.workload is Workload.OVERLOAD and tick < self.tick_at(0)
         if is_calm_before or self.is_recovery(tick):
-            base = SHARE_UPDATES_PER_SECOND * self.market.shares / self.writers
-            per_second = min(per_second, base)
+            calm = self.calm_rate or SHARE_UPDATES_PER_SECOND * self.market.shares
+            per_second = min(per_second, calm / self.writers)
         return max(1, round(per_second / TICKS_PER_SECOND))
 
     def population(self, tick: int) -> int:

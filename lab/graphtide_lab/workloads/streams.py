@@ -33,7 +33,7 @@ from graphtide_lab.workloads.scenario import (
 
 CELEBRITY_FRACTION = 0.10  # of all updates, besides what their popularity brings them
 
-LARGE_TICKS_AT_ONCE = 10  # on the large rig, where a batch by itself would cost three times as much
+LARGE_TICKS_AT_ONCE = 10  # in a lean scenario: a batch by itself would cost three times as much
 
 _SALTS = 1 << 62
 
@@ -54,7 +54,7 @@ class Stream:
         self._timetable = [change for change in timetable if change[1] not in self._giants]
         self._population = scenario.population(0)
         self._tick = -1
-        is_even = scenario.is_large and scenario.workload is not Workload.OVERLOAD
+        is_even = scenario.is_lean and scenario.workload is not Workload.OVERLOAD
         self._ticks_at_once = LARGE_TICKS_AT_ONCE if is_even else 1
         self._made: deque[Changes] = deque()
 

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import tomllib
 
 import msgspec
 
@@ -27,8 +28,13 @@ def start(words):
     return subprocess.Popen([sys.executable, "-m", package, *words.split()])
 
 
-def succeed(*commands):
-    all_succeed(list(map(start, commands)))
+def up_from_the_seed(folder):
+    up = start(f"up --dir {folder} --workers 3 --loaders 2 --unchecked")
+    while not (folder / "loaders.toml").exists() and up.poll() is None:
+        time.sleep(0.05)
+    given = tomllib.loads((folder / "loaders.toml").read_text())
+    loader = f"bench-fleet graph {MARKET} --log {given['log']} --token {given['token']}"
+    all_succeed([up, *(start(f"{loader} --part {part}") for part in range(2))])
 
 
 def all_succeed(processes):
@@ -43,6 +49,7 @@ def on_both_machines(root, words):
 
 def run(root, name, workload, seconds=4):
     options = f"{MARKET} --dir {root}/cluster --seconds {seconds} --read-rate 10k"
+    options += " --celebrity-at 4 --celebrity-at 500"
     return on_both_machines(root, f"load {workload} {options} --out {root}/{name}/{{0}}")
 
 
@@ -85,9 +92,7 @@ def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
     (tmp_path / "meters").mkdir()
     meter = start(f"bench-fleet meter worker --out {tmp_path}/meters/here")
     try:
-        graph = f"bench-fleet graph {tmp_path}/graph {MARKET} --parts 2"
-        succeed(f"{graph} --part 0", f"{graph} --part 1")
-        succeed(f"up --dir {tmp_path}/cluster --workers 3 --graph {tmp_path}/graph")
+        up_from_the_seed(tmp_path / "cluster")
         for name in CHECKED:
             all_succeed(run(tmp_path, name, name))
         all_succeed(on_both_machines(tmp_path, "check"))
@@ -106,7 +111,9 @@ def test_runs_follow_each_other_on_one_cluster_and_are_merged(tmp_path):
         assert sum(second["updates"] for second in outcome["timeline"]) > 0
         assert outcome["usage"]["worker"]["busy_cores"] > 0
         assert [each["windows"] > 0 < each["audits"] for each in outcome["workers"]] == [True] * 3
+        assert any(len(glances) == 3 for _, glances in outcome["rounds"])
     assert unchecked["scenario"]["seconds"] < LONG_S
+    assert [each["due_s"] for each in unchecked["giant_changes"] if not each["vertex"]][:1] == [4]
     assert not unchecked["holds"]
     assert not unchecked["is_right"]
     assert counted(unchecked, "audits that failed") > 0

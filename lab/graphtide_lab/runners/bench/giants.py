@@ -47,7 +47,7 @@ def giant_changes(scenario: Scenario, recording: Recording) -> list[GiantChange]
     end = float(recording.probes["ended"].max())
     lags = freshness.visible_times(acks, recording.probes, end) - acks["ended"]
     changes = []
-    for write in np.sort(recording.writes[_is_apart(scenario, recording.writes)], order="due"):
+    for write in np.sort(sent_apart(scenario, recording), order="due"):
         since, until = _aftermath(scenario, write)
         its_marked = marked[_overlaps(marked, since, until)]
         its_lags = lags[(write["began"] <= acks["ended"]) & (acks["ended"] <= until)]
@@ -73,15 +73,21 @@ def is_giants(scenario: Scenario, writes: Table) -> Bools:
     return found
 
 
-def may_be_marked(scenario: Scenario, writes: Table, reads: Table) -> Bools:
+def may_be_marked(scenario: Scenario, recording: Recording, reads: Table) -> Bools:
     """Which of the reads came soon after new features for a very large vertex."""
     excused = np.zeros(len(reads), np.bool_)
     marked = np.flatnonzero(reads["marked"] > 0)
     marked_reads = reads[marked]
-    for write in freshness.saved(writes[_is_apart(scenario, writes)]):
+    for write in freshness.saved(sent_apart(scenario, recording)):
         if _arcs(scenario, write) > MAY_MARK_ARCS:
             excused[marked[_overlaps(marked_reads, *_aftermath(scenario, write))]] = True
     return excused
+
+
+def sent_apart(scenario: Scenario, recording: Recording) -> Table:
+    """The writes of giants' own writers."""
+    own = recording.writes[_is_apart(scenario, recording.writes)]
+    return np.append(own, recording.giants_elsewhere)
 
 
 def _is_apart(scenario: Scenario, writes: Table) -> Bools:

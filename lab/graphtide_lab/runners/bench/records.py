@@ -63,6 +63,7 @@ class Recording(NamedTuple):
     generator_cores: float  # the busiest load process's CPU time over the run's length
     load_cores: float = 0.0  # that of all of them
     load_bytes: int = 0  # the sum of their peaks of memory
+    giants_elsewhere: Table = np.zeros(0, WRITE)  # writes of giants' writers on other machines
 
 
 def select_rows(rows: Rows, which: Bools | Int64s) -> Rows:

@@ -46,7 +46,7 @@ def tally(scenario: Scenario, recording: Recording) -> list[Tally]:
     is_stale = freshness.has_stale_row(writes, every_read)
     is_fresh = ~(is_probe | is_stale | every_read["failed"])
     is_silently_stale = freshness.has_silently_stale_row(writes, every_read)
-    is_stale &= is_silently_stale | ~giants.may_be_marked(scenario, writes, every_read)
+    is_stale &= is_silently_stale | ~giants.may_be_marked(scenario, recording, every_read)
     lags, is_ordinary = _lags(acks, recording.probes), ~giants.is_giants(scenario, acks)
 
     def of_second(write_rows: Int64s, ack_rows: Int64s, read_rows: Int64s) -> Tally:

@@ -101,7 +101,12 @@ class GiantWriter(_Sender):
         clock = self._board.clock()
         async with asyncio.TaskGroup() as tasks:
             for batch in self._made:
-                await clock.reach(due := batch.tick / TICKS_PER_SECOND)
+                due = batch.tick / TICKS_PER_SECOND
+                while clock.now() < due and not self._board.is_cut_short():
+                    await clock.reach(min(due, clock.now() + 1))
+                if self._board.is_cut_short():
+                    self._table = self._table[: batch.number]
+                    break
                 tasks.create_task(self._write(batch, batch.number, due))
         self._refusals.report("of a giant's writes were refused")
         return Writes(self._table, self._ticks)
@@ -110,7 +115,7 @@ class GiantWriter(_Sender):
 class Writer(_Sender):
     """Makes its batches ahead of time, in a thread, since a purge's search takes milliseconds.
 
-    On the large rig many writers share a process, whose threads would fight for the GIL.
+    In a lean scenario many writers share a process, whose threads would fight for the GIL.
     """
 
     def __init__(self, client: AsyncClient, scenario: Scenario, index: int, board: Board) -> None:
@@ -140,7 +145,7 @@ class Writer(_Sender):
         return Writes(self._table, self._ticks)
 
     def _begin_making(self, tick: int) -> Future[list[_Batch]]:
-        if not self._scenario.is_large:
+        if not self._scenario.is_lean:
             return self._maker.submit(self._make_from, tick)
         made: Future[list[_Batch]] = Future()
         made.set_result(self._make_from(tick))

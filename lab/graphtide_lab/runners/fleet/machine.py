@@ -8,6 +8,7 @@ import asyncio
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -24,8 +25,9 @@ from graphtide.protocol.access import Access, Address
 from graphtide.protocol.arrays import Int32s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.tokens import Role, narrow
-from graphtide_lab.checkers.fleet_sample import gather_evidence
+from graphtide_lab.checkers.fleet_sample import gather_evidence, writers_of
 from graphtide_lab.runners.bench.figures import traffic
+from graphtide_lab.runners.bench.giants import giant_changes, sent_apart
 from graphtide_lab.runners.bench.load import Duty, Load, prepared_load
 from graphtide_lab.runners.bench.records import Recording, Rows
 from graphtide_lab.runners.bench.run import Watcher
@@ -34,6 +36,7 @@ from graphtide_lab.runners.fleet.checking import keep_evidence
 from graphtide_lab.runners.fleet.outcome import brief_verdict, service_limits
 from graphtide_lab.runners.fleet.summary import Machine, Summary, merged
 from graphtide_lab.runners.fleet.team import PATIENCE_S, Team, TeamBroken, assembled
+from graphtide_lab.runners.fleet.watching import watching
 from graphtide_lab.runners.fleet.workers import ask_every_assignment, runs_between
 from graphtide_lab.workloads.requests import one_of_each_partition
 from graphtide_lab.workloads.scenario import Scenario
@@ -112,7 +115,7 @@ def _judge(team: Team, own: Summary, out: Path) -> bool:
     if parts:
         whole = merged([msgspec.msgpack.decode(part[0].tobytes(), type=Summary) for part in parts])
         _publish(whole, out)
-        limits = service_limits(whole.scenario, whole.tallies)
+        limits = service_limits(whole)
     return bool(team.pool(np.array([each.is_met for each in limits], bool))[0].all())
 
 
@@ -139,19 +142,35 @@ def _send_load(
             load.start()
             clock = load.board.clock()
             began = time.time() - clock.now()
-            seconds = _follow(scenario, load, post, watcher)
+            with (
+                nullcontext([])
+                if post.index
+                else watching(post.cluster, scenario.workers) as rounds
+            ):
+                seconds = _follow(scenario, load, post, watcher)
             watcher.doing("waiting for the last writes")
             after = asker.submit(ask_workers)
             recording = _finish(load, post.patience_s)
+        recording = _with_giants_writes(team, scenario, recording)
         tallies, cores = tally(scenario, recording), round(recording.generator_cores, 2)
     # Results are passed around, so they do not have the key.
     public = replace(scenario, seconds=seconds, partitioner=UNKEYED)
     machine = Machine.of(post.index, traffic(public, tallies))
-    summary = Summary(public, [machine], team.size, began, tallies, cores)
+    summary = Summary(public, [machine], team.size, began, tallies, cores, rounds=rounds)
+    summary.giant_changes = giant_changes(scenario, recording)
     if (statuses := after.result()) is not None:
         summary.audit_failures = sum(each.audit_failures for each in statuses)
         summary.workers = runs_between(before.result() or [], statuses, began)
     return summary, recording
+
+
+def _with_giants_writes(team: Team, scenario: Scenario, recording: Recording) -> Recording:
+    """They excuse marks on every machine. Members start their clocks a few round trips apart."""
+    own = sent_apart(scenario, recording)
+    with suppress(TeamBroken):  # the next call fails too, and then this member's summary is kept
+        [everyone] = team.pool(own)
+        return recording if len(own) else recording._replace(giants_elsewhere=everyone)
+    return recording
 
 
 def _follow(scenario: Scenario, load: Load, post: Post, watcher: Watcher) -> float:
@@ -178,7 +197,7 @@ def _finish(load: Load, patience_s: float) -> Recording:
 
 
 def _duty(scenario: Scenario, post: Post, team: Team) -> Duty:
-    shares, probed = team.part_of(scenario.market.shares), team.part_of(scenario.workers)
+    (shares, of_giants), probed = writers_of(team, scenario), team.part_of(scenario.workers)
     return Duty(
         target=post.cluster.urls,
         token=post.cluster.token,
@@ -189,6 +208,7 @@ def _duty(scenario: Scenario, post: Post, team: Team) -> Duty:
         probed=probed or range(probed.start, probed.start + 1),  # if machines outnumber workers
         probe_every_s=PROBE_EVERY_S,
         reader_nap_s=post.reader_nap_s,
+        giant_writers=of_giants,
     )
 
 

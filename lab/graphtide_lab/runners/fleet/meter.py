@@ -32,6 +32,10 @@ class Sample(msgspec.Struct, array_like=True):
     sent_bytes: int  # on the busiest interface, since a tunnel's bytes pass through two
     received_bytes: int
     cpu_s: dict[str, float]  # by the role of our servers, and the name of other programs
+    softirq_s: float  # of `busy_s`
+    context_switches: int
+    packets: int  # in and out, on the busiest interface
+    repeated_segments: int  # that TCP sent again
 
 
 def record(kind: str, path: Path, seconds: int | None) -> None:
@@ -88,4 +92,14 @@ def _sample(kind: str, programs: _Programs) -> Sample:
         sent_bytes=max((card.bytes_sent for card in cards), default=0),
         received_bytes=max((card.bytes_recv for card in cards), default=0),
         cpu_s=programs.cpu_seconds(),
+        softirq_s=cpu.softirq,
+        context_switches=psutil.cpu_stats().ctx_switches,
+        packets=max((card.packets_sent + card.packets_recv for card in cards), default=0),
+        repeated_segments=_tcp_counter("RetransSegs"),
     )
+
+
+def _tcp_counter(name: str) -> int:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, counts = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(counts[names.index(name)])

@@ -15,6 +15,7 @@ from graphtide.protocol.arrays import Int64s
 from graphtide_lab.checkers.replay import Checked
 from graphtide_lab.runners.bench import figures, report
 from graphtide_lab.runners.bench.figures import Served, Traffic
+from graphtide_lab.runners.bench.giants import SAVED_WITHIN_S, GiantChange
 from graphtide_lab.runners.bench.outcome import (
     MEMORY_GROWTH,
     Condition,
@@ -28,6 +29,7 @@ from graphtide_lab.runners.fleet import meter, summary
 from graphtide_lab.runners.fleet.meter import Sample
 from graphtide_lab.runners.fleet.summary import Checks, Machine, Summary, merged
 from graphtide_lab.runners.fleet.usage import Usage, usage
+from graphtide_lab.runners.fleet.watching import Round, worker_histories
 from graphtide_lab.runners.fleet.workers import WorkerRun, worker_figures
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.scenario import Scenario
@@ -57,6 +59,8 @@ class FleetOutcome(msgspec.Struct):
     usage: dict[str, Usage]  # by kind of machine
     workers: list[WorkerRun]
     timeline: list[Served]
+    giant_changes: list[GiantChange]
+    rounds: list[Round]
 
 
 def merge(folders: list[Path]) -> FleetOutcome:
@@ -77,7 +81,7 @@ def merge(folders: list[Path]) -> FleetOutcome:
         made.append(Condition("growth of memory, times", max(growths, default=1), MEMORY_GROWTH))
     elif scenario.seconds >= FULL_RUN_SECONDS:
         made.append(Condition("workers with no audit or no snapshot", _lacking_chores(whole), 0))
-    conditions = [*service_limits(scenario, tallies), *kept, *made]
+    conditions = [*service_limits(whole), *kept, *made]
     return FleetOutcome(
         holds=all(condition.is_met for condition in conditions),
         is_right=all(condition.is_met for condition in kept),
@@ -91,6 +95,8 @@ def merge(folders: list[Path]) -> FleetOutcome:
         usage=used,
         workers=workers,
         timeline=_timeline(tallies),
+        giant_changes=whole.giant_changes,
+        rounds=whole.rounds,
     )
 
 
@@ -102,7 +108,7 @@ def _lacking_chores(run: Summary) -> int:
 def brief_verdict(run: Summary) -> str:
     """One line on speed, for whoever must choose the next run. It knows nothing of the oracle."""
     traffic = figures.traffic(run.scenario, run.tallies)
-    missed = [each.name for each in service_limits(run.scenario, run.tallies) if not each.is_met]
+    missed = [each.name for each in service_limits(run) if not each.is_met]
     lag, timeline = traffic.send_to_visible, _timeline(run.tallies)
     parts = [
         f"MISSES {' + '.join(missed)}" if missed else "MEETS the limits",
@@ -110,13 +116,15 @@ def brief_verdict(run: Summary) -> str:
         f"{traffic.updates_per_second:,.0f} updates/s, {traffic.refused_writes:,} refused",
         f"{traffic.ids_read_per_second:,.0f} ids/s, {traffic.fresh_share:.3%} of reads fresh",
         f"lag p50 {lag.p50:,.0f}, max {lag.max:,.0f} ms",
-        f"p99 of acks {traffic.ack.p99:,.0f}, of reads {traffic.read.p99:,.0f} ms",
+        f"acks p50 {traffic.ack.p50:,.0f}, p99 {traffic.ack.p99:,.0f}, max {traffic.ack.max:,.0f}",
+        f"reads p50 {traffic.read.p50:,.0f}, p99 {traffic.read.p99:,.0f} ms",
         f"sent late by {traffic.writes_sent_late.p99:,.0f} and {traffic.reads_sent_late.p99:,.0f}",
         f"{traffic.silently_stale_reads + traffic.backward_rows} unmarked or backwards",
         f"{_lacking_chores(run)} workers lack an audit or a snapshot",
         f"{len(run.machines)} of {run.team_size} load machines",
         *map(": ".join, _machine_figures(run.machines)),
         *map(": ".join, _event_figures(run.scenario, timeline)),
+        *map(": ".join, _giant_figures(run.giant_changes)),
     ]
     return "; ".join(parts)
 
@@ -127,6 +135,16 @@ def _machine_figures(machines: list[Machine]) -> Iterator[tuple[str, str]]:
     yield "median load machine", f"p99 of acks {acks:,.0f}, of reads {reads:,.0f} ms"
     latest = sorted(machines, key=lambda each: -each.reads_late_ms)[:_LATEST_NAMED]
     yield "latest reads", ", ".join(f"part {m.index} by {m.reads_late_ms:,.0f} ms" for m in latest)
+
+
+def _giant_figures(changes: list[GiantChange]) -> Iterator[tuple[str, str]]:
+    if changes:
+        yield (
+            "features sent apart",
+            f"{len(changes)} batches, for up to {max(each.arcs for each in changes):,} arcs, "
+            f"answered within {max(each.ack_s for each in changes):.2f} s, "
+            f"worst lag {max(each.worst_lag_s for each in changes):.2f} s",
+        )
 
 
 def _timeline(tallies: list[Tally]) -> list[Served]:
@@ -148,10 +166,13 @@ def _event_figures(scenario: Scenario, timeline: list[Served]) -> Iterator[tuple
         yield "celebrities' changes", f"{stale:,} reads marked or stale, worst lag {lag_ms:,.0f} ms"
 
 
-def service_limits(scenario: Scenario, tallies: list[Tally]) -> list[Condition]:
+def service_limits(run: Summary) -> list[Condition]:
     """The conditions on speed, which the clients' own records decide."""
+    scenario, tallies = run.scenario, run.tallies
     if scenario.workload is not Workload.OVERLOAD:
-        return healthy(figures.traffic(scenario, tallies), READ_P99_MS)
+        ack_s = max((each.ack_s for each in run.giant_changes if each.is_giant), default=0)
+        of_giants = Condition("a giant's acknowledgement, s", ack_s, SAVED_WITHIN_S)
+        return [*healthy(figures.traffic(scenario, tallies), READ_P99_MS), of_giants]
     last = max(_troubled_seconds(tallies), default=0)
     after_s = max(0, last + 1 - scenario.measured_until)
     return [Condition("fresh again after, s", after_s, FRESH_AGAIN_S)]
@@ -178,11 +199,13 @@ def print_outcome(outcome: FleetOutcome, console: Console) -> None:
     rows = [
         *report.traffic_figures(outcome.traffic, cores),
         *_event_figures(outcome.scenario, outcome.timeline),
+        *_giant_figures(outcome.giant_changes),
         *report.check_figures(outcome.checks.live, outcome.checks.final),
         *report.lateness_figures(outcome.traffic),
         *_machine_figures(outcome.load_machines),
         *(row for kind, each in outcome.usage.items() for row in _usage_figures(kind, each)),
         *(worker_figures(outcome.workers, outcome.began) if outcome.workers else ()),
+        *worker_histories(outcome.rounds, outcome.began),
     ]
     console.print(report.describe_load(outcome.scenario))
     report.print_verdict(rows, outcome.conditions, outcome.traffic, console)
@@ -194,6 +217,11 @@ def _usage_figures(kind: str, used: Usage) -> Iterator[tuple[str, str]]:
     programs = used.cores_by_program | {"stolen by the host": used.stolen_cores}
     yield "  by program", ", ".join(f"{name} {cores:.3f}" for name, cores in programs.items())
     yield "  MB/s", f"{used.sent_mb_s:.1f} sent, {used.received_mb_s:.1f} received"
+    yield (
+        "  each second",
+        f"{used.packets_per_second:,.0f} packets, {used.repeated_segments_per_second:,.1f} sent "
+        f"again, {used.context_switches_per_second:,.0f} context switches",
+    )
     yield "  peak memory", f"{used.peak_mib:,} MiB"
 
 

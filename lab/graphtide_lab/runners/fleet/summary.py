@@ -8,7 +8,9 @@ import msgspec
 
 from graphtide_lab.checkers.replay import Checked
 from graphtide_lab.runners.bench.figures import Traffic
+from graphtide_lab.runners.bench.giants import GiantChange
 from graphtide_lab.runners.bench.tally import Tally, total
+from graphtide_lab.runners.fleet.watching import Round
 from graphtide_lab.runners.fleet.workers import WorkerRun
 from graphtide_lab.workloads.scenario import Scenario
 
@@ -46,6 +48,8 @@ class Summary(msgspec.Struct):
     generator_cores: float
     audit_failures: int | None = None  # only the first machine asks, after the load
     workers: list[WorkerRun] = []  # likewise, but also before it
+    rounds: list[Round] = []  # likewise, during it
+    giant_changes: list[GiantChange] = []
 
 
 def merged(summaries: list[Summary]) -> Summary:
@@ -65,4 +69,18 @@ def merged(summaries: list[Summary]) -> Summary:
         machines=[machine for each in summaries for machine in each.machines],
         tallies=tallies,
         generator_cores=max(each.generator_cores for each in summaries),
+        giant_changes=[
+            _worst(views)
+            for views in zip(*(each.giant_changes for each in summaries), strict=False)
+        ],
+    )
+
+
+def _worst(views: tuple[GiantChange, ...]) -> GiantChange:
+    """One change, as each machine's clients saw it."""
+    return msgspec.structs.replace(
+        views[0],
+        worst_lag_s=max(each.worst_lag_s for each in views),
+        marked_reads=sum(each.marked_reads for each in views),
+        marked_rows=sum(each.marked_rows for each in views),
     )

@@ -26,6 +26,9 @@ class Usage(msgspec.Struct):
     cores_by_program: dict[str, float]
     sent_mb_s: float
     received_mb_s: float
+    packets_per_second: float
+    repeated_segments_per_second: float
+    context_switches_per_second: float
     peak_mib: int  # of any one machine, at any second of the run
     memory_growth: float  # all machines' peak in the last third, over their peak until then
     busy_cores_by_second: list[float]
@@ -61,6 +64,9 @@ def usage(scenario: Scenario, began: float, machines: list[list[Sample]]) -> Usa
         cores_by_program={name: cores for name in programs if (cores := cores_of(name))},
         sent_mb_s=mean_rate(lambda sample: sample.sent_bytes / 1e6),
         received_mb_s=mean_rate(lambda sample: sample.received_bytes / 1e6),
+        packets_per_second=mean_rate(lambda sample: sample.packets),
+        repeated_segments_per_second=mean_rate(lambda sample: sample.repeated_segments),
+        context_switches_per_second=mean_rate(lambda sample: sample.context_switches),
         peak_mib=round(memory.max() / MIB),
         memory_growth=round(float(together.max() / together[:last_third].max()), 3),
         busy_cores_by_second=busy.mean(axis=0).round(2).tolist(),
