@@ -8,7 +8,7 @@ import asyncio
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -142,11 +142,7 @@ def _send_load(
             load.start()
             clock = load.board.clock()
             began = time.time() - clock.now()
-            with (
-                nullcontext([])
-                if post.index
-                else watching(post.cluster, scenario.workers) as rounds
-            ):
+            with watching(post.cluster, scenario.workers, post.index == 0) as rounds:
                 seconds = _follow(scenario, load, post, watcher)
             watcher.doing("waiting for the last writes")
             after = asker.submit(ask_workers)

@@ -47,8 +47,8 @@ class Round(msgspec.Struct, array_like=True):
 
 
 @contextmanager
-def watching(cluster: Access, workers: int) -> Iterator[list[Round]]:
-    """The list grows until the block ends."""
+def watching(cluster: Access, workers: int, is_asker: bool) -> Iterator[list[Round]]:
+    """The list grows until the block ends, on the one machine that asks for all."""
     rounds: list[Round] = []
     has_ended = threading.Event()
     interval_s = max(_LEAST_INTERVAL_S, workers / _STATUSES_PER_SECOND)
@@ -60,6 +60,9 @@ def watching(cluster: Access, workers: int) -> Iterator[list[Round]]:
                 rounds.append(Round(asked, {each.node: _glance(each) for each in answers}))
                 await asyncio.sleep(asked + interval_s - time.time())
 
+    if not is_asker:
+        yield rounds
+        return
     with ThreadPoolExecutor(1) as background:
         asking = background.submit(asyncio.run, keep_asking())
         try:
