@@ -171,29 +171,6 @@ async def test_the_other_replica_hides_a_fault(victim, fault, relays):
 
 
 @on_loop
-async def test_reads_follow_the_trailing_replica_so_that_either_can_be_lost(monkeypatch):
-    # a hedge may go to the leader
-    monkeypatch.setattr("graphtide.client.read.link.LATE_AFTER_S", 60)
-
-    async def until_heard(replica, position):
-        cluster[replica, 0].publish(position)
-        await until(lambda: cluster.heard_positions(replica, 0) == {position})
-
-    async with fake_cluster(1, replicas=2) as cluster:
-        for position in range(1, 21):
-            ahead, behind = position % 2, 1 - position % 2
-            await until_heard(ahead, position - 1)
-            await until_heard(behind, position - 1)
-            cluster[ahead, 0].published = position  # the client may learn it from an answer
-            assert (await cluster.read(np.array([1]))).positions == [position - 1]
-
-            await until_heard(ahead, position)
-            cluster[ahead, 0].calls.clear()
-            assert (await cluster.read(np.array([1]))).positions == [position - 1]
-            assert not cluster[ahead, 0].calls
-
-
-@on_loop
 async def test_a_slow_fresh_replica_is_awaited_rather_than_a_stale_one_used():
     async with fake_cluster(1, replicas=2) as cluster:
         cluster[0, 0].stale = True

@@ -20,6 +20,7 @@ from graphtide.client.read.directory import ReadDirectory
 from graphtide.client.read.follower import ReplicaSetFollower
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.reader import CLOSED
+from graphtide.client.read.slices import Slices
 from graphtide.client.target import Target, resolve
 from graphtide.log import connection
 from graphtide.log.connection import Log
@@ -141,6 +142,11 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
     @property
     def _type_widths(self) -> tuple[int, ...]:
         return self._session.follower.reader.replica_set.type_widths
+
+    @property
+    def slices(self) -> Slices:
+        """How ids are spread over the replicas that are serving."""
+        return self._session.follower.reader.replica_set.slices
 
     @property
     def read_counters(self) -> LookupCounters:

@@ -82,11 +82,13 @@ class Backend:
         """Rows no older than `at_least` or `seen`, and the token that covers them too."""
         deadline_s = time.monotonic() + timeout_s
         client = await self.client(timeout_s)
-        min_positions, cluster = MinPositions(RANGES), client.partitioner.fingerprint
+        # A range that straddled two slices would hold one's home to the other's position.
+        count = client.slices.ranges if client.slices.in_partition > 1 else RANGES
+        min_positions, cluster = MinPositions(count), client.partitioner.fingerprint
         if seen is not None:
             min_positions.adopt(seen, cluster)
         checked = check_ids(ids, client.schema, vertex_type_number(type, client.schema))
-        ranges = client.partitioner.owners(checked, RANGES)
+        ranges = client.partitioner.owners(checked, count)
         wanted = min_positions.of(ranges)
         while True:
             left_s = max(0.0, deadline_s - time.monotonic())

@@ -1,15 +1,13 @@
-"""The direct route: each partition's ids go to one of its workers, in one message.
+"""The direct route: each slice's ids go to one of its partition's workers, in one message.
 
 A partition is linked to when it is first needed. A lookup normally makes progress once, when all
 its rows have come. If a partition is held up, it does so without it, and again when that answers.
 """
 
 import asyncio
-import random
 import time
 from collections.abc import Mapping
 from contextlib import suppress
-from itertools import accumulate
 
 import numpy as np
 
@@ -17,7 +15,8 @@ from graphtide.client.read.channel import CHECK_INTERVAL_S, Greeting
 from graphtide.client.read.lookup import Lookup, LookupCounters, ReplicaSet
 from graphtide.client.read.min_positions import MinPositions
 from graphtide.client.read.pacing import Pacer
-from graphtide.client.read.replicas import PartitionRead, Replicas
+from graphtide.client.read.replicas import Link, PartitionRead, Replicas
+from graphtide.client.read.slices import Slices
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Float64s
 from graphtide.protocol.reads import MAX_IDS, PROMISE_S
@@ -33,7 +32,7 @@ class DirectRoute:
     def __init__(
         self, token: str, replica_set: ReplicaSet, pacer: Pacer, counters: LookupCounters
     ) -> None:
-        self.min_positions = MinPositions(replica_set.workers)
+        self.min_positions = MinPositions(replica_set.slices.ranges)
         self._token = token
         self._replica_set = replica_set
         self._pacer = pacer
@@ -73,13 +72,19 @@ class DirectRoute:
 
     def begin(self, lookup: Lookup) -> None:
         """Fetch the rows, for as long as it takes or until `end`."""
-        request = self._requests[lookup] = _PendingRequest(lookup, self.min_positions)
+        request = self._requests[lookup] = _PendingRequest(
+            lookup, self._replica_set.slices, self.min_positions
+        )
+        parts = []
+        for partition in request.partitions():
+            replicas = self._replicas(partition)
+            least = max(lookup.at_least, replicas.newest()) if lookup.eager else lookup.at_least
+            parts.append((replicas, request.cut(partition, least)))
         self._counters.messages += len(request.missing)
-        for part in list(request.missing):
-            replicas = self._replicas(part.partition)
-            if lookup.eager:
-                part.min_position = max(part.min_position, replicas.newest())
-            replicas.submit(part)
+        for replicas, own in parts:
+            for part in own:
+                replicas.submit(part)
+            replicas.note_use()
         if not self._checking:
             self._checking = True
             self._loop.call_later(CHECK_INTERVAL_S, self._check_links)
@@ -117,16 +122,16 @@ class DirectRoute:
     def explain(self, lookup: Lookup, row: int) -> str:
         """Why a row has not come, for an error's message."""
         missing = self._requests[lookup].missing
-        part = next(part for part, rows in missing.items() if rows.start <= row < rows.stop)
+        part = next(part for part in missing if part.bounds[0] <= row < part.bounds[-1])
         return self._replicas(part.partition).explain(part)
 
     def _replicas(self, partition: int) -> Replicas:
         replicas = self._partitions.get(partition)
         if replicas is None:
-            order = random.sample(self._replica_set.replicas, len(self._replica_set.replicas))
-            key = self._replica_set.partitioner
-            greetings = {each: Greeting.to(self._token, each, partition, key) for each in order}
-            replicas = self._partitions[partition] = Replicas(greetings, self._pacer)
+            numbers, key = self._replica_set.replicas, self._replica_set.partitioner
+            greetings = {each: Greeting.to(self._token, each, partition, key) for each in numbers}
+            replicas = Replicas(greetings, self._replica_set.slices, self._pacer)
+            self._partitions[partition] = replicas
             replicas.set_addresses(self._workers_of(partition))
         return replicas
 
@@ -139,29 +144,53 @@ class DirectRoute:
         }
 
     def _check_links(self) -> None:
-        for link in [link for each in self._partitions.values() for link in each.links.values()]:
-            link.check()
+        for replicas in list(self._partitions.values()):
+            replicas.check()
         self._checking = bool(self._requests)
         if self._checking:
             self._loop.call_later(CHECK_INTERVAL_S, self._check_links)
 
 
 class _PendingRequest:
-    """The parts of one lookup."""
+    """The parts of one lookup. It is their `Requester`."""
 
-    def __init__(self, lookup: Lookup, min_positions: MinPositions) -> None:
-        self.missing: dict[PartitionRead, slice] = {}  # with where their rows go
+    def __init__(self, lookup: Lookup, slices: Slices, min_positions: MinPositions) -> None:
+        self.missing: set[PartitionRead] = set()
+        self._expected: set[PartitionRead] = set()  # those that are not held up
         self._lookup = lookup
+        self._slices = slices
         self._min_positions = min_positions
-        counts = np.bincount(lookup.owners).tolist()
-        for partition, stop in enumerate(accumulate(counts)):
-            for start in range(stop - counts[partition], stop, MAX_IDS):
-                rows = slice(start, min(start + MAX_IDS, stop))
-                min_position = max(lookup.at_least, min_positions[partition])
-                request = partition, lookup.ids[rows], min_position, lookup.deadline
-                part = PartitionRead(*request, self._deliver, self._stop_expecting)
-                self.missing[part] = rows
-        self._expected = set(self.missing)  # those that are not held up
+
+    def partitions(self) -> list[int]:
+        """Those that own any of the ids."""
+        bounds = self._lookup.bounds[:: self._slices.ranges_in_partition]
+        return [each for each in range(len(bounds) - 1) if bounds[each] < bounds[each + 1]]
+
+    def cut(self, partition: int, at_least: int) -> list[PartitionRead]:
+        """Make a part of each of the partition's slices that has ids, or several if it has many."""
+        lookup, step, count = (
+            self._lookup,
+            self._slices.ranges_in_slice,
+            self._slices.ranges_in_partition,
+        )
+        offset, parts = partition * count, []
+        needed = self._min_positions.between(offset, offset + count)
+        if at_least:
+            needed = [max(each, at_least) for each in needed]
+        for first in range(0, count, step):
+            bounds = whole = lookup.bounds[offset + first : offset + first + step + 1]
+            for start in range(whole[0], whole[-1], MAX_IDS):
+                if whole[-1] - whole[0] > MAX_IDS:
+                    bounds = [min(max(each, start), start + MAX_IDS) for each in whole]
+                ids, own = lookup.ids[start : bounds[-1]], needed[first : first + step]
+                parts.append(
+                    PartitionRead(
+                        partition, first, bounds, ids, own, max(own), lookup.deadline, self
+                    )
+                )
+        self.missing.update(parts)
+        self._expected.update(parts)
+        return parts
 
     def give_up(self) -> list[PartitionRead]:
         """The parts that are still missing. They are let go of, since they refer back to this."""
@@ -170,17 +199,23 @@ class _PendingRequest:
         self._expected.clear()
         return parts
 
-    def _deliver(
-        self, part: PartitionRead, position: int, clock: int, mark: int, embeddings: Float32s
-    ) -> None:
-        self._min_positions.lift(part.partition, position)
-        lookup, rows = self._lookup, self.missing.pop(part)
-        lookup.embeddings[rows] = embeddings.reshape(len(part.ids), -1)
-        lookup.positions[rows], lookup.clocks[rows] = position, clock
-        lookup.marks[rows] = mark
-        self._stop_expecting(part)
+    def deliver(self, part: PartitionRead, link: Link, rows: Float32s) -> None:
+        first = part.partition * self._slices.ranges_in_partition + part.first_range
+        self._min_positions.lift(first, link.position, len(part.min_positions))
+        lookup, own = self._lookup, slice(part.bounds[0], part.bounds[-1])
+        lookup.embeddings[own] = rows.reshape(len(part.ids), -1)
+        lookup.positions[own], lookup.clocks[own] = link.position, link.log_clock
+        lookup.marks[own] = link.mark
+        self.missing.remove(part)
+        self.hold_up(part)
 
-    def _stop_expecting(self, part: PartitionRead) -> None:
+    def replace(self, part: PartitionRead) -> None:
+        for parts in (self.missing, self._expected):
+            if part in parts:
+                parts.remove(part)
+                parts.update(part.pieces)
+
+    def hold_up(self, part: PartitionRead) -> None:
         self._expected.discard(part)
         if not self._expected:
             self._lookup.on_progress()

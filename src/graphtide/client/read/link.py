@@ -4,6 +4,7 @@ Each read sent on a link is reported to its listener exactly once, as answered, 
 Its position is `UNPUBLISHED` whenever it cannot be read from.
 """
 
+import math
 import time
 from collections import deque
 from typing import Generic, Protocol, TypeVar
@@ -20,6 +21,7 @@ from graphtide.protocol.reads import MAX_SILENCE_S, STALE, UNPUBLISHED, Answer
 LATE_AFTER_S = 0.025
 MAX_UNANSWERED = 256  # reads, so 8 MiB at most
 RECONNECT_DELAY_S = 0.1
+ROUND_TRIP_SMOOTHING = 0.2
 
 Tag = TypeVar("Tag")
 
@@ -36,8 +38,11 @@ class LinkListener(Protocol[Tag]):
     def lost(self, link: "WorkerLink[Tag]", tags: list[Tag]) -> None:
         """The connection ended, and these reads will never be answered."""
 
+    def advanced(self, link: "WorkerLink[Tag]") -> None:
+        """Its position is new, and nothing else."""
+
     def changed(self, link: "WorkerLink[Tag]") -> None:
-        """One of the link's public attributes is new, or its watch has ended."""
+        """It has begun or ceased to be stale, late, slow or full, or its watch has ended."""
 
 
 class WorkerLink(ServerChannel, Generic[Tag]):
@@ -49,20 +54,23 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         super().__init__(address, greeting, pacer, RECONNECT_DELAY_S)
         self.position = UNPUBLISHED
         self.mark = STALE  # or `UNPROVEN`, or 0
+        self.stale = True  # that is its mark
         self.late = False  # its oldest unanswered read is overdue
+        self.slow = False  # and by more than the allowance for what all replicas take
+        self.round_trip_s = 0.0  # of late
+        self.asked_s = -math.inf  # when the last read was sent
         self.full = False  # it must be sent no reads, until half of those in flight are answered
         self._listener = listener
         self._unanswered: deque[tuple[float, int, Tag]] = deque()  # when sent, and how many ids
         self._watching = False
-
-    @property
-    def stale(self) -> bool:
-        return self.mark == STALE
+        self._allowance_s = 0.0
+        self._checked_s = -math.inf
 
     def read(self, ids: Int64s, deadline: float, tag: Tag) -> None:
         """Ask for the rows of `ids`, int64 [1 to MAX_IDS]."""
-        self._unanswered.append((time.monotonic(), len(ids), tag))
-        self.backlog.note_read(len(ids), time.monotonic())
+        self.asked_s = now_s = time.monotonic()
+        self._unanswered.append((now_s, len(ids), tag))
+        self.backlog.note_read(len(ids), now_s)
         self.full = len(self._unanswered) == MAX_UNANSWERED
         self._send(reads.encode_read(ids, deadline_s=deadline + self._clock_offset_s))
 
@@ -80,31 +88,50 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         """The tags of the reads in flight."""
         return [tag for _, _, tag in self._unanswered]
 
-    def check(self) -> None:
-        """Notice lateness and silence. To be called every `CHECK_INTERVAL_S` while it matters."""
-        if not self.late and self._is_overdue():
-            self.late = True
-            self._listener.changed(self)
+    def delay_s(self, now_s: float) -> float:
+        """The age of its oldest unanswered read."""
+        return now_s - self._unanswered[0][0] if self._unanswered else 0.0
+
+    def check(self, allowance_s: float) -> bool:
+        """Notice lateness and silence. To be called every `CHECK_INTERVAL_S` while it matters.
+
+        Returns whether it has become late or slow. A read must outlast two checks, since after a
+        pause of the client its answer may be waiting in the socket.
+        """
         if self._unanswered or self._watching:
             self._count_silence()
+        before, now_s = (self.late, self.slow), time.monotonic()
+        if self.delay_s(self._checked_s) > 0:
+            overdue_s = self.delay_s(now_s) - self._late_after_s()
+            self.late, self.slow = self.late or overdue_s > 0, self.slow or overdue_s > allowance_s
+        self._allowance_s, self._checked_s = allowance_s, now_s
+        return before != (self.late, self.slow)
 
     def _take_rows(self, kind: int, number: int, stale: bool, body: bytearray) -> None:
         if kind not in (Answer.ROWS, Answer.EXPIRED) or not self._unanswered:
             self._hang_up(GIBBERISH)
             return
         sent_s, count, tag = self._unanswered.popleft()
-        before = (self.position, self.stale, self.late, self.full)
+        position, before = self.position, (self.stale, self.late, self.slow, self.full)
         self._note(number, stale, sent_s)
-        self.late = self.late and self._is_overdue()
+        now_s, late_after_s = self.heard_s, self._late_after_s()
+        trip_s = min(now_s - sent_s, late_after_s + self._allowance_s)  # a stall counts for little
+        self.round_trip_s += ROUND_TRIP_SMOOTHING * (trip_s - self.round_trip_s)
+        if self.late:
+            overdue_s = self.delay_s(now_s) - late_after_s
+            self.late, self.slow = overdue_s > 0, self.slow and overdue_s > self._allowance_s
         self.full = self.full and len(self._unanswered) > MAX_UNANSWERED // 2
+        has_changed = before != (self.stale, self.late, self.slow, self.full)
         if kind == Answer.ROWS:
-            self.backlog.note_answer(count, time.monotonic())
+            self.backlog.note_answer(count, now_s)
             self._listener.answered(self, tag, np.frombuffer(body, np.float32))
         else:
             self.backlog.ids -= count
             self._listener.expired(self, tag)
-        if before != (self.position, self.stale, self.late, self.full):
+        if has_changed:
             self._listener.changed(self)
+        elif position != number:
+            self._listener.advanced(self)
 
     def _take_status(self, position: int, stale: bool) -> None:
         self._note(position, stale, self._connected_s)
@@ -114,14 +141,14 @@ class WorkerLink(ServerChannel, Generic[Tag]):
     def _note(self, position: int, stale: bool, asked_s: float) -> None:
         mark = self._judge_clock(asked_s)
         self.position, self.mark = position, STALE if stale else mark
+        self.stale = self.mark == STALE
 
-    def _is_overdue(self) -> bool:
-        limit_s = LATE_AFTER_S + self._pacer.pause_ms / 1000 / 2  # a pause spaces its turns too
-        return bool(self._unanswered) and time.monotonic() - self._unanswered[0][0] > limit_s
+    def _late_after_s(self) -> float:
+        return LATE_AFTER_S + self._pacer.pause_ms / 1000 / 2  # a pause spaces its turns too
 
     def _forget_connection(self) -> None:
-        self.position, self.mark = UNPUBLISHED, STALE
-        self.late = self.full = self._watching = False
+        self.position, self.mark, self.stale = UNPUBLISHED, STALE, True
+        self.late = self.slow = self.full = self._watching = False
         tags = self.unanswered()
         self._unanswered.clear()
         self._listener.lost(self, tags)

@@ -1,13 +1,15 @@
-"""What a route is given to fetch: distinct ids, grouped by owner, and room for their rows."""
+"""What a route is given to fetch: distinct ids, grouped by range, and room for their rows."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.client.read.slices import Slices, slices_for
 from graphtide.protocol.arrays import Int64s
-from graphtide.protocol.partition import Partitioner, owners_of_scrambled
+from graphtide.protocol.partition import Partitioner
 
 MISSING = -1  # the position of a row that has not come
 
@@ -22,6 +24,10 @@ class ReplicaSet(NamedTuple):
     partitioner: Partitioner
     type_widths: tuple[int, ...] = ()  # as in `Replica`
 
+    @property
+    def slices(self) -> Slices:
+        return slices_for(self.workers, len(self.replicas))
+
 
 class Lookup:
     """A route fills in the rows, and calls `on_progress` whenever they are worth a look."""
@@ -35,8 +41,10 @@ class Lookup:
         on_progress: Callable[[], None],
     ) -> None:
         """`wanted` is int64 [1 or more], and may have repeats."""
-        # `owners` rise, and `rows` says where each of `wanted` is in `ids`.
-        self.ids, self.owners, self.rows = _distinct(wanted, replica_set)
+        # `bounds` has where each range begins in `ids`, and then their end.
+        # `rows` says where each of `wanted` is in `ids`.
+        self.ids, self.bounds, self.rows = _distinct(wanted, replica_set)
+        self._slices = replica_set.slices
         self.at_least = at_least
         self.deadline = deadline  # by `time.monotonic`: after it nobody wants the rows
         self.eager = False  # for the rows of whichever replica is ahead
@@ -45,6 +53,16 @@ class Lookup:
         self.positions = np.full(len(self.ids), MISSING, np.int64)
         self.clocks = np.empty(len(self.ids), np.int64)  # the log's, in ms
         self.marks = np.zeros(len(self.ids), np.uint8)  # `STALE`, `UNPROVEN`, both or neither
+
+    @cached_property
+    def ranges(self) -> Int64s:
+        """That of each of `ids`. They rise."""
+        return np.arange(self._slices.ranges).repeat(np.diff(self.bounds))
+
+    @cached_property
+    def owners(self) -> Int64s:
+        """The partition of each of `ids`."""
+        return self.ranges // self._slices.ranges_in_partition
 
     def close(self) -> None:
         """Tell of no more progress. This breaks a cycle, so the rows are freed at once."""
@@ -69,8 +87,8 @@ class LookupCounters:
         self.distinct_ids += len(lookup.ids)
 
 
-def _distinct(ids: Int64s, replica_set: ReplicaSet) -> tuple[Int64s, Int64s, Int64s]:
-    """Each id once, in order of owner; their owners; and where each of `ids` is among them."""
+def _distinct(ids: Int64s, replica_set: ReplicaSet) -> tuple[Int64s, list[int], Int64s]:
+    """Each id once, in order of range; the ranges' bounds; and where each of `ids` has gone."""
     scrambled = replica_set.partitioner.scramble(ids)
     order = scrambled.argsort()
     ordered = scrambled[order]
@@ -79,4 +97,6 @@ def _distinct(ids: Int64s, replica_set: ReplicaSet) -> tuple[Int64s, Int64s, Int
     np.not_equal(ordered[1:], ordered[:-1], out=is_first[1:])
     rows = np.empty(len(ids), np.int64)
     rows[order] = is_first.cumsum() - 1
-    return ids[order[is_first]], owners_of_scrambled(ordered[is_first], replica_set.workers), rows
+    distinct = ordered[is_first]
+    starts = distinct.searchsorted(replica_set.slices.starts).tolist()
+    return ids[order[is_first]], [*starts, len(distinct)], rows

@@ -1,9 +1,8 @@
 """What a client has seen: for each range of the scrambled ids, the position not to go below.
 
-The ranges are the cluster's partitions, so that one which lags holds up only its own vertices.
-Partition p of n covers the stretch from p/n to (p+1)/n of the scrambled space. Minimum positions
-taken with one number of workers therefore carry over to any other: each range gets the highest it
-overlaps.
+The ranges are those of `Slices`, so a worker that lags holds up only its own vertices. Range r of n
+covers the stretch from r/n to (r+1)/n of the scrambled space. Minimum positions taken with one
+number of ranges therefore carry over to any other: each range gets the highest it overlaps.
 """
 
 import base64
@@ -21,27 +20,33 @@ _MAX_UNPACKED_BYTES = 1 << 20
 
 
 class MinPositions:
-    """One position for each partition. None ever falls."""
+    """One position for each range. None ever falls."""
 
-    def __init__(self, workers: int) -> None:
-        self._positions = array("q", [0] * workers)  # quick to use one at a time
+    def __init__(self, ranges: int) -> None:
+        self._positions = array("q", [0] * ranges)  # quick to use one at a time
         self._column = np.frombuffer(self._positions, np.int64)  # the same memory
 
-    def __getitem__(self, partition: int) -> int:
-        return self._positions[partition]
+    def __getitem__(self, range_: int) -> int:
+        return self._positions[range_]
 
-    def lift(self, partition: int, position: int) -> None:
-        """Note that `position` was seen for some vertex of `partition`."""
-        if position > self._positions[partition]:
-            self._positions[partition] = position
+    def between(self, start: int, stop: int) -> list[int]:
+        """Those of the ranges from `start` up to `stop`."""
+        return self._positions[start:stop].tolist()
 
-    def of(self, partitions: Int64s) -> Int64s:
-        """The minimum position of each of the partitions, int64 [n]."""
-        return self._column[partitions]
+    def lift(self, first: int, position: int, count: int = 1) -> None:
+        """Note that `position` was seen for some vertex of `count` ranges, from `first` on."""
+        positions = self._positions
+        for each in range(first, first + count):
+            if position > positions[each]:
+                positions[each] = position
 
-    def lift_each(self, partitions: Int64s, positions: Int64s) -> None:
+    def of(self, ranges: Int64s) -> Int64s:
+        """The minimum position of each of the ranges, int64 [n]."""
+        return self._column[ranges]
+
+    def lift_each(self, ranges: Int64s, positions: Int64s) -> None:
         """`lift` for two columns, int64 [n]."""
-        np.maximum.at(self._column, partitions, positions)
+        np.maximum.at(self._column, ranges, positions)
 
     def encode(self, cluster: str = "") -> str:
         """The minimum positions as text that is safe in a URL, a header or JSON.
@@ -54,14 +59,15 @@ class MinPositions:
         return f"{seen}.{cluster}" if cluster else seen
 
     def adopt(self, seen: str, cluster: str = "") -> None:
-        """Rise to minimum positions that `encode` gave, whatever number of workers it had."""
+        """Rise to minimum positions that `encode` gave, whatever number of ranges it had."""
         theirs, origin = _decode(seen)
         if cluster and origin and origin != cluster:
             raise InvalidInput("this was seen in another cluster, as before a restore: drop it")
-        workers = len(self._positions)
-        for partition in range(workers):
-            others = overlapping(partition, workers, len(theirs))
-            self.lift(partition, max(theirs[others.start : others.stop]))
+        ranges = len(self._positions)
+        if len(theirs) != ranges:
+            overlaps = [overlapping(each, ranges, len(theirs)) for each in range(ranges)]
+            theirs = [max(theirs[each.start : each.stop]) for each in overlaps]
+        np.maximum(self._column, theirs, out=self._column)
 
 
 def _decode(seen: str) -> tuple[list[int], str]:

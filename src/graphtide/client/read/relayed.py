@@ -124,7 +124,7 @@ class RelayedRoute:
         if not self._relays:
             self.direct.begin(lookup)
             return
-        needed = np.maximum(self.direct.min_positions.of(lookup.owners), lookup.at_least)
+        needed = np.maximum(self.direct.min_positions.of(lookup.ranges), lookup.at_least)
         detours = Detours(lookup, self._replica_set, self.direct)
         request = self._requests[lookup] = _PendingRequest(lookup, needed, detours)
         self._pacer.hear(PAUSE_MS_PER_STRETCH * len(self._choices))
@@ -250,8 +250,9 @@ class RelayedRoute:
         if lookup not in self._requests:
             return
         good = positions >= request.needed[rows]
-        if not good.all():
-            lookup.eager = True  # a relay prefers the replica that trails
+        # The client has seen more than their home has, so some other replica may well have it.
+        is_ahead = not lookup.eager and (request.needed[rows[~good]] > lookup.at_least).any()
+        lookup.eager |= not good.all()
         # The relay cannot reach every replica, but the client may, and may have read from another.
         if (is_unsure := came["stale"] & UNSURE != 0).any():
             self._accept_later(lookup, rows[good & is_unsure], came[good & is_unsure])
@@ -260,9 +261,13 @@ class RelayedRoute:
         if not good.all():
             came, rows = came[good], rows[good]
         self._accept(lookup, rows, came)
+        if is_ahead and lookup in self._requests and len(stranded := request.stranded()):
+            request.asked = {}  # the same relay, which from then on goes no lower either
+            self._counters.retries += 1
+            self._ask(request, stranded)
 
     def _accept(self, lookup: Lookup, rows: Int64s, came: NDArray[np.void]) -> None:
-        self.direct.min_positions.lift_each(lookup.owners[rows], came["position"])
+        self.direct.min_positions.lift_each(lookup.ranges[rows], came["position"])
         lookup.embeddings[rows] = came["embedding"]
         lookup.positions[rows], lookup.clocks[rows] = came["position"], came["clock"]
         lookup.marks[rows] = came["stale"]

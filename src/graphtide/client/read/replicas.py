@@ -1,51 +1,89 @@
 """Which replica of a partition answers a read: choosing, waiting, hedging and failing over.
 
 An answer is accepted only at or above the part's minimum position. Among the workers that have
-reached it, fresh comes before stale and prompt before late. After that the one that *trails* is
-preferred: whatever it shows, the other has published too, so losing either of them holds up no
-read. Replicas overtake each other with every window, which spreads the reads over both. An
-overloaded worker comes last, and is sent no read that another has in hand.
+reached it, fresh comes before stale, prompt before slow, and any other before one on probation.
+After that the order is the range's own, which begins with the home of its slice. So while all are
+well, each is asked only for its own slice, and is never held to a position that another has shown.
 """
 
 import time
-from collections.abc import Callable
 from dataclasses import dataclass, field
+from statistics import median_low
+from typing import Protocol
 
 from graphtide.client.read.channel import CONNECTING, Greeting
 from graphtide.client.read.link import WorkerLink
 from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.probation import Probation
+from graphtide.client.read.slices import Slices
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.reads import PROMISE_S, UNPUBLISHED
 
 IDLE_AFTER_S = 5.0  # a partition that is not being read is not watched, which spares its workers
+UNASKED_S = 0.05  # until then a worker's answers tell all that a watch would
+SLOW_IN_ROUND_TRIPS = 3  # the usual ones, beyond being late. So an overload of all moves no slice
+
+Link = WorkerLink["PartitionRead"]
+
+
+class Requester(Protocol):
+    """Whoever wants the rows of some parts."""
+
+    def deliver(self, part: "PartitionRead", link: Link, rows: Float32s) -> None:
+        """The rows are flattened, and have the link's position, clock and mark."""
+
+    def hold_up(self, part: "PartitionRead") -> None:
+        """The answer will not come promptly."""
+
+    def replace(self, part: "PartitionRead") -> None:
+        """From now on its pieces take its place."""
 
 
 @dataclass(eq=False, slots=True)
 class PartitionRead:
-    """Ids that one partition owns, on their way to being answered."""
+    """Ids of one slice, or of one range of it, on their way to being answered."""
 
     partition: int
+    first_range: int  # of those of the partition
+    bounds: list[int]  # where each range's rows begin in the lookup, and where the last one's end
     ids: Int64s
-    min_position: int
+    min_positions: list[int]  # by range
+    min_position: int  # the highest of those
     deadline: float  # by `time.monotonic`
-    # It is given the position, the clock there, the mark, and the flattened rows.
-    deliver: Callable[["PartitionRead", int, int, int, Float32s], None]
-    hold_up: Callable[["PartitionRead"], None]  # told that the answer will not come promptly
-    done: bool = False  # answered, or no longer wanted
-    sent_back: bool = False  # an answer was passed over for the trailing replica's
-    asked: list["WorkerLink[PartitionRead]"] = field(default_factory=list)  # those yet to answer
+    requester: Requester
+    done: bool = False  # answered, cut up, or no longer wanted
+    asked: list[Link] = field(default_factory=list)  # those yet to answer
+    pieces: tuple["PartitionRead", ...] = ()
+
+    def ranges(self) -> list[int]:
+        """The places of those of its ranges that have ids."""
+        bounds = self.bounds
+        return [at for at in range(len(bounds) - 1) if bounds[at] < bounds[at + 1]]
+
+    def piece(self, at: int) -> "PartitionRead":
+        """One of its ranges. Those who were asked for the whole will answer for that too."""
+        bounds, least = self.bounds[at : at + 2], self.min_positions[at]
+        ids = self.ids[bounds[0] - self.bounds[0] : bounds[1] - self.bounds[0]]
+        wanted = self.partition, self.first_range + at, bounds, ids, [least], least
+        return PartitionRead(*wanted, self.deadline, self.requester, asked=[*self.asked])
 
 
 class Replicas:
     """The links to one partition's workers, and the parts that no prompt worker has in hand."""
 
-    def __init__(self, greetings: dict[int, Greeting], pacer: Pacer) -> None:
-        """`greetings` are by replica. The first is used when there is nothing to choose."""
-        self.links: dict[int, WorkerLink[PartitionRead]] = {}  # by replica
+    def __init__(self, greetings: dict[int, Greeting], slices: Slices, pacer: Pacer) -> None:
+        """`greetings` are by replica, in the order of their slices."""
+        self.links: dict[int, Link] = {}  # by replica
         self._greetings = greetings
         self._pacer = pacer
+        numbers = list(greetings)
+        self._orders = [[numbers[place] for place in order] for order in slices.orders()]
+        self._ranges_in_slice = slices.ranges_in_slice
+        self._probations = {replica: Probation() for replica in greetings}
         self._held_up: dict[PartitionRead, None] = {}  # oldest first
-        self._used_s = time.monotonic()
+        self._used_s = self._lead_s = time.monotonic()
+        self._leads = [UNPUBLISHED, UNPUBLISHED]  # `newest`, at `_lead_s` and 2 s or more earlier
 
     def set_addresses(self, addresses: dict[int, Address]) -> None:
         """Link to these workers, by replica, and to no others."""
@@ -55,36 +93,48 @@ class Replicas:
                 self.links[replica] = old.pop(replica)
             elif replica in addresses:
                 self.links[replica] = WorkerLink(addresses[replica], greeting, self._pacer, self)
+            if replica in old or replica not in addresses:
+                self._probations[replica].note(True, time.monotonic())
         for link in old.values():
             link.close()
 
     def newest(self) -> int:
         """The highest position of any worker that is prompt."""
-        return max((link.position for link in self.links.values() if not link.late), default=0)
+        return max((link.position for link in self.links.values() if not link.slow), default=0)
 
     def wait_s(self, now_s: float) -> float:
-        """How long a new part would queue at an overloaded worker."""
-        link = self._best(0)
-        return link.backlog.wait_s(now_s) if link else 0.0
+        """How long a new read of every slice would queue at overloaded workers."""
+        links = (self._best(each, 0) for each in range(0, len(self._orders), self._ranges_in_slice))
+        return max(link.backlog.wait_s(now_s) if link else 0.0 for link in links)
+
+    def note_use(self) -> None:
+        """To be called after the parts of each lookup have been submitted."""
+        if len(self.links) > 1:
+            self._used_s = time.monotonic()
+            self._watch(unasked_since_s=self._used_s - UNASKED_S)
+
+    def check(self) -> None:
+        """To be called every `CHECK_INTERVAL_S`, while there are reads."""
+        links, allowance_s = list(self.links.values()), 0.0
+        if len(links) > 1:
+            allowance_s = SLOW_IN_ROUND_TRIPS * median_low([each.round_trip_s for each in links])
+        # All are judged before any part is moved, or it might go to one that is just as late.
+        for link in [link for link in links if link.check(allowance_s)]:
+            self.changed(link)
 
     def submit(self, part: PartitionRead) -> None:
         """See the part through, until it is delivered or abandoned."""
-        if part.done or any(not link.late for link in part.asked):
+        if part.done or (part.asked and any(not link.late for link in part.asked)):
             self._held_up.pop(part, None)
+            for piece in part.pieces:
+                self.submit(piece)
             return
-        if len(self.links) > 1:
-            self._used_s = time.monotonic()
-            self._watch()
-        link = self._best(part.min_position)
-        if link is not None and _is_worth_asking(link, part):
-            part.asked.append(link)
-            link.read(part.ids, part.deadline, part)
-        if link in part.asked and not link.late:
-            self._held_up.pop(part, None)
-        elif part not in self._held_up:
-            self._held_up[part] = None
-            self._watch()
-            part.hold_up(part)
+        last = part.first_range + len(part.min_positions) - 1  # the last to be given back
+        link = self._best(last, part.min_position)
+        if last == part.first_range or (link and link is self.links.get(self._orders[last][0])):
+            self._ask(link, part)
+        else:
+            self._spread(part)
 
     def abandon(self, part: PartitionRead) -> None:
         """Stop trying."""
@@ -98,88 +148,136 @@ class Replicas:
         ]
         return f"partition {part.partition} ({'; '.join(states) or 'it has no worker'})"
 
-    def answered(
-        self, link: WorkerLink[PartitionRead], part: PartitionRead, rows: Float32s
-    ) -> None:
+    def answered(self, link: Link, part: PartitionRead, rows: Float32s) -> None:
         """See `LinkListener`."""
         part.asked.remove(link)
         if part.done:
-            return
-        if link.position < part.min_position or self._send_back(link, part):
+            width = len(rows) // len(part.ids)
+            for piece in part.pieces:
+                start = (piece.bounds[0] - part.bounds[0]) * width
+                self.answered(link, piece, rows[start : start + len(piece.ids) * width])
+        elif link.position < part.min_position or (link.stale and self._has_fresh(part)):
             self.submit(part)
         else:
             self.abandon(part)
-            part.deliver(part, link.position, link.log_clock, link.mark, rows)
+            part.requester.deliver(part, link, rows)
 
-    def expired(self, link: WorkerLink[PartitionRead], part: PartitionRead) -> None:
+    def expired(self, link: Link, part: PartitionRead) -> None:
         """See `LinkListener`."""
-        part.asked.remove(link)
+        _forget_asking(link, part)
         self.submit(part)
 
-    def lost(self, link: WorkerLink[PartitionRead], parts: list[PartitionRead]) -> None:
+    def lost(self, link: Link, parts: list[PartitionRead]) -> None:
         """See `LinkListener`."""
+        self._note_health(link)
         for part in parts:
-            part.asked.remove(link)
+            _forget_asking(link, part)
         for part in [*parts, *self._held_up]:
             self.submit(part)
 
-    def changed(self, link: WorkerLink[PartitionRead]) -> None:
+    def advanced(self, link: Link) -> None:
         """See `LinkListener`."""
-        for part in [*self._held_up, *(link.unanswered() if link.late else ())]:
-            self.submit(part)
-        in_use = time.monotonic() - self._used_s < IDLE_AFTER_S
-        if self._held_up or (len(self.links) > 1 and in_use):
+        if self._held_up:
+            for part in list(self._held_up):
+                self.submit(part)
             self._watch()
 
-    def _watch(self) -> None:
-        for link in self.links.values():
-            link.watch()
+    def changed(self, link: Link) -> None:
+        """See `LinkListener`."""
+        self._note_health(link)
+        for part in [*self._held_up, *(link.unanswered() if link.late else ())]:
+            self.submit(part)
+        if self._held_up:
+            self._watch()
+        elif len(self.links) > 1 and time.monotonic() - self._used_s < IDLE_AFTER_S:
+            self._watch(unasked_since_s=time.monotonic() - UNASKED_S)
 
-    def _best(self, min_position: int) -> WorkerLink[PartitionRead] | None:
-        best = None
+    def _spread(self, part: PartitionRead) -> None:
+        """Its home cannot have all of it. It is cut up, unless one other is the best for all."""
+        ranges = part.ranges()
+        links = [self._best(part.first_range + at, part.min_positions[at]) for at in ranges]
+        first = links[0]
+        if len(set(links)) == 1 and (first is None or first.position >= part.min_position):
+            self._ask(first, part)
+            return
+        self.abandon(part)
+        part.pieces = tuple(map(part.piece, ranges))
+        part.requester.replace(part)
+        for link, piece in zip(links, part.pieces, strict=True):
+            self._ask(link, piece)
+
+    def _ask(self, link: Link | None, part: PartitionRead) -> None:
+        if link is not None and _is_worth_asking(link, part):
+            part.asked.append(link)
+            link.read(part.ids, part.deadline, part)
+        if link in part.asked and not link.late:
+            self._held_up.pop(part, None)
+        elif part not in self._held_up:
+            self._held_up[part] = None
+            self._watch()
+            part.requester.hold_up(part)
+
+    def _watch(self, unasked_since_s: float = float("inf")) -> None:
         for link in self.links.values():
-            if link.position >= min_position and (best is None or _rank(link) < _rank(best)):
-                best = link
+            if link.asked_s < unasked_since_s:
+                link.watch()
+
+    def _note_health(self, link: Link) -> None:
+        for replica, each in self.links.items():
+            if each is link:
+                self._probations[replica].note(link.stale or link.slow, time.monotonic())
+
+    def _best(self, range_: int, min_position: int) -> Link | None:
+        now_s = time.monotonic()
+        share_needed = (range_ % self._ranges_in_slice + 1) / self._ranges_in_slice
+        best, best_rank = None, (True, True, True, float("inf"), True)
+        for replica in self._orders[range_]:
+            link = self.links.get(replica)
+            if link is None or link.position < min_position:
+                continue
+            on_probation = self._probations[replica].share(now_s) < share_needed
+            if not (on_probation or link.stale or link.slow or link.full):
+                return link
+            is_left_behind = link.stale and link.position < self._former_lead(now_s)
+            delay_s = link.delay_s(now_s) if link.slow else 0.0
+            rank = link.stale, link.slow or link.full, is_left_behind, delay_s, on_probation
+            if rank < best_rank:
+                best, best_rank = link, rank
         if best is not None and best.stale and self._is_connecting():
-            return None  # the other may be fresh
+            return None  # another may be fresh
         return best
+
+    def _former_lead(self, now_s: float) -> int:
+        """Of stale workers the less stale are wanted, but one alone cannot carry all reads."""
+        if self._leads[1] == UNPUBLISHED or now_s - self._lead_s > PROMISE_S:
+            is_recent = self._leads[1] != UNPUBLISHED and now_s - self._lead_s < 2 * PROMISE_S
+            self._leads = [self.newest(), self._leads[0] if is_recent else self.newest()]
+            self._lead_s = now_s
+        return self._leads[1]
 
     def _is_connecting(self) -> bool:
         return any(link.trouble == CONNECTING for link in self.links.values())
 
-    def _send_back(self, link: WorkerLink[PartitionRead], part: PartitionRead) -> bool:
-        """Whether to pass over an answer, which showed that another worker is the better choice."""
-        best = self._best(part.min_position)
-        if best is None or best.stale:
-            return False
-        if link.stale:
-            return True
-        if (
-            part.sent_back
-            or best.late
-            or link.backlog.busy_until_s
-            or best.position >= link.position
-        ):
-            return False
-        part.sent_back = True
-        return True
+    def _has_fresh(self, part: PartitionRead) -> bool:
+        best = self._best(part.first_range, part.min_position)
+        return best is not None and not best.stale
 
 
-def _is_worth_asking(link: WorkerLink[PartitionRead], part: PartitionRead) -> bool:
+def _forget_asking(link: Link, part: PartitionRead) -> None:
+    for each in (part, *part.pieces):
+        each.asked.remove(link)
+
+
+def _is_worth_asking(link: Link, part: PartitionRead) -> bool:
     now_s = time.monotonic()
     if link.full or link in part.asked or part.deadline < now_s:
         return False
-    # A second copy adds to an overload, so it is only sent if the first worker has other trouble.
-    return not any(now_s < each.backlog.busy_until_s for each in part.asked)
+    # A second copy adds to an overload, so it goes only to a worker that has no part in that.
+    is_in_overload = part.asked and any(now_s < each.backlog.busy_until_s for each in part.asked)
+    return not (is_in_overload and (link.late or now_s < link.backlog.busy_until_s))
 
 
-def _rank(link: WorkerLink[PartitionRead]) -> tuple[bool, float, bool, int]:
-    """Lower is better. Of two stale workers, the less stale is wanted, not the trailing one."""
-    wait_s, is_slow = link.backlog.wait_s(time.monotonic()), link.late or link.full
-    return link.stale, wait_s, is_slow, -link.position if link.stale else link.position
-
-
-def _state(link: WorkerLink[PartitionRead], part: PartitionRead) -> str:
+def _state(link: Link, part: PartitionRead) -> str:
     if link.trouble is not None:
         return link.trouble
     if link.position < 0:
