@@ -158,7 +158,8 @@ class Reader:
         self._client = client
         self._on_answer = on_answer
         self._sample_period = scenario.total_seconds / scenario.samples
-        self._seen: Any = _SeenOfAll() if scenario.is_large else _Seen(scenario.numbers)
+        is_lone = scenario.is_large and client.slices.ranges == 1
+        self._seen: Any = _SeenOfAll() if is_lone else _Seen(scenario.numbers)
         self._samples: dict[int, list[Rows]] = {}
         self._failures = Reasons()
 

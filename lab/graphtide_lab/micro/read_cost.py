@@ -1,0 +1,50 @@
+"""What a read costs its client in CPU time, on a cluster that is already running.
+
+python -m graphtide_lab.micro.read_cost DIR IDS READS_PER_SECOND...
+
+Each read is a task, as in a server of requests. A *part* is one message to one worker.
+"""
+
+import asyncio
+import gc
+import sys
+import time
+from dataclasses import replace
+
+import numpy as np
+import uvloop
+
+import graphtide
+
+SECONDS = 4.0
+WARM_UP_S = 2.5  # until the workers' clocks are proven
+_REQUESTS = 4096  # different ones
+
+
+async def read_for(client: graphtide.AsyncClient, size: int, per_s: float, seconds: float) -> None:
+    requests = list(np.random.default_rng(0).integers(2**63 - 1, size=(_REQUESTS, size)))
+    began_s = time.monotonic()
+    async with asyncio.TaskGroup() as tasks:
+        for nth in range(round(per_s * seconds)):
+            if (early_s := began_s + nth / per_s - time.monotonic()) > 0:
+                await asyncio.sleep(max(early_s, 0.001))
+            tasks.create_task(client.read(requests[nth % _REQUESTS]))
+
+
+async def main(target: str, size: int, rates: list[float]) -> None:
+    async with graphtide.connect_async(target) as client:
+        await read_for(client, size, 100, WARM_UP_S)
+        gc.freeze()
+        for per_s in rates:
+            before, began_cpu_s = replace(client.read_counters), time.process_time()
+            await read_for(client, size, per_s, SECONDS)
+            cpu_us, after = 1e6 * (time.process_time() - began_cpu_s), client.read_counters
+            reads, parts = after.reads - before.reads, after.messages - before.messages
+            print(
+                f"{per_s:7,.0f} reads/s of {size} ids: {cpu_us / reads:6.1f} us a read, "
+                f"{parts / reads:5.2f} parts a read, {cpu_us / 1e6 / SECONDS:.2f} cores"
+            )
+
+
+if __name__ == "__main__":
+    uvloop.run(main(sys.argv[1], int(sys.argv[2]), [float(each) for each in sys.argv[3:]]))
