@@ -15,7 +15,7 @@ from graphtide_lab.workloads.numbering import KINDS
 
 KIND_COUNT = len(KINDS)
 
-_ADD_EDGE, _REMOVE_EDGE, _, _REMOVE_VERTEX = (int(op) for op in Op)
+_ADD_EDGE, _REMOVE_EDGE, _REMOVE_VERTEX = map(int, (Op.ADD_EDGE, Op.REMOVE_EDGE, Op.REMOVE_VERTEX))
 _FIRST_COLUMNS = 64
 
 
