@@ -52,6 +52,7 @@ class StripeAudit:
         owned = distinct(hubs.slots[owned].astype(np.int64))
         graph.encode_again(vertices)
         wrong = int(np.count_nonzero(graph.features.changed))
+        wrong += graph.latest.count_wrong(vertices) if graph.latest else 0
         wrong += sum(_check_outputs(layer, vertices, owned, self._parts) for layer in layers)
         self.report = AuditReport(*mark, wrong, 0, digest)  # complete once all exchanges have ended
 

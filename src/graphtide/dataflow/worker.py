@@ -32,6 +32,7 @@ from graphtide.dataflow.repartition import Repartition
 from graphtide.dataflow.serving.dump import Dump, Gathered, Sink
 from graphtide.dataflow.serving.reader import Reader
 from graphtide.dataflow.serving.view import MEMO_BYTES, View
+from graphtide.dataflow.split_latest import SplitLatest
 from graphtide.dataflow.vertex_cuts import QUIET_WINDOWS, VertexCuts
 from graphtide.graph.changes import Changes
 from graphtide.graph.image import Image
@@ -41,6 +42,7 @@ from graphtide.graph.rows import Rows
 from graphtide.graph.snapshots import take_image
 from graphtide.graph.vertex_cut import giant_length
 from graphtide.kernels.threads import Pool
+from graphtide.model.latest import limits_of
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
@@ -96,8 +98,9 @@ class Start(NamedTuple):
 
 def hub_order_for(model: Model) -> int:
     """A read folds a whole list unless it is a hub's. With wide rows, only short ones are cheap."""
-    lines = model.layers[-1].aggregation.cache_lines
-    return HUB_ORDER - (lines >= 4) - (lines >= 8)
+    lines, limits = model.layers[-1].aggregation.cache_lines, limits_of(model)
+    order = HUB_ORDER - (lines >= 4) - (lines >= 8)
+    return HUB_ORDER if limits and limits.longest <= 1 << order else order
 
 
 class Worker:
@@ -132,7 +135,10 @@ class Worker:
             hub_order=hub_order,
             hash_key=tuning.hash_key,
             encoder=model.encoder,
+            limits=limits_of(model),
         )
+        latest = self.graph.latest
+        self._split_latest = SplitLatest(self.grid, self.graph, latest) if latest else None
         self.vertex_cuts = VertexCuts(
             self.grid,
             self.graph,
@@ -359,6 +365,10 @@ class Worker:
             introduce_to_newcomers(self.graph, self._changes, new_workers)
         if self._trust is Trust.REFUTED:
             self.graph.encode_again(self.graph.owned())
+            if self.graph.latest:
+                self.graph.latest.distrust()
+        if self._split_latest and self.graph.split_ranks:
+            yield from self._split_latest.agree(from_scratch=self.recovering)
         self.graph.classify(self._changes, from_scratch=self.recovering)
         for layer in self.layers:
             layer.extend()
@@ -399,7 +409,7 @@ class Worker:
         weights, hub_outputs = self.layers[-1].inputs.weights, self.layers[-1].hub_outputs
         with self.reader.exclusive():
             versions = [layer.rows.publish() for layer in self.layers]
-            table, lists, slots = self.graph.publish()
+            table, lists, slots, *_ = self.graph.publish()
             hubs = hub_outputs.publish(self.graph.slots_given_up)
             inputs = Inputs(weights, lists, versions[-1])
             view = View(0, table, inputs, slots, hubs, self._blank_embeddings)

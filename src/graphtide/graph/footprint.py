@@ -41,10 +41,10 @@ class Footprint:
 
     def copy_on_write_bytes(self) -> int:
         """A new block for every short list. Hubs' leaves count too, since removals merge them."""
-        blocks, block_bytes, spare_bytes = self._usage
-        lacking_bytes = max(0, int(blocks @ block_bytes) - spare_bytes)
+        usages = [self._usage, *(lists.usage() for lists in self._graph.families[1:])]
+        lacking_bytes = sum(max(0, int(blocks @ size) - spare) for blocks, size, spare in usages)
         begun_bytes = min(self._graph.lists.page_bytes, MOST_DENSE_PAGE_BYTES)
-        return lacking_bytes + _BEGUN_PAGES * begun_bytes * self._graph.pool.cores
+        return lacking_bytes + len(usages) * _BEGUN_PAGES * begun_bytes * self._graph.pool.cores
 
     def longest_list_bytes(self) -> int:
         """It is read whole, to be removed."""

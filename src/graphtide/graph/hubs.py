@@ -103,6 +103,9 @@ class Hubs:
             self._free = np.append(self._free, self.slots.array[demoted])
             self.slots.array[demoted], self._demoted = 0, demoted[:0]
 
+    def _are_long(self, vertices: Int64s) -> Bools:
+        return self._lists.are_hashed(vertices)
+
     def _survey(self, hubs: Int64s) -> Iterator[Arcs]:
         """Note these hubs' neighbours as sources. Returns the arcs into them from other hubs."""
         walk, flags = walk_blocks(self._pool, self._lists.adjacency, hubs), self._flags.array
@@ -130,7 +133,7 @@ class Hubs:
         flags, rehashed = self._flags.array, self._lists.rehashed.numbers(self._pool, clear=True)
         if len(rehashed) == 0:
             return rehashed, rehashed, rehashed
-        should_be = self._lists.are_hashed(rehashed) | (flags[rehashed] & SPLIT != 0)
+        should_be = self._are_long(rehashed) | (flags[rehashed] & SPLIT != 0)
         is_hub = flags[rehashed] & HUB != 0
         promoted, demoted = rehashed[should_be & ~is_hub], rehashed[is_hub & ~should_be]
         if len(mirrors := rehashed[flags[rehashed] & OWNED == 0]):

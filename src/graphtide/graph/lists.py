@@ -124,7 +124,8 @@ class Lists:
         self._is_published = False
         # Those that became hashed or short, or whose segments changed. Its user clears it.
         self.rehashed = NumberSet()
-        self._threads, self._multiplier = threads, hash_key * 0x9E3779B97F4A7C15 % 2**63 | 1
+        self._threads, self._hash_key = threads, hash_key
+        self._multiplier = hash_key * 0x9E3779B97F4A7C15 % 2**63 | 1
         self._heads, self._published, self._directories = (Column(np.int64) for _ in range(3))
         self._page_order = pages.page_order_for(attribute_width)
         self._reserved = pages.reservation_for(self.page_bytes, threads.cores)
@@ -178,6 +179,10 @@ class Lists:
     def fullness(self) -> float:
         """Of the one limit that all the lists have together, if every directory were to double."""
         return 3 * int(self._tops[pages.DIRECTORY_CELLS]) / MAX_DIRECTORY_CELLS
+
+    def empty_like(self) -> "Lists":
+        """Another family, with no lists yet, for the same kind of arcs."""
+        return Lists(self.short_order, self._threads, self._hash_key, self.attribute_width)
 
     def usage(self) -> Usage:
         """Any thread may ask."""

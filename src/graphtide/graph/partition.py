@@ -10,6 +10,8 @@ vertices.
 
 Features and arcs are a pure function of the records applied, however those were grouped.
 
+With `latest`, only some of a list's arcs count: see `graphtide.graph.latest`.
+
 `lists`, `hubs`, `index` and `raw_features` are for this package. Others use the `views`.
 """
 
@@ -23,9 +25,11 @@ from graphtide.graph.arcs import Arcs, Filter, removals_of
 from graphtide.graph.cells import Adjacency, length_of
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column, distinct, places_in
+from graphtide.graph.counted_hubs import CountedHubs
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
+from graphtide.graph.latest import Latest
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
 from graphtide.graph.lists import Lists
 from graphtide.graph.placing import count_missed, find_ends, place, remove_any_vertex
@@ -53,6 +57,7 @@ from graphtide.graph.views import (
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
 from graphtide.kernels.threads import Pool, Work, claims
+from graphtide.model.latest import Limits
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
@@ -99,6 +104,7 @@ class Partition:
         hub_order: int = HUB_ORDER,
         hash_key: int | None = None,
         encoder: Encoder | None = None,
+        limits: Limits | None = None,
     ) -> None:
         self.workers, self.worker, self.partitioner = workers, index, partitioner
         self.schema = schema if isinstance(schema, Schema) else Schema(schema)
@@ -112,7 +118,11 @@ class Partition:
         self.features = self.raw_features.rows
         self._all_rows = [self.features]
         self._columns = (Column(np.uint8), Column(np.uint16), Column(np.uint16))
-        self.hubs = Hubs(self.lists, self._columns[0], self.pool, hash_key)
+        self.latest: Latest | None = None
+        self.hubs = Hubs(self.lists, flags := self._columns[0], self.pool, hash_key)
+        if limits:
+            self.latest = Latest(limits, self.lists, self.index, flags, self.pool)
+            self.hubs = CountedHubs(self.latest.counted, self.lists, flags, self.pool)
         self.split_ranks = Ranks(np.zeros(0, np.int64))
         self.split_owned: Int64s = np.zeros(0, np.int64)  # numbers, in the order of the list
         self.leaving = self.serials = self.split_owned  # of the split list
@@ -148,7 +158,18 @@ class Partition:
 
     @property
     def adjacency(self) -> Adjacency:
+        """All the arcs that are stored."""
         return self.lists.adjacency
+
+    @property
+    def inbound(self) -> Adjacency:
+        """Those of them that count. Right from `classify` until the next change."""
+        return (self.latest.counted if self.latest else self.lists).adjacency
+
+    @property
+    def families(self) -> list[Lists]:
+        """The stored lists, and any others that readers have. It is for this package."""
+        return [self.lists, *(self.latest.published if self.latest else ())]
 
     @property
     def lookup(self) -> Lookup:
@@ -165,7 +186,8 @@ class Partition:
         """Likewise."""
         hubs, touched = self.hubs, self.lists.touched.members
         by_vertex = (self.flags, hubs.slots.array, hubs.sources.members, touched)
-        return Neighbours(self.adjacency, hubs.links.adjacency, *by_vertex)
+        counted = self.inbound if self.latest else None
+        return Neighbours(self.adjacency, hubs.links.adjacency, *by_vertex, counted)
 
     @property
     def vertex_count(self) -> int:
@@ -190,7 +212,7 @@ class Partition:
     @property
     def list_bytes(self) -> int:
         """The most memory that the lists have had, with the old ones of readers."""
-        return self.lists.size_bytes
+        return sum(lists.size_bytes for lists in self.families)
 
     @property
     def hash_key(self) -> list[int]:
@@ -255,13 +277,13 @@ class Partition:
         """Which of these owned vertices have an edge, or features other than zeros."""
         live: Bools = self.lists.heads.take(numbers) != 0
         split = np.flatnonzero(self.flags.take(numbers) & SPLIT)
-        live[split] = self.hubs.degrees.array[self.hubs.slots.array[numbers[split]]] > 0
+        live[split] = self._stored_degrees(self.hubs.slots.array[numbers[split]]) > 0
         live[~live] = self.raw_features.are_set(numbers[~live])
         return live
 
     def largest_hubs(self, count: int, least_degree: int = 0) -> dict[int, int]:
         """The degrees of owned hubs, by id, the highest first."""
-        degrees, vertices = self.hubs.degrees.array, self.hubs.vertices.array
+        degrees, vertices = self._stored_degrees(slice(None)), self.hubs.vertices.array
         slots = np.flatnonzero(degrees >= least_degree)
         slots = slots[(vertices[slots] != 0) & (self.flags[vertices[slots]] & OWNED != 0)]
         if len(slots) > count:
@@ -279,13 +301,13 @@ class Partition:
             counted = np.flatnonzero((self.flags[some] & (OWNED | HUB)) == OWNED)
             return int(self.lists.lengths(some.start + counted).sum())
 
-        of_hubs = int(self.hubs.degrees.array[self.hubs.owned].sum())
+        of_hubs = int(self._stored_degrees(self.hubs.owned).sum())
         return of_hubs + sum(self.pool.map(len(self.flags), _FLAGS_AT_ONCE, in_short_lists))
 
     def fullness(self) -> dict[str, float]:
         """The fraction that is used of each limit that no amount of memory would lift."""
         hubs = self.hub_slots
-        of_hubs = hubs.vertices, self.hubs.degrees.array, self.lists.heads, self.flags
+        of_hubs = hubs.vertices, self._stored_degrees(slice(None)), self.lists.heads, self.flags
         found = self.pool.share(len(hubs.vertices), _HUBS_AT_ONCE, _find_largest, *of_hubs)
         of_parts = int(self.lengths(hubs.vertices[self.hubs.parts]).max(initial=0)), 0
         longest, degree = map(max, zip(of_parts, *found, strict=True))
@@ -309,6 +331,8 @@ class Partition:
         of_hubs = self.hubs.by_vertex
         for by_number in (*self._columns, self.lists, self.raw_features, *of_hubs):
             by_number.extend_to(len(self.ids))
+        if self.latest:
+            self.latest.extend_to(len(self.ids))
         if self.workers > 1:  # or else the masters are never written, and take no memory
             self.vertices.masters[numbers] = owners = self.partitioner.owners(ids, self.workers)
             owned = numbers[owners == self.worker]
@@ -357,7 +381,7 @@ class Partition:
         for recorder in self.recorders:
             recorder.arcs_changed(arcs)
         self.sweep_for(self.lists.emptied - emptied)
-        changes.note_arcs(self.hubs.arcs_into(arcs), self.most_arcs_kept)
+        self._note_counted(self.latest.follow(arcs) if self.latest else arcs, changes)
 
     def set_features(self, numbers: Int64s, features: Float32s | None) -> None:
         """Of owned vertices. None stands for zeros."""
@@ -371,12 +395,17 @@ class Partition:
 
     def classify(self, changes: Changes, *, from_scratch: bool) -> None:
         """Before the layers run: bring `hubs` up to date, and complete `changes`."""
+        for arcs in self.latest.choose(from_scratch=from_scratch) if self.latest else ():
+            if not from_scratch:
+                self._note_counted(arcs, changes)
         if from_scratch or (into_hubs := changes.into_hubs) is None:
             changes.forget_arcs()
             self.hubs.rebuild()
         else:
             changes.rehashed = self.hubs.update(into_hubs)
-        changes.touched = self.lists.touched.numbers(self.pool)
+        # Among peers, even an arc that does not count may introduce its vertex.
+        lists = self.latest.counted if self.latest and self.workers == 1 else self.lists
+        changes.touched = lists.touched.numbers(self.pool)
 
     def encode_again(self, numbers: Int64s) -> None:
         """Compute these owned vertices' first rows from their features."""
@@ -387,18 +416,22 @@ class Partition:
 
     def publish(self) -> PublishedGraph:
         """For readers. No read may be running. `settle` must follow."""
-        return PublishedGraph(self.index.table, self.lists.publish(), self.hubs.slots.array)
+        stored, *derived = (lists.publish() for lists in self.families)
+        counted, chosen = (derived[0], derived[-1]) if derived else (stored, stored)
+        return PublishedGraph(self.index.table, counted, self.hubs.slots.array, stored, chosen)
 
     def settle(self, changes: Changes) -> None:
         """Readers have moved on, so reuse what only their last view was made of."""
-        self.lists.settle(changes.touched)
+        for lists in self.families:
+            lists.settle(lists.touched.numbers(self.pool) if self.latest else changes.touched)
         changes.forget_arcs()
         self.hubs.settle()
 
     def withdraw(self, changes: Changes) -> None:
         """There are no readers any more. Keep nothing for them until the next `publish`."""
         changes.forget_arcs()
-        self.lists.withdraw()
+        for lists in self.families:
+            lists.withdraw()
         for rows in self._all_rows:
             rows.withdraw()
 
@@ -437,6 +470,16 @@ class Partition:
     def sweep_for(self, changes: int) -> None:
         """So many changes may have left vertices idle."""
         self._unswept = min(len(self.ids), self._unswept + _SWEPT_FOR_A_CHANGE * changes)
+
+    def _note_counted(self, arcs: Arcs, changes: Changes) -> None:
+        changes.note_arcs(self.hubs.arcs_into(arcs), self.most_arcs_kept)
+
+    def _stored_degrees(self, slots: Int64s | slice) -> Int64s:
+        """Operators count only the arcs that count. With `latest`, merged copies count as one."""
+        if self.latest:
+            return self.latest.whole_lengths(self.hubs.vertices.array[slots])
+        degrees: Int64s = self.hubs.degrees.array[slots]
+        return degrees
 
     def _idle_in_next_slice(self) -> Int64s:
         first, count = self._swept_to, len(self.ids)

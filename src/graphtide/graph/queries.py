@@ -3,10 +3,11 @@
 import numpy as np
 
 from graphtide.graph.cells import Adjacency, entry_at, length_of
-from graphtide.graph.entries import MAX_COPIES
+from graphtide.graph.directories import has_arc
+from graphtide.graph.entries import MAX_COPIES, Arc
 from graphtide.graph.partition import Partition
 from graphtide.graph.views import HUB
-from graphtide.kernels.compiling import kernel
+from graphtide.kernels.compiling import inline, kernel
 from graphtide.kernels.lanes import prefetch
 from graphtide.kernels.threads import Work, claims
 from graphtide.protocol.arrays import Int64s
@@ -15,9 +16,9 @@ _LISTS_AT_ONCE = 256
 
 
 def degrees_of(graph: Partition, vertices: Int64s) -> Int64s:
-    """Of owned vertices, with every copy of an edge. A hub's is as it was last noted."""
+    """Of owned vertices, with every copy that counts. A hub's is as it was last noted."""
     degrees = np.empty_like(vertices)
-    graph.pool.share(len(vertices), _LISTS_AT_ONCE, _add_up, graph.adjacency, vertices, degrees)
+    graph.pool.share(len(vertices), _LISTS_AT_ONCE, _add_up, graph.inbound, vertices, degrees)
     hubs = np.flatnonzero(graph.flags.take(vertices) & HUB)
     degrees[hubs] = graph.hubs.degrees.array[graph.hubs.slots.array[vertices[hubs]]]
     return degrees
@@ -34,6 +35,12 @@ def _add_up(work: Work, lists: Adjacency, vertices: Int64s, degrees: Int64s) -> 
             for cell in range(length_of(block)):
                 degree += entry_at(lists, block, cell) & MAX_COPIES
             degrees[i] = degree
+
+
+@inline
+def is_listed(lists: Adjacency, vertex: int, arc: Arc) -> bool:
+    """Whether a vertex's list has a copy of an arc."""
+    return has_arc(lists, lists.heads[vertex], arc)
 
 
 def mirrored_by(graph: Partition, peer: int) -> Int64s:

@@ -58,6 +58,9 @@ class Neighbours(NamedTuple):
     slots: Int32s
     sources: Members  # it lacks only vertices that have no hub for a neighbour
     touched: Members  # whose lists have changed since the last publication
+    # With `latest`, a change reaches only those neighbours that have its arc among these. `links`
+    # are then by vertex, and every vertex has there all its arcs that count at hubs.
+    counted: Adjacency | None
 
 
 class PublishedGraph(NamedTuple):
@@ -68,5 +71,7 @@ class PublishedGraph(NamedTuple):
     """
 
     table: IdTable
-    lists: Adjacency
+    lists: Adjacency  # the arcs that count
     slots: Int32s  # by vertex
+    stored: Adjacency  # all arcs. Without `latest`, all three are the same
+    chosen: Adjacency  # those that count, of the types that have a `latest`

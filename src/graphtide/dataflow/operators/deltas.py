@@ -111,11 +111,14 @@ class Deltas:
     def push(self, receivers: Receivers, changed: Int64s) -> None:
         """These vertices' rows, which are in place."""
         pool, view = self._graph.pool, self._graph.neighbours
-        walk = walk_short_lists(pool, view.lists, changed, len(receivers.hubs.vertices))
+        if view.counted:
+            walk = walk_short_lists(pool, view.links, changed, len(changed))
+        else:
+            walk = walk_short_lists(pool, view.lists, changed, len(receivers.hubs.vertices))
         self._push_along(receivers, walk, changed, view.sources)
         if len(hubs := walk.hashed):
-            links = walk_blocks(pool, view.links, receivers.hubs.slots[hubs].astype(np.int64))
-            self._push_along(receivers, links, hubs, view.sources)
+            places = hubs if view.counted else receivers.hubs.slots[hubs].astype(np.int64)
+            self._push_along(receivers, walk_blocks(pool, view.links, places), hubs, view.sources)
 
     @cached_property
     def _queues(self) -> Queues:

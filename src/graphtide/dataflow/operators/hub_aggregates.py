@@ -76,7 +76,7 @@ class HubAggregates:
     @property
     def segment_bytes(self) -> float:
         """What is kept for each segment of a hub's list, in bounds and for pieces."""
-        lists, bounds = self._graph.adjacency, self._bounds.array
+        lists, bounds = self._graph.inbound, self._bounds.array
         of_bounds = bounds.shape[1] * bounds.itemsize / 2 ** uncompiled(region_order)(lists)
         return float(of_bounds + self.hub_bytes / 2 ** uncompiled(piece_order)(lists))
 
@@ -84,7 +84,7 @@ class HubAggregates:
         """Make room for so many slots, and for the lists as they are now."""
         for by_slot in (self._hubs, self._others, self._gates, self._is_large):
             by_slot.extend_to(slots)
-        lists = self._graph.adjacency
+        lists = self._graph.inbound
         self._bounds.extend_to((len(lists.directories) // 2 >> uncompiled(region_order)(lists)) + 1)
 
     def rescan(self, inputs: Inputs, slots: Int64s) -> Int64s:

@@ -97,7 +97,7 @@ class Layer:
     @property
     def inputs(self) -> scan.Inputs:
         """What outputs are computed from, as it is now."""
-        return scan.Inputs(self._weights, self._graph.adjacency, self.rows.versions)
+        return scan.Inputs(self._weights, self._graph.inbound, self.rows.versions)
 
     @property
     def deferred_count(self) -> int:

@@ -4,10 +4,11 @@ from functools import partial
 
 import numpy as np
 
-from graphtide.graph.cells import entry_at, length_of
-from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT
+from graphtide.graph.cells import Adjacency, attributes_at, entry_at, length_of, prefetch_list
+from graphtide.graph.entries import COPY_BITS, NUMBER_SHIFT, TAG_BITS, Arc
 from graphtide.graph.number_sets import Members, NumberSet, include, is_member, prefetch_member
 from graphtide.graph.partition import Partition
+from graphtide.graph.queries import is_listed
 from graphtide.graph.records import TAG_MASK
 from graphtide.graph.views import OWNED
 from graphtide.graph.walks import EVERY_LIST, Walk, find_blocks, walk_blocks, walk_short_lists
@@ -18,6 +19,8 @@ from graphtide.model.aggregation import Aggregation
 from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 
 _AHEAD = 16
+_LISTS_AHEAD = 6
+_CELLS_PREFETCHED = 32
 _VERTICES_AT_ONCE = 2048
 
 # The set, the vertices' flags and the touched vertices. Without flags, no vertex is left out.
@@ -59,7 +62,11 @@ class Reach:
 
     def _follow(self, walk: Walk, marking: _Marking) -> None:
         arguments = (walk, self._aggregation.relation_of, marking)
-        self._graph.pool.share(walk.steps, walk.grain // 2, _mark_neighbours, *arguments)
+        share = partial(self._graph.pool.share, walk.steps, walk.grain // 2)
+        if self._graph.latest:
+            share(_mark_where_counted, *arguments, self._graph.inbound)
+        else:
+            share(_mark_neighbours, *arguments)
 
 
 @inline
@@ -99,3 +106,28 @@ def _mark_neighbours(work: Work, walk: Walk, relation_of: Int32s, marking: _Mark
                 entry = entry_at(walk.lists, block, cell)
                 if relation_of[np.uint64((entry >> COPY_BITS ^ 1) & TAG_MASK)] >= 0:  # reversed
                     _mark(marking, entry >> NUMBER_SHIFT)
+
+
+@kernel
+def _mark_where_counted(
+    work: Work, walk: Walk, relation_of: Int32s, marking: _Marking, counted: Adjacency
+) -> None:
+    """Searching a neighbour's list costs a few cache lines, and computing it as many rows."""
+    lists = walk.lists
+    for steps in claims(work):
+        blocks, places = find_blocks(walk, work.thread, steps, EVERY_LIST)
+        for block in blocks:
+            for cell in range(length_of(block)):
+                prefetch(counted.heads, entry_at(lists, block, cell) >> NUMBER_SHIFT)
+        for i, block in enumerate(blocks):
+            sender, length = walk.numbers[places[i]], length_of(block)
+            for cell in range(-_LISTS_AHEAD, length):
+                if cell + _LISTS_AHEAD < length:
+                    later = entry_at(lists, block, cell + _LISTS_AHEAD) >> NUMBER_SHIFT
+                    prefetch_list(counted, counted.heads[later], _CELLS_PREFETCHED)
+                if cell >= 0:
+                    entry = entry_at(lists, block, cell)
+                    receiver, tag = entry >> NUMBER_SHIFT, (entry >> COPY_BITS ^ 1) & TAG_MASK
+                    arc = Arc(sender << TAG_BITS | tag, attributes_at(lists, block, cell))
+                    if relation_of[np.uint64(tag)] >= 0 and is_listed(counted, receiver, arc):
+                        _mark(marking, receiver)
