@@ -1,6 +1,7 @@
 """What was decided from an example, in the words that a model's file and a graph's both record."""
 
 from collections.abc import Iterator
+from itertools import compress
 
 import numpy as np
 from torch import Tensor
@@ -8,6 +9,7 @@ from torch import Tensor
 from graphtide.protocol import conventions as words
 from graphtide.protocol.arrays import Float64s
 from graphtide.protocol.conventions import Conventions, topic
+from graphtide.pyg.directions import Direction
 from graphtide.pyg.example import Owner, Slot
 from graphtide.pyg.layout import Layout
 
@@ -18,7 +20,11 @@ def of_model(layout: Layout, has_example: bool) -> Conventions:
     Without an example nothing says that (a, b) is (b, a), so a removal must find its own order.
     """
     edge_types = layout.example.edge_types if has_example else []
-    return (*_features(layout), *(_direction(layout, each) for each in edge_types))
+    # With `latest`, a loop takes one place or two even if every operation leaves it out.
+    limited = compress(layout.directions.written, (rule.latest for rule in layout.rules))
+    ways = [layout.directions.of[each] for each in limited]
+    loops = (_self_loops(each) for each in ways if each.way == "both")
+    return (*_features(layout), *(_direction(layout, each) for each in edge_types), *loops)
 
 
 def of_graph(layout: Layout) -> Conventions:
@@ -29,11 +35,15 @@ def of_graph(layout: Layout) -> Conventions:
         if len(src):
             decided.append(_direction(layout, edge_type))
         if direction.way == "both" and (src == dst).any():
-            count = words.ONCE if direction.has_loops_once else words.TWICE
-            decided.append((topic(words.SELF_LOOPS, direction.written), count))
+            decided.append(_self_loops(direction))
         if len(src) and edge_type is None and Slot(None, "edge_type") not in example.tensors:
             decided.append((words.KINDS, words.LEFT_OUT))
     return words.merged(tuple(decided))
+
+
+def _self_loops(direction: Direction) -> tuple[str, str]:
+    count = words.ONCE if direction.has_loops_once else words.TWICE
+    return topic(words.SELF_LOOPS, direction.written), count
 
 
 def _direction(layout: Layout, edge_type: Owner) -> tuple[str, str]:

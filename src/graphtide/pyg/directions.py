@@ -28,11 +28,13 @@ class Directions:
     """Those of all of an example's types of edge.
 
     With "inverse", an edge of kind k is listed reversed as kind k + `inverse_kinds`.
+    Where edges have times, one is another's reverse only if their times are equal too.
     """
 
     def __init__(self, example: Example, override: Override, inverse_kinds: int = 0) -> None:
         self._example, self.inverse_kinds = example, inverse_kinds
         self._chosen = _chosen(example, override)
+        self._differ_in_time: set[Owner] = set()  # or else they would be reverses
         self.of: dict[Owner, Direction] = {}
         for edge_type in sorted(example.edge_types, key=lambda each: self._base(each) is not None):
             self.of[edge_type] = self._decide(edge_type)
@@ -70,15 +72,15 @@ class Directions:
 
     def edges_to_write(self, edge_type: Owner) -> tuple[Int64s, Float64s]:
         """Each pair once, if the example lists it both ways."""
-        (edges, attributes), direction = self._example.edges(edge_type), self.of[edge_type]
-        keep = np.full(len(edges), True)
-        if direction.way == "inverse":
-            keep = edges[:, 2] < self.inverse_kinds
-        elif direction.way == "both":
-            keep = _one_of_each_pair(edges, attributes, direction.has_loops_once)
+        (edges, attributes), keep = self._example.edges(edge_type), self._are_written(edge_type)
         if not ((edges[keep, 2] >= 0) & (edges[keep, 2] < KINDS)).all():
             raise InvalidInput(f"the example's edge_type must be from 0 to {KINDS - 1}")
         return edges[keep], attributes[keep]
+
+    def times_to_write(self, edge_type: Owner) -> Int64s | None:
+        """Those of `edges_to_write`, if the example has any."""
+        times = self._example.times(edge_type)
+        return None if times is None else times[self._are_written(edge_type)]
 
     def listed(
         self, edge_type: Owner, edges: Int64s, attributes: Float64s
@@ -104,6 +106,27 @@ class Directions:
         """What was decided, a line for each type of edge."""
         return [self._describe(each) for each in self._example.edge_types]
 
+    def _are_written(self, edge_type: Owner) -> Bools:
+        (edges, attributes), direction = self._timed(edge_type), self.of[edge_type]
+        if direction.way == "both":
+            return _one_of_each_pair(edges, attributes, direction.has_loops_once)
+        return (edges[:, 2] < self.inverse_kinds) | (direction.way != "inverse")
+
+    def _timed(self, edge_type: Owner) -> tuple[Int64s, Float64s]:
+        """The example's edges, with any times as one more attribute."""
+        (edges, attributes), times = self._example.edges(edge_type), self._example.times(edge_type)
+        return edges, attributes if times is None else np.column_stack([attributes, times])
+
+    def _reverses(self, one: Owner, other: Owner) -> bool:
+        """A reverse that has no times of its own gets the other's."""
+        example = self._example
+        if not _is_reverse(example.edges(one), example.edges(other)):
+            return False
+        are_timed = example.times(one) is not None and example.times(other) is not None
+        if are_timed and not _is_reverse(self._timed(one), self._timed(other)):
+            self._differ_in_time.add(one)
+        return one not in self._differ_in_time
+
     def _describe(self, edge_type: Owner) -> str:
         written, way, has_loops_once = self.of[edge_type]
         text = {
@@ -114,6 +137,8 @@ class Directions:
         }.get(way)
         if written != edge_type:
             text = f"the reverse of {written}, which is kept for you and is not written"
+        if way == "forward" and edge_type in self._differ_in_time:
+            text = f"{text}; every edge is listed both ways, but not with equal times"
         return f"{edge_type or 'edges'}: {text}"
 
     def _base(self, edge_type: Owner) -> Owner:
@@ -125,7 +150,6 @@ class Directions:
 
     def _decide(self, edge_type: Owner) -> Direction:
         example, base, chosen = self._example, self._base(edge_type), self._chosen.get(edge_type)
-        edges, attributes = example.edges(edge_type)
         if base is not None:
             chosen = chosen or self._chosen.get(base)
             is_alike = example.attribute_widths(base) == example.attribute_widths(edge_type)
@@ -133,11 +157,7 @@ class Directions:
                 raise InvalidInput(
                     f"{edge_type} cannot be the reverse of {base}: give both the same attributes"
                 )
-            if is_alike and (
-                chosen == "both"
-                if chosen
-                else _is_reverse(example.edges(base), (edges, attributes))
-            ):
+            if is_alike and (chosen == "both" if chosen else self._reverses(edge_type, base)):
                 way = self.of[base]
                 return way if way.way == "both" else Direction(base, "reverse")
             chosen = chosen and "forward"
@@ -154,10 +174,8 @@ class Directions:
             return Direction(edge_type, "inverse")
         if of_reverse == "both":  # the other way is its partner's
             return Direction(edge_type, "forward")
-        is_symmetric = (
-            _is_reverse((edges, attributes), (edges, attributes)) if src == dst else False
-        )
-        if src == dst and (chosen == "both" if chosen else is_symmetric):
+        if src == dst and (chosen == "both" if chosen else self._reverses(edge_type, edge_type)):
+            edges, attributes = self._timed(edge_type)
             is_loop = edges[:, 0] == edges[:, 1]
             copies = np.bincount(_groups(edges[is_loop], attributes[is_loop]))
             return Direction(edge_type, "both", bool((copies % 2).any()))

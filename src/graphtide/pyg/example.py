@@ -15,6 +15,7 @@ from torch_geometric.data import Data, HeteroData
 
 from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.errors import InvalidInput
+from graphtide.pyg.edge_times import EDGE_TIME, milliseconds
 
 Owner = Any  # None, a vertex type's name, or an edge type's triple
 ATTRIBUTES = ("edge_weight", "edge_attr")  # in the order of their columns
@@ -32,17 +33,23 @@ class Slot(NamedTuple):
 class Example:
     """A `Data`, a `HeteroData`, or the arguments of a call, whose parameters have these `names`.
 
-    The tensors that `omit` names are left out.
+    The tensors that `omit` names are left out. Its `edge_time` is read only if it `has_times`.
     """
 
     def __init__(
-        self, example: object, names: Sequence[str] = (), omit: Collection[str] = ()
+        self,
+        example: object,
+        names: Sequence[str] = (),
+        omit: Collection[str] = (),
+        has_times: bool = False,
     ) -> None:
         if not isinstance(example, Data | HeteroData | tuple | list):
             raise InvalidInput(
                 "the example must be a Data, a HeteroData, or a tuple of the arguments of one call "
                 f"of the model, not {type(example).__name__}"
             )
+        self._has_times = has_times
+        self._times: dict[Owner, Tensor] = {}  # even if the model is not given them
         self.is_call = isinstance(example, tuple | list)
         self._arguments = list(example) if self.is_call else [example]
         self.tensors: dict[Slot, Tensor] = {}
@@ -90,6 +97,13 @@ class Example:
         ]
         edges = np.column_stack([ends, kinds.long().numpy()])
         return edges, np.hstack([np.zeros((len(ends), 0)), *columns]) + 0.0  # -0.0 is 0.0
+
+    def times(self, edge_type: Owner) -> Int64s | None:
+        """Those of its `edges`, in milliseconds. An adj_t does not say which entry has which."""
+        if edge_type not in self._times or edge_type in self.matrices:
+            return None
+        count = self.tensors[Slot(edge_type, "edge_index")].shape[1]
+        return milliseconds(self._times[edge_type], count)
 
     def has_negative_weights(self, edge_type: Owner, name: str) -> bool:
         """In the first column of these attributes."""
@@ -141,6 +155,8 @@ class Example:
                 self._places[Slot(owner, "edge_index")] = place
                 continue
             self._places[slot] = place
+            if slot.name == EDGE_TIME and self._has_times:
+                self._times[owner] = tensor
             if slot.name != "edge_index" and {slot.name, names[place]} & {*omit}:
                 self._omitted.add(slot)
             else:
@@ -152,7 +168,9 @@ class Example:
         may_be_edges = index is None and not isinstance(owner, str) and tensor.dim() == 2
         if "label" in parameter or parameter == "batch" or not tensor.dim():
             return ""
-        if may_be_edges and tensor.layout != torch.strided and parameter != "x":
+        if parameter == EDGE_TIME and self._has_times:
+            name = EDGE_TIME
+        elif may_be_edges and tensor.layout != torch.strided and parameter != "x":
             name = "adj_t"
         elif may_be_edges and len(tensor) == 2 and not tensor.is_floating_point():
             name = "edge_index"

@@ -14,9 +14,9 @@ from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.model.cost import cost_of
 from graphtide.model.files import load_model, save_program
 from graphtide.model.weights import Model
-from graphtide.protocol.arrays import Float32s
+from graphtide.protocol.arrays import Float32s, Int64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, TYPE_SHIFT
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, TYPE_SHIFT, KeepRule
 from graphtide.pyg.borrowing import exporting
 from graphtide.pyg.layout import batches_of, remember
 from graphtide.pyg.reference import Graph
@@ -42,7 +42,10 @@ def export(
 
     `example` is a `Data`, a `HeteroData`, or a tuple of the arguments of one call of the model.
     Raises `InvalidInput`, naming the module, the reason and what to do, if the model cannot be
-    served exactly. The options are seldom needed:
+    served exactly.
+
+    `keep` says which edges count: a `graphtide.Keep`, or a dict of those by type of edge.
+    The other options are seldom needed:
 
     `direction` is how edges carry messages, if the example does not show it: "both" ways, only
     "forward" from src to dst, or a dict of those by type of edge. For R-GCN it may be both ways
@@ -74,8 +77,8 @@ def checked(
             f"weight, and a cluster takes at most {most_bytes:,}. Make its layers narrower"
         )
     loaded = _loaded(model, content, limit := options.get("feature_limit", DEFAULT_FEATURE_LIMIT))
-    for graph, expected in translation.expectations:
-        served = _served(loaded, graph)
+    for graph, expected, keep, times in translation.expectations:
+        served = _served(loaded, graph, keep, times)
         for each in expected:
             require_equal(served[each.type], each, "the model")
     graph = translation.layout.graph_of(own.trial.tensors, own.trial.used, own.trial.written)
@@ -97,13 +100,17 @@ def _loaded(model: torch.nn.Module, content: bytes, limit: float) -> Model:
         ) from error
 
 
-def _served(model: Model, graph: Graph) -> dict[int, Float32s]:
-    """The embeddings of each type that has any."""
+def _served(
+    model: Model, graph: Graph, keep: tuple[KeepRule, ...] = (), times: Int64s | None = None
+) -> dict[int, Float32s]:
+    """The embeddings of each type that has any, with this `keep` in place of the model's."""
+    model = model._replace(schema=model.schema._replace(keep=keep))
     widths = [each.output_width for each in model.schema.vertex_types] or [model.output_width]
     ids = {
         t: np.arange(len(x)) | t << TYPE_SHIFT for t, x in enumerate(graph.features) if widths[t]
     }
-    served = embed(model, list(batches_of(graph, model.schema)), np.concatenate([*ids.values()]))
+    batches = list(batches_of(graph, model.schema, times))
+    served = embed(model, batches, np.concatenate([*ids.values()]))
     parts = np.split(served, np.cumsum([*map(len, ids.values())]))
     return {type: rows[:, : widths[type]] for type, rows in zip(ids, parts, strict=False)}
 

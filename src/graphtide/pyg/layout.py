@@ -10,8 +10,10 @@ from torch import Tensor
 
 from graphtide.protocol.arrays import Float32s, Float64s, Int64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.keep import Keeps, rules_of
+from graphtide.protocol.schema import KeepRule, Schema, VertexType
 from graphtide.protocol.updates import Batch, Op, Updates, check, type_tables
+from graphtide.pyg import edge_times
 from graphtide.pyg.directions import Directions, Override
 from graphtide.pyg.example import Example, Owner, Slot, tensors_in
 from graphtide.pyg.reference import Graph
@@ -30,14 +32,19 @@ class Choices(NamedTuple):
     tables: Mapping[Owner, Mapping[str, Float64s]] = {}  # by type and name
     without_x: Collection[Owner] = ()  # the types of which the model looks only at tables
     sources: Mapping[Slot, int] = {}  # digests of the integers that the tables were made of
+    keep: Keeps | None = None
 
 
 class Layout:
     """A type's features are its x, and then its rows of any tables that the model looks up."""
 
     def __init__(self, example: object, choices: Choices) -> None:
-        self.choices, self.example = choices, Example(example, choices.names, choices.omit)
+        self.choices = choices
+        self.example = Example(example, choices.names, choices.omit, choices.keep is not None)
         self.directions = Directions(self.example, choices.direction, choices.kinds)
+        types = tuple(VertexType(type, 0, 0) for type in self.example.counts if type is not None)
+        named = Schema(0, vertex_types=types, edge_types=self.directions.edge_types())
+        self.rules = rules_of(choices.keep, named)  # for each type of edge that is written
         for type, tables in choices.tables.items():
             count = self.example.counts[type] if self.example.has_size(type) else None
             for name, table in tables.items():
@@ -72,6 +79,17 @@ class Layout:
         """The example's own."""
         every = {type: np.arange(count) for type, count in self.example.counts.items()}
         return self.graph_of(self.example.tensors, every, self.written())
+
+    def times(self) -> Int64s | None:
+        """Those of its graph's edges, with `keep`. A type with no limit and no times gets 0."""
+        found = []
+        for edge_type, rule in zip(self.directions.written, self.rules, strict=False):
+            if (times := self.directions.times_to_write(edge_type)) is None:
+                times = np.zeros(len(self.directions.edges_to_write(edge_type)[0]), np.int64)
+                if len(times) and rule != KeepRule():
+                    raise edge_times.missing(edge_type)
+            found.append(times)
+        return np.concatenate(found) if found else None
 
     def written(self) -> dict[Owner, tuple[Int64s, Float64s]]:
         """The example's edges, by type, and their attributes."""
@@ -109,7 +127,7 @@ class Layout:
         return {name: part[rows].astype(np.float32) for name, part in parts.items()}
 
 
-def batches_of(graph: Graph, schema: Schema) -> Iterator[Batch]:
+def batches_of(graph: Graph, schema: Schema, times: Int64s | None = None) -> Iterator[Batch]:
     """Checked updates that make the graph. A vertex's id is its number."""
     for type, features in enumerate(graph.features):
         for ids in _pieces(np.arange(len(features) if features.size else 0), features.shape[1]):
@@ -120,7 +138,8 @@ def batches_of(graph: Graph, schema: Schema) -> Iterator[Batch]:
         for some in _pieces(np.flatnonzero(widths == width), width):
             attributes = graph.attributes[some, :width] if width else None
             src, dst, kind = graph.edges[some].T
-            yield check(Updates(Op.ADD_EDGE, src, dst, kind, None, attributes), schema)
+            time = None if times is None else times[some].view("datetime64[ms]")
+            yield check(Updates(Op.ADD_EDGE, src, dst, kind, None, attributes, time=time), schema)
 
 
 def remember(example: object, choices: Choices) -> None:

@@ -30,7 +30,8 @@ def save_graph(
 
     A vertex's id is its row number. The rows of a model's `Embedding` tables become features, so
     it follows what the last `export` with this example decided. If there was none in this process,
-    pass the `model` and the same options; a model without tables needs only `direction` and `omit`.
+    pass the `model` and the same options; a model without tables needs only `direction`, `omit`
+    and `keep`. With `keep`, each edge is saved with the example's `edge_time`, in Unix seconds.
     """
     with only_invalid_input("save the graph"):
         layout = (
@@ -39,7 +40,7 @@ def save_graph(
             else translate(model, example, **options).layout
         )
         schema = _schema(layout)
-        batches = list(batches_of(layout.graph(), schema))
+        batches = list(batches_of(layout.graph(), schema, layout.times()))
         root, list_id = Path(folder), new_list_id()
         _clear(root)
         for number, batch in enumerate(batches):
@@ -50,11 +51,12 @@ def save_graph(
 
 def _layout(example: object, options: Options) -> Layout:
     choices, omit = remembered(example), options.get("omit")
-    if unused := sorted({*options} - {"direction", "omit"}):
+    if unused := sorted({*options} - {"direction", "omit", "keep"}):
         raise InvalidInput(f"{unused[0]} says how to export a model: pass model= too")
     if omit is not None:
         choices = choices._replace(omit={omit} if isinstance(omit, str) else omit)
     choices = choices._replace(direction=options.get("direction") or choices.direction)
+    choices = choices._replace(keep=options.get("keep", choices.keep))
     if choices.direction == "inverse" and not choices.kinds:
         raise InvalidInput('the direction "inverse" depends on the model: pass model= too')
     layout = Layout(example, choices)
@@ -75,7 +77,7 @@ def _schema(layout: Layout) -> Schema:
     types = tuple(VertexType(type, width, 0) for type, width in widths.items() if type is not None)
     widest = max(sum(each.values()) for each in edges)
     schema = Schema(max(widths.values()), math.inf, widest, types, layout.directions.edge_types())
-    return schema._replace(conventions=conventions.of_graph(layout))
+    return schema._replace(conventions=conventions.of_graph(layout), keep=layout.rules)
 
 
 def _clear(folder: Path) -> None:

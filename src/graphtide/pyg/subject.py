@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterator, Sequence
+from datetime import timedelta
 from itertools import islice, permutations
 from typing import Any, NamedTuple, cast
 
@@ -11,16 +12,17 @@ from torch import Tensor
 from torch_geometric.nn import FastRGCNConv
 
 from graphtide.model.checking import shapes_of
-from graphtide.model.program import Aggregate, Attend, Program, Value
-from graphtide.protocol.arrays import Float64s
+from graphtide.model.program import Aggregate, Attend, Program, Relation, Value
+from graphtide.protocol.arrays import Float64s, Int64s
 from graphtide.protocol.errors import InvalidInput
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, VertexType
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, KINDS, KeepRule, VertexType
 from graphtide.pyg import calling, conventions, reference, trials
 from graphtide.pyg.borrowing import forget_graph, one_at_a_time
+from graphtide.pyg.edge_times import COMPUTES_WITH_TIMES, EDGE_TIME
 from graphtide.pyg.example import ATTRIBUTES, Owner, Slot
 from graphtide.pyg.layout import Layout, digest_of
 from graphtide.pyg.own_output import Place
-from graphtide.pyg.tracing.builder import Arcs, Attributes, Input
+from graphtide.pyg.tracing.builder import DST, SRC, Arcs, Attributes, Input
 from graphtide.pyg.tracing.counts import Count
 from graphtide.pyg.tracing.gate import Line
 from graphtide.pyg.tracing.graph_functions import OTHER_TYPE
@@ -60,6 +62,8 @@ class Expectation(NamedTuple):
 
     graph: reference.Graph
     rows: list[reference.Rows]
+    keep: tuple[KeepRule, ...] = ()  # the trial's own
+    times: Int64s | None = None  # of the graph's edges
 
 
 class Subject:
@@ -75,6 +79,7 @@ class Subject:
         self._plain_tables: set[str] = set()  # that have proved to be of no vertices
         self._order: Sequence[int] = ()  # in which types of equal size are offered a table
         self._state = State()
+        self._relation: Callable[..., Relation] = self.directions.relation
         self._size_by_tables()
         # Whether the model, as it is, may fit only as many vertices as the example has.
         lacks_features = any(self.example.features(type) is None for type in self.example.counts)
@@ -290,6 +295,31 @@ class Subject:
             outputs = self._with_matrices(result, self.invocation.chosen(own), outputs)
         return Run(tracer, outputs, places)
 
+    def receiving_ends(self, trial: Trial) -> dict[Owner, set[int]]:
+        """The rows of each edge_index at which the model aggregates.
+
+        A program does not tell, where edges go both ways. So each list is traced as a directed one.
+        """
+        edge_types = self.example.edge_types
+
+        def directed(edge_type: Owner, number: int | None = None) -> Relation:
+            kind = edge_types.index(edge_type) if edge_type else number
+            return Relation(None if kind is None else (kind,), "forward")
+
+        self._relation = directed
+        try:
+            run = self.trace(trial)
+        finally:
+            self._relation = self.directions.relation
+        builder, ends = run.tracer.builder, {each: set[int]() for each in edge_types}
+        for value in builder.needed_by(*(pick.rows.value for pick in run.outputs.values())):
+            if isinstance(operation := builder.operations[value], Aggregate | Attend):
+                for source in operation.sources if isinstance(operation, Attend) else [operation]:
+                    kinds, direction = source.relation.kinds, source.relation.direction
+                    edge_type = edge_types[kinds[0]] if kinds and self.example.is_typed else None
+                    ends[edge_type].add(DST if direction == "forward" else SRC)
+        return ends
+
     def _with_matrices(self, traced: object, result: object, outputs: dict[int, Pick]) -> Any:
         """An adj_t is traced as an edge_index, so the model's own results take another run."""
         own = dict(zip(map(id, leaves(traced)), leaves(result), strict=True))
@@ -305,17 +335,15 @@ class Subject:
         types = list(example.counts)
         if owner in example.edge_types:
             src, dst = (types.index(type) for type in example.ends_of(owner))
-            arcs = Arcs(
-                self.directions.relation(owner), (src, dst), False, owner in example.matrices
-            )
+            arcs = Arcs(self._relation(owner), (src, dst), False, owner in example.matrices)
             widths = example.attribute_widths(owner)
             if name == "edge_index":
                 tracer.sizes.note_edges(tensor)
                 return Index(arcs, (0, 1))
             if name == "edge_type" and owner is None:
-                return Kinds(
-                    arcs, lambda n: arcs._replace(relation=self.directions.relation(None, n))
-                )
+                return Kinds(arcs, lambda n: arcs._replace(relation=self._relation(None, n)))
+            if name == EDGE_TIME:
+                return Refused(COMPUTES_WITH_TIMES)
             if name in widths:
                 start = 0 if name == ATTRIBUTES[0] else widths.get(ATTRIBUTES[0], 0)
                 if not start and example.has_negative_weights(owner, name):
@@ -397,6 +425,7 @@ class Subject:
             self.directions.edge_types(),
             self._model.__class__.__name__,
             conventions.of_model(self.layout, not self.invocation.is_invented),
+            self.layout.rules,
         )
         shapes_of(program)
         return program
@@ -438,6 +467,8 @@ class Subject:
         for edge_type in self.directions.written:
             if widths := self.example.attribute_widths(edge_type):
                 yield f"attributes{f' of {edge_type}' if edge_type else ''}: {_listed(widths)}"
+        for edge_type, rule in zip(self.directions.written, self.layout.rules, strict=False):
+            yield f"keep{f' of {edge_type}' if edge_type else ''}: {_kept(rule)}"
         for type in self.layout.choices.tables:
             widths = self.layout.widths(type)
             yield f"features{f' of {type!r}' if type else ''}: {_listed(widths)}"
@@ -452,6 +483,12 @@ def require_equal(computed: Any, expected: reference.Rows, place: str) -> None:
             f"forward pass by up to {np.max(errors):.2g}. Keep it from depending on chance, on the "
             "size of the graph or on the order of edges, and from magnifying rounding errors"
         )
+
+
+def _kept(rule: KeepRule) -> str:
+    age = str(timedelta(milliseconds=rule.within_ms)).removesuffix(", 0:00:00")
+    edges = f"the edges younger than {age}" if rule.within_ms else "all edges"
+    return f"the latest {rule.latest:,} arcs into each vertex, of {edges}" if rule.latest else edges
 
 
 def _listed(widths: dict[str, int]) -> str:

@@ -14,8 +14,9 @@ from torch_geometric.data import Data
 
 from graphtide.model.program import Program
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.keep import Keeps
 from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
-from graphtide.pyg import calling, reference, trials
+from graphtide.pyg import calling, latest_trial, reference, trials
 from graphtide.pyg.borrowing import borrowed, exporting
 from graphtide.pyg.directions import Override
 from graphtide.pyg.layout import Choices, Layout
@@ -35,6 +36,7 @@ class Options(TypedDict, total=False):
     width: int | None
     feature_limit: float
     omit: Collection[str]
+    keep: Keeps | None
 
 
 class Translation(NamedTuple):
@@ -56,6 +58,7 @@ def translate(
     width: int | None = None,
     feature_limit: float = DEFAULT_FEATURE_LIMIT,
     omit: Collection[str] = (),
+    keep: Keeps | None = None,
 ) -> Translation:
     """Raises `InvalidInput` for whatever cannot be served exactly. `export` has the options."""
     if not isinstance(model, torch.nn.Module):
@@ -76,7 +79,7 @@ def translate(
     if direction == "inverse" and kinds is None:
         raise InvalidInput('the direction "inverse" is for a model with R-GCN; pass "both"')
     called = calling.Method(model, method)
-    choices = Choices(direction, called.names, omit, kinds or 0)
+    choices = Choices(direction, called.names, omit, kinds or 0, keep=keep)
     layout = Layout(_invented(width or 0, bool(kinds)) if example is None else example, choices)
     output = calling.usual_output(model, method) if output is None else output
     invocation = calling.Invocation(layout.example, called.name, output, omit, example is None)
@@ -124,6 +127,8 @@ def _translation(subject: Subject, limit: float) -> Translation:
     if subject.fits(run, _MOST_NUMBERS):
         trial = trials.the_example(subject.layout)
         subject.check(program, trial, subject.trace(trial, is_random=False))
+    if any(rule.latest for rule in program.keep):
+        expectations.append(latest_trial.expectation(subject, program, limit))
     own = OwnOutput(subject.original, subject.invocation, subject.own_trial(run, limit), run.places)
     if subject.keeps_counts:
         subject.check_when_doubled(program, limit)

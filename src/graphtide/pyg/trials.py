@@ -119,12 +119,10 @@ def with_one_edge(trial: Trial, layout: Layout, edge_types: Collection[Owner]) -
 def _listed(
     example: Example, directions: Directions, written: Mapping[Owner, tuple[Int64s, Float64s]]
 ) -> dict[Slot, Tensor]:
-    """The tensors of these edges, in order of weight, since GCN keeps a vertex's last loop."""
     tensors: dict[Slot, Tensor] = {}
     for edge_type, direction in directions.of.items():
         edges, attributes = directions.listed(edge_type, *written[direction.written])
-        order = np.argsort(attributes[:, :1].sum(axis=1), kind="stable")
-        tensors |= _edge_tensors(example, edge_type, edges[order], attributes[order])
+        tensors |= edge_tensors(example, edge_type, edges, attributes)
     return tensors
 
 
@@ -209,9 +207,12 @@ def _attributes(
     return attributes.astype(np.float32).astype(np.float64)
 
 
-def _edge_tensors(
+def edge_tensors(
     example: Example, edge_type: Owner, edges: Int64s, attributes: Float64s
 ) -> dict[Slot, Tensor]:
+    """Those of these edges, in order of weight, since GCN keeps a vertex's last loop."""
+    order = np.argsort(attributes[:, :1].sum(axis=1), kind="stable")
+    edges, attributes = edges[order], attributes[order]
     tensors, start = {"edge_index": torch.tensor(edges[:, :2].T).contiguous()}, 0
     before = example.tensors[Slot(edge_type, "edge_index")].shape[1]
     for (owner, name), tensor in example.tensors.items():
