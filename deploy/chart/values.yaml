@@ -52,6 +52,7 @@ init:
   volume: {}  # any volume, such as {persistentVolumeClaim: {claimName: training}}
   model: ""  # a path in that volume; by default, an untrained model
   graph: ""  # likewise; by default, an empty graph
+  clock: ""  # for a model with `keep`: manual, or by default real
   scratch: {}  # a volume for the loaders' files, up to 36 bytes an edge; by default, an emptyDir
   timeoutSeconds: 1800
   resources:

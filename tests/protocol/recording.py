@@ -32,7 +32,7 @@ from graphtide.log.nats import streams
 from graphtide.log.nats.server.pings import Echo, Ping
 from graphtide.log.nats.server.presence import Inquiry
 from graphtide.log.nats.server.quorum import Presence
-from graphtide.log.sequencer import checkpoints, state
+from graphtide.log.sequencer import checkpoints, state, timekeeping
 from graphtide.metadata import (
     description,
     garbage,
@@ -53,7 +53,7 @@ from graphtide.node.worker.stragglers import diagnosis
 from graphtide.protocol import formats, reads, tokens, updates
 from graphtide.protocol.access import ACCESS_FILE, Access
 from graphtide.protocol.partition import UNKEYED, Partitioner
-from graphtide.protocol.schema import EdgeType, Schema, VertexType
+from graphtide.protocol.schema import EdgeType, KeepRule, Schema, VertexType
 from graphtide.snapshots import catalogue, codec, copies, holds, manifest, ownership
 from graphtide.snapshots.migration import FlatImage, decode_flat
 from graphtide.snapshots.stores import wire
@@ -177,6 +177,7 @@ def _log() -> Format:
         "request": messages.Request,
         "answer": messages.Answer,
         "health": health.HealthReport,
+        "clock reading": timekeeping.Reading,
         "proxy refusal": streams.ProxyRefusal,
         "worker-status": WorkerStatus,
         "relay-status": RelayStatus,
@@ -218,8 +219,10 @@ def _stored_samples() -> list[object]:
     features = np.arange(8, dtype=np.float32).reshape(4, 2)
     batch = updates.Updates(np.arange(4), _IDS, _IDS[::-1], np.arange(4), features)
     typed = updates.Updates([0, 2], [1, 2], [3, 0], None, features[:2], [0.5, 0], "b")
+    timed = updates.Updates([0, 1, 4], _IDS[:3], _IDS[1:], time=["2026-01-31", None, None])
     keyed = Partitioner.seeded(1)
     return [
+        updates.encode(updates.check(timed, Schema(2, keep=(KeepRule(latest=1),)))),
         updates.encode(updates.check(batch, updates.Schema(2))),
         updates.encode(updates.check(typed, _TYPED)),
         messages.checksum(b"sample"),

@@ -45,6 +45,7 @@ def test_types_go_into_ids_and_kinds_and_each_row_keeps_its_own_width():
         [0, 1, 0, 2, 0, 0],
         [0.5, 1, 2, 3],
         [4.5, 0, -2],
+        [],
     ]
     assert len(record) == 16 + 6 * 18 + 7 * 4
     assert count_additions(record) == 4
@@ -141,7 +142,7 @@ def test_a_damaged_record_is_refused_or_is_a_valid_batch(at, patch):
     if batch is not None:
         features, attributes = (
             np.split(values, widths(batch, TYPED).cumsum()[:-1])
-            for values, widths in zip(batch[4:], (feature_widths, attribute_widths), strict=True)
+            for values, widths in zip(batch[4:6], (feature_widths, attribute_widths), strict=True)
         )
         src, dst, types = (
             batch.src & MAX_TYPED_ID,
@@ -149,5 +150,5 @@ def test_a_damaged_record_is_refused_or_is_a_valid_batch(at, patch):
             batch.src >> TYPE_SHIFT,
         )
         again = check(Updates(batch.op, src, dst, batch.kind, features, attributes, types), TYPED)
-        is_edge = batch.op <= 1
+        is_edge = np.isin(batch.op, (0, 1, 4))
         assert encode(again) == encode(batch._replace(dst=batch.dst * is_edge))

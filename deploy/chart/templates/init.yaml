@@ -20,6 +20,9 @@ spec:
             {{- with $init.model }}
             - {name: GRAPHTIDE_MODEL, value: "/input/{{ . }}"}
             {{- end }}
+            {{- with $init.clock }}
+            - {name: GRAPHTIDE_CLOCK, value: "{{ . }}"}
+            {{- end }}
             {{- with $init.graph }}
             - {name: GRAPHTIDE_GRAPH, value: "/input/{{ . }}"}
             {{- end }}

@@ -156,6 +156,7 @@ def init(
     loaders: shared.Loaders = None,
     unchecked: shared.Unchecked = False,
     feature_limit: shared.FeatureLimit = None,
+    clock: shared.Clock = None,
     s3: shared.S3 = None,
     s3_option: shared.S3Options = None,
     plaintext: shared.Plaintext = False,
@@ -170,7 +171,7 @@ def init(
 
     graph = None if loaders else graph  # one file of options may serve `load` too
     options = shared.described(workers, replicas, model, graph, feature_limit, s3, s3_option)
-    options = replace(options, loaders=loaders, unchecked=unchecked)
+    options = replace(options, loaders=loaders, unchecked=unchecked, clock=clock)
     access = shared.as_admin(log, token)
     if not plaintext:
         fleet.require_tls(access)

@@ -85,7 +85,7 @@ class _Session:
         self.backlog = Backlog()
         self.is_replaced = log.is_replaced
         self._log = log
-        self._writer = LogWriter(log)
+        self.writer = LogWriter(log)
         self._not_writing = asyncio.Event()
         self._not_writing.set()
 
@@ -101,7 +101,7 @@ class _Session:
         self._not_writing.clear()
         began_s = self.loop.time() if began_s is None else began_s
         try:
-            return await self._writer.write(record, writer, sequence, timeout_s, began_s)
+            return await self.writer.write(record, writer, sequence, timeout_s, began_s)
         except OutcomeUnknown as error:
             error.reason = self._log.error_since(began_s)
             raise
@@ -129,6 +129,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         self.schema = description.schema
         self.partitioner = description.partitioner
         self.cluster_identity = description.identity
+        self._has_manual_clock = description.clock == "manual"
         self._access = access
         self._role = role_claimed(access.token)
         self._session = session
@@ -160,6 +161,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
 
     if not TYPE_CHECKING:  # which would lose the methods' types
         write = _raising_when_awaited(Methods.write)
+        advance_clock = _raising_when_awaited(Methods.advance_clock)
         read = _raising_when_awaited(Methods.read)
 
     def seen(self) -> str:
@@ -201,8 +203,7 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         began_s: float | None,
     ) -> Call[int]:
         """For gateways: `write` for a caller who began at `began_s`, by the event loop's clock."""
-        if self._role < Role.WRITE:
-            raise Unauthorized("a read token cannot write")
+        self._require_writing()
         require_little_padding(batch, self.schema)
         return self._save(encode(batch), writer, sequence, timeout_s, began_s)
 
@@ -210,6 +211,17 @@ class AsyncClient(Methods[Call[int], Call[ReadResult]]):
         self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
     ) -> Call[int]:
         return self.forward(batch, writer, sequence, timeout_s, None)
+
+    def _advance_clock(self, time_ms: int, timeout_s: float) -> Call[int]:
+        async def advance() -> int:
+            return await self._own_session().writer.advance_clock(time_ms, timeout_s)
+
+        self._require_writing()
+        return advance() if self._has_manual_clock else super()._advance_clock(time_ms, timeout_s)
+
+    def _require_writing(self) -> None:
+        if self._role < Role.WRITE:
+            raise Unauthorized("a read token cannot write")
 
     async def _save(
         self,

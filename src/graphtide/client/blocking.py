@@ -93,6 +93,9 @@ class Client(Methods[int, ReadResult]):
     ) -> int:
         return self._thread.run(self._client._write(batch, writer, sequence, timeout_s))
 
+    def _advance_clock(self, time_ms: int, timeout_s: float) -> int:
+        return self._thread.run(self._client._advance_clock(time_ms, timeout_s))
+
     def _read(self, query: Query) -> ReadResult:
         return self._thread.run(self._client._read(query))
 

@@ -17,6 +17,7 @@ from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import Names, Rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import NOT_MANUAL, Time, Times, as_time
 from graphtide.protocol.type_names import embedding_width, vertex_type_number
 from graphtide.protocol.updates import Batch, Op, Updates, check, check_ids
 
@@ -89,14 +90,18 @@ class Methods(ABC, Generic[Position, Result]):
         kind: Names | None = None,
         *,
         attributes: Rows | None = None,
+        time: Times | None = None,
         **options: Unpack[WriteOptions],
     ) -> Position:
         """Add one copy of each edge. See `write`.
 
         `kind` is one for all or one for each: a number, or in a graph with types (src, name, dst).
         `attributes` is [n] or [n, edge width], if the model takes edge weights or features.
+        `time` is a datetime64 for all or for each, if the model has `keep`. By default it is the
+        clock at the batch's position.
         """
-        return self.write(Updates(Op.ADD_EDGE, src, dst, kind, None, attributes), **options)
+        updates = Updates(Op.ADD_EDGE, src, dst, kind, attributes=attributes, time=time)
+        return self.write(updates, **options)
 
     def remove_edges(
         self,
@@ -105,10 +110,25 @@ class Methods(ABC, Generic[Position, Result]):
         kind: Names | None = None,
         *,
         attributes: Rows | None = None,
+        time: Times | None = None,
         **options: Unpack[WriteOptions],
     ) -> Position:
-        """Remove one copy of each edge that has just these attributes, where there is one."""
-        return self.write(Updates(Op.REMOVE_EDGE, src, dst, kind, None, attributes), **options)
+        """Remove one copy of each edge that has just these attributes, where there is one.
+
+        If the model has `keep`, it is a copy with exactly this `time`, or by default the oldest.
+        """
+        updates = Updates(Op.REMOVE_EDGE, src, dst, kind, attributes=attributes, time=time)
+        return self.write(updates, **options)
+
+    def clear_edges(
+        self,
+        src: ArrayLike,
+        dst: ArrayLike,
+        kind: Names | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> Position:
+        """Remove every copy of each edge, whatever its attributes and time. See `write`."""
+        return self.write(Updates(Op.CLEAR_EDGES, src, dst, kind), **options)
 
     def set_features(
         self,
@@ -126,6 +146,14 @@ class Methods(ABC, Generic[Position, Result]):
     ) -> Position:
         """Remove all the edges of each vertex, and zero its features. See `write`."""
         return self.write(Updates(Op.REMOVE_VERTEX, ids, type=type), **options)
+
+    def advance_clock(self, time: Time, *, timeout: float | None = None) -> Position:
+        """Move a manual clock on to `time`, and return a position from which it shows that or more.
+
+        Edges that are then too old are gone for good. The clock never goes back, so this is safe to
+        repeat. Raises `Unavailable` after `timeout` seconds, when the clock may or may not move.
+        """
+        return self._advance_clock(as_time(time), seconds(timeout))
 
     def read(
         self,
@@ -149,6 +177,10 @@ class Methods(ABC, Generic[Position, Result]):
     @property
     def _type_widths(self) -> tuple[int, ...]:
         return self.schema.type_widths
+
+    def _advance_clock(self, time_ms: int, timeout_s: float) -> Position:
+        """For a client whose clock is not manual."""
+        raise InvalidInput(NOT_MANUAL)
 
     @abstractmethod
     def _write(

@@ -15,12 +15,15 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+import msgspec
+
 from graphtide.cluster.local.options import Options, read_model_file
 from graphtide.cluster.local.processes import server_environment
 from graphtide.cluster.status import NO_ROSTER, Roster, what_is_amiss
 from graphtide.log.connection import connected
 from graphtide.log.copies import create_streams
 from graphtide.log.registry import Registry
+from graphtide.log.wall_clocks import real_time_ms
 from graphtide.metadata.description import (
     Description,
     Founding,
@@ -41,7 +44,7 @@ from graphtide.protocol.access import Access
 from graphtide.protocol.conventions import merged, require_agreement
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, Schema
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, ClockMode, Schema
 
 CHECK_INTERVAL_S = 0.1
 
@@ -101,7 +104,12 @@ def model_or_stand_in(model: Path | None) -> bytes:
     return read_model_file(model) if model else stand_in()
 
 
-def checked_model(model: Path | None, graph: Path | None, feature_limit: float | None) -> bytes:
+def checked_model(
+    model: Path | None,
+    graph: Path | None,
+    feature_limit: float | None,
+    clock: ClockMode | None = None,
+) -> bytes:
     """The model file's contents, once it and the graph's files have passed a quick check."""
     from graphtide.cluster import backup
     from graphtide.model.files import load_model
@@ -111,6 +119,8 @@ def checked_model(model: Path | None, graph: Path | None, feature_limit: float |
         schema = load_model(content, _limit(feature_limit)).schema
     except InvalidInput as error:
         raise InvalidInput(f"{model or 'the stand-in model'}: {error}") from error
+    if clock == "manual" and not schema.has_times:
+        raise InvalidInput("--clock manual needs a --model with `keep`, since no other has a clock")
     if graph is not None:
         if model is None and backup.is_backup(graph):
             raise InvalidInput(f"{graph} is a backup: give its --model {graph / backup.MODEL} too")
@@ -175,6 +185,7 @@ def initialise(
         partitioner=options.partitioner or Partitioner.random(),
         identity=new_identity(),
         founding=_founding(options, schema),
+        clock=options.clock or "real",
     )
     design = Design(
         shape.replicas,
@@ -189,6 +200,9 @@ def initialise(
         return
     if options.bucket is None:
         await_stores(access, shape.workers, patience)
+    if schema.has_times and wanted.clock == "real":
+        now_ms = patience.wait(_ask_time(access), lambda: "asking the log nodes for the time")
+        wanted = msgspec.structs.replace(wanted, start_clock=now_ms)
     progress = partial(patience.report, "loading the graph")
     load = Load(access, wanted, design, progress, options.model is not None, not options.unchecked)
     if options.loaders is not None:
@@ -310,6 +324,11 @@ def _founding(options: Options, schema: Schema) -> Founding:
     return Founding(*size, graph, is_restored=is_backup(folder))
 
 
+async def _ask_time(access: Access) -> int:
+    async with connected(access) as log:
+        return await real_time_ms(log)
+
+
 async def _prepare_log(access: Access, options: Options, model: bytes) -> bool:
     """Returns whether the graph is still to be loaded."""
     async with connected(access) as log:
@@ -332,6 +351,7 @@ def _require_agreement(options: Options, description: Description, topology: Top
     serving, first = Design.of(topology.serving), description.founding
     accepted: dict[str, tuple[object, list[object]]] = {
         "feature-limit": (options.feature_limit, [description.schema.feature_limit]),
+        "clock": (options.clock, [description.clock]),
         "s3": (options.bucket, [description.storage]),
     }
     if isinstance(description.storage, Bucket):  # --s3-option may be left out too

@@ -23,7 +23,7 @@ from graphtide.protocol.formats import (
     require_format,
 )
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT
+from graphtide.protocol.schema import DEFAULT_FEATURE_LIMIT, ClockMode
 from graphtide.protocol.tls import is_encrypted
 
 
@@ -102,6 +102,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     plaintext: bool = False  # the operator has allowed it to go without TLS off loopback
     first_name: str | None = None  # keeps `name` when the token changes
     fitted: int = 0  # the `progress` of the topology that its worker nodes are for
+    clock: ClockMode = "real"
     format: int = FOLDER_FORMAT
 
     @property

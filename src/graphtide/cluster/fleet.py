@@ -55,7 +55,9 @@ def initialise(
     """Give the nodes their model and graph, unless they have them, and wait until they serve."""
     from graphtide.cluster.loading.report import ask_loaded
 
-    model = bootstrap.checked_model(options.model, options.graph, options.feature_limit)
+    model = bootstrap.checked_model(
+        options.model, options.graph, options.feature_limit, options.clock
+    )
     patience = bootstrap.Patience(timeout_s, report)
     bootstrap.initialise(access, options, model, None, patience)
     bootstrap.await_healthy(access, patience)

@@ -15,7 +15,8 @@ For any process:
 - `messages`: what the sequencer is asked, and what it answers
 - `sequencer_client`: asking it
 - `named_writers`: writers' sequences and bookmarks
-- `clock`: the log's time
+- `clock`: for how long sequencers have been active
+- `wall_clocks`: the time of day, by the log nodes
 - `graph_outline`: what workers tell the sequencers of the graph
 
 For those who watch it:

@@ -19,9 +19,11 @@ import asyncio
 import contextlib
 import logging
 import threading
+from bisect import bisect_right
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from itertools import takewhile
+from operator import itemgetter
 from typing import NamedTuple
 
 from graphtide.dataflow.ports import Audit, Offer
@@ -101,6 +103,7 @@ class _Stretch:
         self.newest: Cut | None = None
         self.held: deque[_Held] = deque()
         self.audits: deque[Audit] = deque()
+        self.clocks = [(-1, NO_TIME)]  # each position from which on it shows another time
         self.trimmed: Trimmed | None = None
         self.holding = ByteBudget(max_held_bytes)
         self.fetching = ByteBudget(_MAX_FETCHING_BYTES)
@@ -112,6 +115,10 @@ class _Stretch:
     def up_to(self, position: int) -> list[Batches]:
         begun = takewhile(lambda held: held.first <= position, self.held)
         return [some for held in begun if (some := held.batches.between(self.taken, position))]
+
+    def clock_place(self, position: int) -> int:
+        """In `clocks`. A position before them all has the first, which is no time."""
+        return bisect_right(self.clocks, position, key=itemgetter(0)) - 1
 
     def is_replay(self, cut: Cut) -> bool:
         return self.newest is None or self.newest.clock_ms - cut.clock_ms >= REPLAY_AGE_MS
@@ -215,6 +222,7 @@ class LogFeed:
                 taken.append(stretch.held.popleft())
             while stretch.audits and stretch.audits[0].position <= position:
                 stretch.audits.popleft()
+            del stretch.clocks[1 : stretch.clock_place(position)]
         if taken:
             freed_bytes = sum(each.cost_bytes for each in taken)
             self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
@@ -222,7 +230,9 @@ class LogFeed:
 
     def clock_at(self, position: int) -> int:
         """The clock at a position from the last `take` up to the offer, or else `NO_TIME`."""
-        return NO_TIME
+        stretch = self._stretch
+        with self._changed:
+            return stretch.clocks[stretch.clock_place(position)][1]
 
     async def run(self) -> None:
         """Fill the feed from wherever it was last told to seek, until cancelled."""
@@ -263,6 +273,9 @@ class LogFeed:
             if cut.mark and cut.start == position:
                 with self._changed:
                     stretch.audits.append(Audit(cut.start + 1, cut.mark.stripe, cut.mark.stripes))
+            if cut.end > cut.start and cut.time_ms > stretch.clocks[-1][1]:
+                with self._changed:
+                    stretch.clocks.append((cut.start + 1, cut.time_ms))
             is_replay = stretch.is_replay(cut)
             stretch.fetching.limit_bytes = self._replay_bytes if is_replay else _MAX_FETCHING_BYTES
             patience_s = _REPLAY_PATIENCE_S if is_replay else READ_PATIENCE_S
@@ -274,7 +287,7 @@ class LogFeed:
             for group, reach in zip(groups, reaches[1:], strict=True):
                 await stretch.holding.acquire(_cost_bytes(group))
                 await stretch.fetching.acquire(_fetch_bytes(group))
-                fetching = self._fetch(stretch, group, patience_s, cut.has_size_limits)
+                fetching = self._fetch(stretch, group, patience_s, cut.has_size_limits, cut.time_ms)
                 await steps.put(_Step(reach, cut.clock_ms, tasks.create_task(fetching)))
             position = max(position, cut.end)
 
@@ -290,7 +303,7 @@ class LogFeed:
             first += len(placement.slots)
 
     async def _fetch(
-        self, stretch: _Stretch, group: _Group, patience_s: float, is_limited: bool
+        self, stretch: _Stretch, group: _Group, patience_s: float, is_limited: bool, time_ms: int
     ) -> list[_Held]:
         locations = [placement.location for _, placement in group]
         queued_bytes = stretch.fetching.used_bytes
@@ -311,6 +324,8 @@ class LogFeed:
             parts = self._decode(valid, is_limited) if valid else []
         cost_bytes = _cost_bytes(group) // max(1, len(parts))
         stretch.holding.release(_cost_bytes(group) - cost_bytes * len(parts))
+        if self._schema.has_times:
+            parts = [part._replace(batches=part.batches.at(time_ms)) for part in parts]
         return [part._replace(cost_bytes=cost_bytes) for part in parts]
 
     def _decode(self, encoded: dict[int, bytes], is_limited: bool) -> list[_Held]:

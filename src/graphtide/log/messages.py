@@ -1,7 +1,8 @@
 """What is said to the sequencer, what it answers, and the cuts that it appends. No I/O.
 
 The log has a clock of its own: milliseconds that some sequencer has been active, carried by the
-cuts. Everything that expires does so by that clock, so no two machines' clocks are ever compared.
+cuts as `clock_ms`. Sessions and commits expire by it, so no two machines' clocks are compared.
+Edges expire by another, `time_ms`, which users see: see `graphtide.log.sequencer.timekeeping`.
 """
 
 import secrets
@@ -13,6 +14,7 @@ import msgspec
 import xxhash
 
 from graphtide.protocol.formats import LOG_FORMAT, with_log_format, without_log_format
+from graphtide.protocol.schema import MAX_TIME, MIN_TIME, NO_TIME
 
 # These name the format, so a client that stays connected through an upgrade is no longer heard.
 WRITERS_SUBJECT = f"sequencer.{LOG_FORMAT}.writers"
@@ -169,9 +171,15 @@ class Inherit(msgspec.Struct, frozen=True, array_like=True, tag=21):
     writers: bytes  # an encoded sequencer state
 
 
+class Advance(msgspec.Struct, frozen=True, array_like=True, tag=22):
+    """Move a manual clock to this time, unless it is later. Either way this takes a position."""
+
+    time_ms: Annotated[int, msgspec.Meta(ge=MIN_TIME, le=MAX_TIME)]
+
+
 Request = (
     Commit | Withdraw | Enquiry | Probe | Recap | Mark | Forget | MoveBookmark | AddSources
-    | Inherit
+    | Inherit | Advance
 )  # fmt: skip
 
 
@@ -188,6 +196,7 @@ class Verdict(IntEnum):
     TAKEN = 7  # a name is used either with a bookmark or without, and this is the other way
     PACED = 8  # its record batch has a place in the queue for the workers' time
     GIANT = 9  # it reaches so many arcs that it must wait for its turn among such batches
+    AHEAD = 10  # it adds an edge whose time is too far beyond a real clock
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -227,6 +236,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     relapsing: tuple[str, ...] = ()  # nodes whose workers keep dying, though they catch up
     sources: tuple[str, ...] = ()  # for `AddSources`
     share_bytes: int = ANY_ROOM  # how much a client may have stored and not yet committed
+    time_ms: int = NO_TIME  # as in the cut
+    clock_errors_ms: dict[str, int] = {}  # by how much each log node with a wrong clock is ahead
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):
@@ -245,7 +256,7 @@ class Placement(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
-    """One record of the order stream. The mark, then each batch, takes the next position."""
+    """One record of the order stream. A mark or tick, then each batch, takes the next position."""
 
     index: int  # its sequence in the stream, so that a stray copy is not taken for a cut
     sequencer: str
@@ -268,11 +279,13 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     previous_ms: int = 0  # the `clock_ms` of the cut before, which tells it from any other
     abandoned: dict[str, int] = {}  # by writer in `bookmarks`: no more sequences up to this apply
     inherited: Inherit | None = None  # before all else
+    time_ms: int = NO_TIME  # at each of its positions, or at `start` if it has none
+    has_tick: bool = False  # a position that only moves the clock. With a mark, it is the mark's
 
     @property
     def first_batch(self) -> int:
         """The position of the first batch, if there is one."""
-        return self.start + 1 + (self.mark is not None)
+        return self.start + 1 + (self.mark is not None or self.has_tick)
 
 
 class ReplyTo(NamedTuple):

@@ -27,6 +27,7 @@ from graphtide.log.messages import (
     subject_for,
 )
 from graphtide.log.nats.streams import PATIENCE_S
+from graphtide.protocol.schema import NO_TIME
 
 logger = logging.getLogger(__name__)
 
@@ -93,7 +94,9 @@ class SequencerStatus(msgspec.Struct, frozen=True):
     room: int = ANY_ROOM  # for additions
     reason: str = ""  # what holds writes back, or else what limits the room
     crash_looping: tuple[str, ...] = ()  # nodes
-    relapsing: tuple[str, ...] = ()  # as in `Answer`
+    relapsing: tuple[str, ...] = ()  # as in `Answer`, like the next
+    clock_errors_ms: dict[str, int] = {}
+    time_ms: int | None = None  # the clock by which edges expire, if the model has `keep`
 
 
 async def sequencer_status(log: Log) -> SequencerStatus:
@@ -111,4 +114,6 @@ async def sequencer_status(log: Log) -> SequencerStatus:
         answer.reason,
         answer.crash_looping,
         answer.relapsing,
+        answer.clock_errors_ms,
+        None if answer.time_ms == NO_TIME else answer.time_ms,
     )

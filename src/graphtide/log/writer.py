@@ -26,6 +26,7 @@ from graphtide.log.messages import (
     ANY_ROOM,
     MAX_SEQUENCE,
     MAX_WRITER_LENGTH,
+    Advance,
     Answer,
     Claim,
     Commit,
@@ -47,9 +48,17 @@ from graphtide.log.sequencer.state import MAX_NAMES, SESSION_MS, session_name
 from graphtide.log.sequencer_client import ask
 from graphtide.log.shared_requests import RequestGroup
 from graphtide.protocol.budget import ByteBudget
-from graphtide.protocol.errors import InvalidInput, OutcomeUnknown, Overloaded, Unavailable
+from graphtide.protocol.errors import (
+    Error,
+    InvalidInput,
+    InvalidRow,
+    OutcomeUnknown,
+    Overloaded,
+    Unavailable,
+)
 from graphtide.protocol.events import happens_within
-from graphtide.protocol.updates import count_additions
+from graphtide.protocol.times import NO_TIME, time_text
+from graphtide.protocol.updates import added_times, count_additions
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
 MAX_PENDING_BYTES = 256 << 20
@@ -79,6 +88,7 @@ class _Gate:
 
     def __init__(self, log: Log, window: CongestionWindow) -> None:
         self.clock = LogClock()
+        self.time_ms = NO_TIME  # the edges' clock, in the last answer
         self.hold_s = 0.0
         self._share = ByteBudget(ANY_ROOM)  # of the batches that are stored, or on their way
         self._window = window
@@ -123,6 +133,7 @@ class _Gate:
         self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s)
         self._window.note_sequencer(loop.time() - asked_s, answer.writers)
         self.clock.note(answer.clock_ms, asked_s, loop.time())
+        self.time_ms = answer.time_ms
         if answer.share_bytes != self._share.limit_bytes:
             self._share.resize(answer.share_bytes)
         self._room, self._reason = answer.room, answer.reason or self._reason
@@ -366,9 +377,16 @@ class LogWriter:
 
     async def mark_audit(self, stripe: int, stripes: int, timeout_s: float = 30.0) -> int:
         """Put an audit mark in the log, and return its position. Raises `Unavailable`."""
+        return await self._position_for(Mark(stripe, stripes), timeout_s)
+
+    async def advance_clock(self, time_ms: int, timeout_s: float) -> int:
+        """Move a manual clock on, and return a position that has the time. Raises `Unavailable`."""
+        return await self._position_for(Advance(time_ms), timeout_s)
+
+    async def _position_for(self, request: Mark | Advance, timeout_s: float) -> int:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                return (await self._insist(Mark(stripe, stripes))).position
+                return (await self._insist(request)).position
         raise Unavailable("the sequencer does not answer")
 
     async def _save_in_turn(self, write: _Write) -> int:
@@ -422,10 +440,12 @@ class LogWriter:
                     "whose batches would be taken for repeats of these: use another name"
                 )
             elif outcome.verdict is Verdict.NO_ROOM:
-                return await self._refuse(write, TOO_MANY_NAMES)
+                return await self._refuse(write, Overloaded(TOO_MANY_NAMES))
+            elif outcome.verdict is Verdict.AHEAD:
+                return await self._refuse(write, _too_far_ahead(write.record, self._gate.time_ms))
             elif outcome.verdict is Verdict.WITHDRAWN:
                 if write.has_met_a_refusal:
-                    return await self._refuse(write, _ALREADY_REFUSED)
+                    return await self._refuse(write, Overloaded(_ALREADY_REFUSED))
                 write.has_met_a_refusal = True  # this answer's clock dates the next claim better
         return await self._refuse(write)
 
@@ -442,7 +462,7 @@ class LogWriter:
         began_ms = None if write.is_automatic else write.began_ms
         return Claim(slot, write.identity, began_ms, self._keeps_bookmarks)
 
-    async def _refuse(self, write: _Write, reason: str | None = None) -> int:
+    async def _refuse(self, write: _Write, error: Error | None = None) -> int:
         """Refuse the write, unless it turns out to have been applied."""
         self._gate.give_back_share(write)
         if write.identity:
@@ -451,9 +471,9 @@ class LogWriter:
                 return outcome.position
             if outcome.verdict is Verdict.FORGOTTEN:
                 self._recover_from_forgetting(write, write.identity)
-        raise Overloaded(reason or f"{write.reason}; the write was not applied: try later")
+        raise error or Overloaded(f"{write.reason}; the write was not applied: try later")
 
-    async def _insist(self, request: Withdraw | Mark) -> Outcome:
+    async def _insist(self, request: Withdraw | Mark | Advance) -> Outcome:
         while True:
             if answer := await self._gate.ask(request):
                 return answer.outcomes[0]
@@ -480,6 +500,15 @@ class LogWriter:
                 "whether it was applied before; it has not been applied now"
             )
         write.identity = None
+
+
+def _too_far_ahead(record: bytes, clock_ms: int) -> InvalidRow:
+    times = added_times(record)
+    return InvalidRow(
+        int(times.argmax()),
+        f"time is {time_text(times.max())}, which is over a day ahead of the cluster's clock, "
+        f"{time_text(clock_ms)}: check its unit and its zone",
+    )
 
 
 def identity_of(writer: str | None, sequence: int | None) -> Identity | None:

@@ -27,7 +27,7 @@ from graphtide.protocol.formats import (
     require_format,
 )
 from graphtide.protocol.partition import UNKEYED, Partitioner
-from graphtide.protocol.schema import Schema, undirected_kinds
+from graphtide.protocol.schema import ClockMode, Schema, undirected_kinds
 
 DESCRIPTION_KEY = "description"
 
@@ -75,6 +75,8 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     load: int | None = None  # the number of the layout into which its writer loads the graph
     founding: Founding | None = None
     former_identities: tuple[str, ...] = ()  # if its folder is a copy, those of its originals
+    clock: ClockMode = "real"  # if the schema has times
+    start_clock: int = 0  # at position 0, in milliseconds since 1970
 
 
 class Identities(msgspec.Struct, frozen=True):

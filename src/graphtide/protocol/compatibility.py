@@ -13,6 +13,7 @@ from graphtide.protocol.conventions import (
     require_agreement,
 )
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.keep import keep_text
 from graphtide.protocol.schema import EdgeType, Schema
 from graphtide.protocol.type_names import triple
 
@@ -64,6 +65,8 @@ def _differences(model: Schema, graph: Schema) -> Iterator[str]:
         yield from _edge_differences(edges, stored)
     yield from _unequal(model.width, graph.width, "features")
     yield from _unequal(model.attribute_width, graph.attribute_width, "attributes of each edge")
+    if model.keep != graph.keep:
+        yield f"the model has {_keeping(model)}, but the graph was stored with {_keeping(graph)}"
     if not set(model.weighted_kinds) <= set(graph.weighted_kinds):
         yield "the model takes no edge weight below 0, but the graph has been accepting them"
 
@@ -77,6 +80,10 @@ def _edge_differences(ours: EdgeType, theirs: EdgeType) -> Iterator[str]:
             f"the model takes {name!r} as {directed[ours.is_undirected]}, "
             f"but the graph has it {directed[theirs.is_undirected]}"
         )
+
+
+def _keeping(schema: Schema) -> str:
+    return f"keep={keep_text(schema)}" if schema.keep else "no `keep`"
 
 
 def _unequal(ours: int, theirs: int, what: str) -> Iterator[str]:

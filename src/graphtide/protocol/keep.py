@@ -50,6 +50,19 @@ def rules_of(keep: Keeps | None, schema: Schema) -> tuple[KeepRule, ...]:
     return rules
 
 
+def keep_text(schema: Schema) -> str:
+    """Its rules as a user would give them."""
+    if len(set(schema.keep)) == 1:
+        return _rule_text(schema.keep[0])
+    pairs = zip(schema.edge_types, schema.keep, strict=True)
+    return "{" + ", ".join(f"{triple(edges)!r}: {_rule_text(rule)}" for edges, rule in pairs) + "}"
+
+
+def _rule_text(rule: KeepRule) -> str:
+    limits = {"within": rule.within_ms * _MILLISECOND, "latest": rule.latest}
+    return f"Keep({', '.join(f'{name}={limit!r}' for name, limit in limits.items() if limit)})"
+
+
 def _rules_by_kind(keep: Mapping[Any, Keep], schema: Schema) -> dict[int, KeepRule]:
     if not schema.is_typed:
         raise InvalidInput("this graph has no types of edge: give one graphtide.Keep, not a dict")

@@ -5,7 +5,7 @@ in the top bits, and an edge's kind is the number of its type. So the log, the p
 lists need no further column for either.
 """
 
-from typing import Annotated, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -18,6 +18,11 @@ MAX_VERTEX_TYPES = 1 << (63 - TYPE_SHIFT)
 MAX_TYPED_ID = (1 << TYPE_SHIFT) - 1
 MAX_WITHIN_MS = 3_652_425 * 86_400_000  # 10,000 years
 MAX_LATEST = 2**31 - 1
+NO_TIME = -(2**63)  # the bits of NaT. Times are milliseconds since 1970
+MIN_TIME = -62_135_596_800_000  # the start of the year 1
+MAX_TIME = 253_402_300_799_999  # the end of the year 9999
+
+ClockMode = Literal["real", "manual"]
 
 
 class VertexType(NamedTuple):

@@ -14,15 +14,19 @@ from numpy.typing import ArrayLike, NDArray
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.columns import refuse_rows, require_length
 from graphtide.protocol.errors import InvalidInput, InvalidRow
+from graphtide.protocol.schema import MAX_TIME as MAX_TIME
+from graphtide.protocol.schema import MIN_TIME as MIN_TIME
+from graphtide.protocol.schema import NO_TIME as NO_TIME
 
-NO_TIME = -(2**63)  # the bits of NaT
-MIN_TIME = -62_135_596_800_000  # the start of the year 1
-MAX_TIME = 253_402_300_799_999  # the end of the year 9999
 NO_TIMES = np.zeros(0, np.int64)
 
 NO_KEEP = (
     "the model has no `keep`, so its edges have no times: leave out `time`, "
     "or export the model with keep=graphtide.Keep(...)"
+)
+NOT_MANUAL = (
+    "only a manual clock can be advanced: it takes a model with `keep`, "
+    'and `up --clock manual` or serve(clock="manual")'
 )
 
 Time = np.datetime64 | date | str

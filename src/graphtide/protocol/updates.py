@@ -280,7 +280,8 @@ def join_records(
         sizes.append(size)
         columns += record[_HEADER.size : dst], record[dst:time], record[time:rows]
         columns += record[rows:attributes], record[attributes:op], record[op:kind], record[kind:]
-    parts = [memoryview(_HEADER.pack(_FLAT, *map(sum, zip(*sizes, strict=True))))]
+    totals = map(sum, zip(*sizes, strict=True))
+    parts = [memoryview(_HEADER.pack(_TIMED if schema.has_times else _FLAT, *totals))]
     for column in range(len(Batch._fields)):
         parts += columns[column :: len(Batch._fields)]
     return memoryview(bytearray().join(parts)), sizes
@@ -360,6 +361,20 @@ def vertices_set_or_removed(record: bytes) -> list[int]:
     src = np.frombuffer(record, np.int64, len(ops), _HEADER.size)
     ids: list[int] = src[np.frombuffer(ops.translate(_IS_OF_A_VERTEX), np.bool_)].tolist()
     return ids
+
+
+def added_times(record: bytes) -> Int64s:
+    """By update of an encoded batch, the time of the edge that it adds, or else `NO_TIME`.
+
+    It is empty if the batch has no times. It checks nothing either.
+    """
+    if not record.startswith(_TIMED):
+        return NO_TIMES
+    ops = np.frombuffer(_ops_in(record), np.uint8)
+    if len(record) < encoded_size(len(ops), 0, has_times=True):
+        return NO_TIMES
+    times = np.frombuffer(record, np.int64, len(ops), _HEADER.size + 16 * len(ops))
+    return np.where(ops == _ADD_EDGE, times, NO_TIME)
 
 
 def _ops_in(record: bytes) -> bytes:

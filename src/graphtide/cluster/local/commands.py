@@ -374,7 +374,9 @@ def _change_memory_limit(folder: ClusterFolder, limit_bytes: int) -> None:
 
 def _create(folder: ClusterFolder, options: Options) -> Origin:
     """Check the operator's choices, and write a new cluster's files over any unfinished one."""
-    model = bootstrap.checked_model(options.model, options.graph, options.feature_limit)
+    model = bootstrap.checked_model(
+        options.model, options.graph, options.feature_limit, options.clock
+    )
     if options.cpus and not set(options.cpus) <= set(range(os.cpu_count() or 1)):
         raise ClusterError(f"this machine has no CPU {max(options.cpus)}")
     if options.ray:

@@ -14,6 +14,7 @@ from graphtide.metadata.topology import MAX_MODEL_BYTES
 from graphtide.protocol.certificates import new_admin_token
 from graphtide.protocol.errors import ClusterError, InvalidInput
 from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.schema import ClockMode
 from graphtide.protocol.tls import is_encrypted
 
 
@@ -31,6 +32,7 @@ class Options:
     loaders: int | None = None  # instead of `graph`: how many machines each load a part of it
     unchecked: bool | None = None  # load a backup or a saved graph even if it may not be whole
     feature_limit: float | None = None
+    clock: ClockMode | None = None
     bucket: Bucket | None = None
     snapshot_interval_s: float | None = None
     memory_limit_bytes: int | None = None  # of each worker
@@ -139,6 +141,7 @@ _COUNTS = ["workers", "replicas", "spares", "relays"]
 _SHAPE = [*_COUNTS, "cores"]
 _SETTINGS = [
     "feature_limit",
+    "clock",
     "bucket",
     "snapshot_interval_s",
     "memory_limit_bytes",

@@ -14,7 +14,7 @@ import functools
 import math
 import secrets
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -26,6 +26,7 @@ from graphtide.log.messages import (
     MAX_BATCHES_PER_RECORD,
     MAX_SOURCES,
     AddSources,
+    Advance,
     Answer,
     Claim,
     Commit,
@@ -54,6 +55,7 @@ from graphtide.log.sequencer.pacing import QUEUE_S
 from graphtide.log.sequencer.recent import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
+from graphtide.log.sequencer.timekeeping import MOST_AHEAD_MS, NO_AGREEMENT, TICK_MS, Timekeeper
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
 
 STORED_LIFE_S = 15.0  # after which an uncommitted record batch may be trimmed
@@ -88,6 +90,7 @@ class _Stored:
     stored_s: float
     additions: Sequence[int]  # by slot
     giants: Collection[int]  # slots
+    latest_times: Mapping[int, int]  # of the edges that are added, by each slot that has times
     ticket: int | None = None  # the pacer's
 
 
@@ -147,6 +150,7 @@ class _Draft:
     is_open: bool
     end: int
     room: int  # for additions
+    time_ms: int  # at its positions
     additions: int = 0
     positions: dict[Identity, int] = field(default_factory=dict)
     writers: set[str] = field(default_factory=set)  # of the runs
@@ -187,18 +191,21 @@ class Leader:
         audit_interval_s: float,
         now_s: float,
         audit_stripes: int = ROUTINE_STRIPES,
+        timekeeper: Timekeeper | None = None,
     ) -> None:
         self.has_all_bookmarks = False  # once any that the registry had have been imported
         self._name = name
         self._id = secrets.token_bytes(16)
         self._state = state
         self._admission = admission
+        self._timekeeper = timekeeper or Timekeeper()
         self._audit_interval_s, self._audit_stripes = audit_interval_s, audit_stripes
         self._clock_origin_s = now_s - state.clock_ms / 1000
         self._shards = [_Uncommitted(offset) for offset in state.unused_offsets()]
         self._stored_bytes = state.stored_bytes
         self._requests: deque[_Queued] = deque()
         self._marks: deque[tuple[ReplyTo, Mark]] = deque()
+        self._advances: deque[tuple[ReplyTo, Advance]] = deque()
         self._claims = 0  # of the queued commits
         self._urgent = 0  # of the queued requests: all but probes, recaps and streamed commits
         self._has_recaps = False
@@ -220,17 +227,21 @@ class Leader:
         now_s: float,
         additions: Sequence[int] = _NO_ADDITIONS,
         giants: Collection[int] = (),
+        latest_times: Mapping[int, int] | None = None,
     ) -> None:
         """A shard's leader has announced a record, whose batches have so many additions.
 
         `giants` are the slots of its giant batches.
         """
-        self._shards[location.shard].add(_Stored(location, now_s, additions, giants))
+        stored = _Stored(location, now_s, additions, giants, latest_times or {})
+        self._shards[location.shard].add(stored)
         self._stored_bytes += location.size_bytes
 
     def receive(self, reply: ReplyTo, request: Request, now_s: float) -> None:
         """Queue a request. If too many wait it is dropped, and its sender will repeat it."""
-        if len(self._requests) + len(self._marks) >= MAX_QUEUED:
+        if self._queued() >= MAX_QUEUED:
+            return
+        if isinstance(request, Advance) and self._timekeeper.mode != "manual":
             return
         is_import = isinstance(request, MoveBookmark) and request.is_import
         if isinstance(request, MoveBookmark | AddSources) and not (
@@ -242,6 +253,8 @@ class Leader:
         self._claims += _claims_of(request)
         if isinstance(request, Mark):
             self._marks.append((reply, request))
+        elif isinstance(request, Advance):
+            self._advances.append((reply, request))
         else:
             self._requests.append(_Queued(reply, request, now_s))
         if isinstance(request, Commit):
@@ -270,11 +283,17 @@ class Leader:
         mark_reply, mark = self._next_mark(now_s)
         self._giants.note_workers(self._admission.applied_position(now_s), state.position)
         is_open = self._admission.is_open(self._stored_bytes, now_s, self._giants.is_at_work)
+        is_timeless = self._timekeeper.is_lost(now_s)
+        is_open &= not is_timeless
         room = self._admission.room(now_s) if is_open else 0
-        draft = _Draft(is_open, state.position + (mark is not None), room)
+        tick_reply, time_ms = self._next_time(now_s)
+        has_tick = tick_reply is not None
+        draft = _Draft(is_open, state.position + (mark is not None or has_tick), room, time_ms)
         decided = self._decide_queued(draft, now_s)
-        if mark_reply:
-            decided.append(_Decision(mark_reply, [Outcome(Verdict.DONE, state.position + 1)]))
+        for reply in filter(None, (mark_reply, tick_reply)):
+            decided.append(_Decision(reply, [Outcome(Verdict.DONE, state.position + 1)]))
+        if draft.end == state.position and self._is_tick_due(time_ms):
+            draft.end, has_tick = draft.end + 1, True
         new_bytes = sum(each.location.size_bytes for each in draft.placements)
         cut = Cut(
             index=state.index + 1,
@@ -298,22 +317,27 @@ class Leader:
             has_size_limits=True,
             abandoned=draft.abandoned,
             inherited=draft.inherited,
+            time_ms=time_ms if draft.end > state.position else state.time_ms,
+            has_tick=has_tick,
         )
         self._proposed_s, self._proposed_additions = now_s, draft.additions
         self._pause_s = min(_LONGEST_PAUSE_S, _PAUSE_PER_WRITE_S * (len(draft.positions) - 1))
         hold_s = self._crowd.hold_s(draft.writers, len(draft.positions), now_s)
+        reason = BEHIND if is_open and self._is_queue_full() else self._admission.reason
         answer = functools.partial(
             Answer,
             clock_ms=cut.clock_ms,
             sequencer=self._name,
             hold_s=hold_s,
             room=room - draft.additions,
-            reason=BEHIND if is_open and self._is_queue_full() else self._admission.reason,
+            reason=NO_AGREEMENT if is_timeless else reason,
             crash_looping=self._admission.crash_looping,
             writers=self._census.count(now_s),
             is_full=self._admission.why_full(self._stored_bytes) is not None,
             relapsing=self._admission.relapsing(now_s),
             share_bytes=self._share_bytes(now_s),
+            time_ms=time_ms,
+            clock_errors_ms=self._timekeeper.errors_ms,
         )
         answers = [
             (reply, answer(outcomes, usage=usage if enquires else None, sources=sources))
@@ -345,8 +369,22 @@ class Leader:
             runs=self._state.runs,
             tombstones=len(self._state.tombstones),
             withdrawals=self._state.withdrawals,
-            queued_requests=len(self._requests) + len(self._marks),
+            queued_requests=self._queued(),
         )
+
+    def _queued(self) -> int:
+        return len(self._requests) + len(self._marks) + len(self._advances)
+
+    def _next_time(self, now_s: float) -> tuple[ReplyTo | None, int]:
+        """The edges' clock at the next cut's positions, and who asked for it, if anyone."""
+        time_ms = max(self._state.time_ms, self._timekeeper.least_ms(now_s))
+        if not self._advances:
+            return None, time_ms
+        reply, advance = self._advances.popleft()
+        return reply, max(time_ms, advance.time_ms)
+
+    def _is_tick_due(self, time_ms: int) -> bool:
+        return self._timekeeper.mode == "real" and time_ms - self._state.time_ms >= TICK_MS
 
     def _next_mark(self, now_s: float) -> tuple[ReplyTo | None, Mark | None]:
         if self._marks:
@@ -381,7 +419,7 @@ class Leader:
             decided.append(_Decision(queued.reply, outcomes, isinstance(request, Enquiry)))
             self._claims -= _claims_of(request)
             room -= len(outcomes) + len(draft.abandoned) - abandoned  # each repeats a name
-        self._urgent = len(self._requests) + len(self._marks)
+        self._urgent = self._queued()
         self._requests.extend(early)
         self._has_commits, self._has_recaps = bool(self._requests), False
         return decided
@@ -434,7 +472,10 @@ class Leader:
                 outcomes.append(Outcome(Verdict.WAIT))
             elif stored is None or claim.slot not in unclaimed:
                 outcomes.append(Outcome(Verdict.MISSING))
-            elif outcome := self._delay(claim, stored, now_s):
+            elif outcome := (
+                self._judge_times(stored.latest_times.get(claim.slot), draft)
+                or self._delay(claim, stored, now_s)
+            ):
                 outcomes.append(outcome)
             else:
                 slots.append(claim.slot)
@@ -460,6 +501,14 @@ class Leader:
         if identity in draft.withdrawn or self._state.is_outdated(identity, seen_ms):
             return Outcome(Verdict.AGAIN)
         return None if self._has_room_for(identity.writer, draft) else Outcome(Verdict.NO_ROOM)
+
+    def _judge_times(self, latest_ms: int | None, draft: _Draft) -> Outcome | None:
+        """None if a batch has no times, or if its latest may be applied."""
+        if latest_ms is None or self._timekeeper.mode == "manual":
+            return None
+        if self._timekeeper.mode is None:  # its writer has read the cluster's description first
+            return Outcome(Verdict.AGAIN)
+        return Outcome(Verdict.AHEAD) if latest_ms > draft.time_ms + MOST_AHEAD_MS else None
 
     def _delay(self, claim: Claim, stored: _Stored, now_s: float) -> Outcome | None:
         """None if the batch has its turn."""

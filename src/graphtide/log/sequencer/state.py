@@ -21,6 +21,7 @@ import msgspec
 from graphtide.log.messages import ANY_ROOM, Cut, Forget, Identity, Inherit, Run
 from graphtide.log.sequencer.tombstones import Tombstones
 from graphtide.protocol.formats import with_log_format, without_log_format
+from graphtide.protocol.schema import NO_TIME
 
 SESSION_PREFIX = "~"
 # For so long after its call has ended, an automatic pair can be repeated. A session is kept twice
@@ -141,6 +142,7 @@ class SequencerState(msgspec.Struct):
     withdrawals: int = 0  # at least as many as are in `withdrawn_ms`
     all_withdrawn_ms: int = 0  # the time of the newest that was dropped, for its age or for room
     inherited_by: int = -1  # the number of the last load that has handed over a backup's writers
+    time_ms: int = NO_TIME  # the edges' clock at `position`
 
     def __post_init__(self) -> None:
         """Older checkpoints have neither the order nor the counts."""
@@ -237,7 +239,7 @@ class SequencerState(msgspec.Struct):
         self._drop_empty_names(cut.bookmarks)
         self._note_withdrawals(cut)
         sweep_is_due = cut.clock_ms // _SWEEP_MS > self.clock_ms // _SWEEP_MS
-        self.position, self.clock_ms = cut.end, cut.clock_ms
+        self.position, self.clock_ms, self.time_ms = cut.end, cut.clock_ms, cut.time_ms
         self.trim_offsets, self.stored_bytes = cut.trim_offsets, cut.stored_bytes
         self.backlog_bytes, self.room = cut.backlog_bytes, cut.room
         entries = len(cut.runs) + len(cut.withdrawn) + len(cut.forgotten) + len(cut.bookmarks)

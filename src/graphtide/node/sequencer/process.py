@@ -58,8 +58,10 @@ from graphtide.log.sequencer.checkpoints import load_state
 from graphtide.log.sequencer.giants import GIANT_ARCS
 from graphtide.log.sequencer.leader import Leader
 from graphtide.log.sequencer.state import SequencerState
+from graphtide.log.sequencer.timekeeping import Timekeeper
 from graphtide.log.sequencer.trimming import trim
-from graphtide.metadata.description import end_with_cluster, upgrade_format
+from graphtide.log.wall_clocks import ASKING_INTERVAL_S, read_clocks, telling_the_time
+from graphtide.metadata.description import end_with_cluster, upgrade_format, wait_for_description
 from graphtide.metadata.garbage import GarbageCollector
 from graphtide.metadata.membership import watch_membership
 from graphtide.metadata.topology import read_topology, watch_topology
@@ -68,7 +70,7 @@ from graphtide.node.sequencer.config import SequencerConfig
 from graphtide.node.startup import read_config
 from graphtide.node.tuning import keep_freed_memory
 from graphtide.protocol.events import happens_within
-from graphtide.protocol.updates import count_additions
+from graphtide.protocol.updates import added_times, count_additions
 from graphtide.snapshots.catalogue import safe_position
 from graphtide.snapshots.holds import Holds, gather_holds
 
@@ -93,6 +95,7 @@ class Sequencer:
         self._request_arrived = asyncio.Event()
         self._health = LogHealth()
         self._outline = GraphOutline()
+        self._timekeeper = Timekeeper()
         self._knows_disks = asyncio.Event()
         self._is_last_resort = False  # its node was already unfit when it took over
         self._cut_s = self._alarm_s = -math.inf  # when it last learned of one
@@ -100,9 +103,21 @@ class Sequencer:
     async def run(self) -> None:
         """Never returns."""
         try:
-            await self._alternate()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._keep_time())
+                await self._alternate()
         except* RolledBack as proofs:
             await raise_alarm(self._log, f"the sequencer of {self._config.node}", proofs)
+
+    async def _keep_time(self) -> None:
+        with telling_the_time(self._log, self._config.node):
+            description = await wait_for_description(Registry(self._log))
+            if description.schema.has_times:
+                self._timekeeper.start(description.clock, description.start_clock)
+            while self._timekeeper.mode == "real":
+                asked_s = self._now()  # so that answers from before a pause count as old
+                self._timekeeper.note(await read_clocks(self._log), asked_s)
+                await asyncio.sleep(ASKING_INTERVAL_S)
 
     async def _alternate(self) -> None:
         with (
@@ -151,6 +166,7 @@ class Sequencer:
             config.audit_interval_s,
             self._now(),
             config.audit_stripes,
+            self._timekeeper,
         )
         # What is asked while the first cut waits for an election is then answered at once.
         with self._listening(leader):
@@ -206,7 +222,10 @@ class Sequencer:
     def _on_stored(self, leader: Leader, location: Location, record: bytes) -> None:
         batches, reach = unpack(record), self._outline.reach
         giants = [slot for slot, batch in enumerate(batches) if reach(batch) > GIANT_ARCS]
-        leader.note_stored(location, self._now(), list(map(count_additions, batches)), giants)
+        times = enumerate(map(added_times, batches))
+        latest = {slot: int(each.max()) for slot, each in times if len(each)}
+        additions = list(map(count_additions, batches))
+        leader.note_stored(location, self._now(), additions, giants, latest)
 
     def _on_request(self, leader: Leader, message: Message) -> None:
         request = decode_request(message.subject, message.body)

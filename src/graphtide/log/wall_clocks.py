@@ -1,0 +1,59 @@
+"""Asking the log nodes for the time. `graphtide.log.sequencer.timekeeping` judges the answers."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+
+import msgspec
+
+from graphtide.log.connection import Log
+from graphtide.log.nats.streams import COPIES
+from graphtide.log.rpc import answering, canvass
+from graphtide.log.sequencer.timekeeping import Reading, Timekeeper
+
+ASKING_INTERVAL_S = 0.15
+
+_SUBJECT = "log.time"
+_PATIENCE_S = 0.5  # for two answers, which are thus never further apart than this
+_LAST_PATIENCE_S = 0.05  # and then for the third
+
+
+def telling_the_time(log: Log, node: str) -> contextlib.AbstractContextManager[None]:
+    """Answer for this log node, for as long as the block runs."""
+    incarnation = secrets.token_hex(8)
+    return answering(log, _SUBJECT, lambda: msgspec.msgpack.encode(_read_own(node, incarnation)))
+
+
+def _read_own(node: str, incarnation: str) -> Reading:
+    return Reading(node, incarnation, int(1000 * time.time()), int(1000 * time.monotonic()))
+
+
+async def read_clocks(log: Log) -> list[Reading]:
+    """Of the log nodes that answer soon."""
+    readings: dict[str, Reading] = {}
+    now = asyncio.get_running_loop().time
+    asked_s = now()
+
+    def take(body: bytes) -> bool:
+        if now() - asked_s > _PATIENCE_S:  # this process was paused
+            return True
+        reading = msgspec.msgpack.decode(body, type=Reading)
+        readings[reading.node] = reading
+        if len(readings) == 2 and last_call.when() is None:
+            last_call.reschedule(now() + _LAST_PATIENCE_S)
+        return len(readings) == COPIES
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None) as last_call:
+            await canvass(log, [_SUBJECT], take, _PATIENCE_S)
+    return list(readings.values())
+
+
+async def real_time_ms(log: Log) -> int:
+    """For a new cluster's clock. It waits for all three nodes, since any one may be wrong."""
+    while len(readings := await read_clocks(log)) < COPIES:  # noqa: ASYNC110
+        await asyncio.sleep(ASKING_INTERVAL_S)
+    keeper = Timekeeper()
+    keeper.note(readings, 0.0)
+    return keeper.least_ms(0.0)

@@ -1,0 +1,52 @@
+"""One wrong clock among three moves nothing, whichever node has it."""
+
+import pytest
+
+from graphtide.log.sequencer.timekeeping import Reading, Timekeeper
+
+NOW_MS, YEAR_MS = 1_800_000_000_000, 365 * 86_400_000
+ERRORS = pytest.mark.parametrize("error_ms", [YEAR_MS, -YEAR_MS], ids=["ahead", "behind"])
+
+
+def reading(node, at_s, error_ms=0, jump_ms=0, incarnation="first"):
+    return Reading(node, incarnation, NOW_MS + 1000 * at_s + error_ms, 1000 * at_s + jump_ms)
+
+
+def real():
+    keeper = Timekeeper()
+    keeper.start("real", NOW_MS - 5000)
+    return keeper
+
+
+@ERRORS
+def test_the_middle_of_three_counts_and_the_wrong_one_is_named(error_ms):
+    keeper = real()
+    keeper.note([reading("a", 0, error_ms), reading("b", 0), reading("c", 0)], 0)
+    assert (keeper.least_ms(0.1), keeper.errors_ms) == (NOW_MS + 100, {"a": error_ms})
+
+
+@ERRORS
+def test_it_goes_on_with_one_node_down_and_another_wrong(error_ms):
+    keeper = real()
+    keeper.note([reading("a", 0, error_ms), reading("b", 0), reading("c", 0)], 0)
+    for at_s in 1, 2, 3600:
+        keeper.note([reading("a", at_s, error_ms), reading("b", at_s)], at_s)
+        assert keeper.least_ms(at_s) == NOW_MS + 1000 * at_s
+
+
+@pytest.mark.parametrize("incarnation", ["first", "second"])
+def test_one_of_two_cannot_push_it_even_if_both_its_clocks_jump(incarnation):
+    keeper = real()
+    keeper.note([reading("a", 0), reading("b", 0)], 0)
+    for at_s in 1, 2:
+        keeper.note([reading("a", at_s, YEAR_MS, YEAR_MS, incarnation), reading("b", at_s)], at_s)
+        assert keeper.least_ms(at_s) == NOW_MS + 1000 * at_s
+
+
+def test_one_node_alone_stops_it_within_half_a_second():
+    keeper = real()
+    assert (keeper.is_lost(0), keeper.least_ms(0)) == (True, NOW_MS - 5000)
+    keeper.note([reading("a", 0), reading("b", 0)], 0)
+    assert not keeper.is_lost(1)
+    keeper.note([reading("a", 60)], 60)
+    assert (keeper.is_lost(60), keeper.least_ms(60)) == (True, NOW_MS + 500)
