@@ -135,24 +135,32 @@ def quiet_vertices(scenario: Scenario) -> Int32s:
     return np.concatenate([every_landmark(scenario), others, unnamed])
 
 
+def loaded_oracle(scenario: Scenario, model_bytes: bytes) -> AnyOracle:
+    """At position 0, with room for the vertices of this run and of those before it."""
+    market, numbers = scenario.market, scenario.numbers
+    if is_sampled(scenario):
+        return SlicedOracle(Team(0, {}), model_bytes, market, numbers)
+    oracle: AnyOracle
+    if scenario.model_file:
+        oracle = SamplingOracle(read_program(model_bytes), market, numbers)
+    else:
+        oracle = LargeOracle(model_bytes, numbers)
+    for changes in _base_graph(scenario):
+        oracle.apply(changes)
+    return oracle
+
+
 @contextmanager
 def replaying(
-    scenario: Scenario, model_bytes: bytes, writes: Table, ticks: dict[int, list[int]]
+    scenario: Scenario,
+    model_bytes: bytes,
+    writes: Table,
+    ticks: dict[int, list[int]],
+    oracle: AnyOracle | None = None,
 ) -> Iterator[Replay]:
-    """A replay at position 0."""
-    market, numbers = scenario.market, scenario.numbers
+    """A replay at position 0, or from where an earlier run's has left `oracle`."""
     with saved_batches(scenario, writes, ticks) as (log, batches):
-        oracle: AnyOracle
-        if is_sampled(scenario):
-            oracle = SlicedOracle(Team(0, {}), model_bytes, market, numbers)
-        else:
-            if scenario.model_file:
-                oracle = SamplingOracle(read_program(model_bytes), market, numbers)
-            else:
-                oracle = LargeOracle(model_bytes, numbers)
-            for changes in _base_graph(scenario):
-                oracle.apply(changes)
-        yield Replay(scenario, oracle, log, batches)
+        yield Replay(scenario, oracle or loaded_oracle(scenario, model_bytes), log, batches)
 
 
 def check_samples(replay: Replay, samples: Iterable[Rows]) -> Checked:

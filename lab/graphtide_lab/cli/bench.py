@@ -100,6 +100,10 @@ def bench(
             rich_help_panel=LARGE,
         ),
     ] = None,
+    then: Annotated[
+        list[Workload] | None,
+        typer.Option(help="A further run, on the graph that is loaded.", rich_help_panel=LARGE),
+    ] = None,
     slowdown: Annotated[
         float,
         typer.Option(
@@ -147,24 +151,27 @@ def bench(
             "the large rig has one worker, the stand-in and no fault, and divides the cores that "
             "it may run on: leave out --workers, --replicas, --cores, --cpus, --model and --fault"
         )
-    if not is_large and (celebrities is not None or slowdown != 1 or load_cores or real_stores):
+    for_large = celebrities is not None or slowdown != 1 or load_cores or real_stores or then
+    if for_large and not is_large:
         raise typer.BadParameter(
-            "--celebrities, --slowdown, --load-cores and --real-stores need --rig large"
+            "--celebrities, --then, --slowdown, --load-cores and --real-stores need --rig large"
         )
     if victim and fault_at + fault_for >= seconds:
         raise typer.BadParameter("the fault must be over before the run is")
     rate = rate or (RATED_LOAD if workload is Workload.OVERLOAD else "1x")
     scenario = scenario_of(workload, shares, workers, rate, read_rate, seconds, seed, width, scale)
     scenario = serving(scenario, model)
+    scenarios = [replace(scenario, workload=each) for each in (workload, *(then or ()))]
     if is_large:
-        scenario = _on_the_large_rig(scenario, 1 if celebrities is None else celebrities, slowdown)
-        rig = plan_large_rig(scenario, load_cores, discards_snapshots=not real_stores)
+        famous = 1 if celebrities is None else celebrities
+        scenarios = [_on_the_large_rig(each, famous, slowdown) for each in scenarios]
+        rig = plan_large_rig(scenarios[0], load_cores, discards_snapshots=not real_stores)
     else:
         rig = plan_rig(scenario, replicas, parsing.cpus(cpus), cores)
     fault = Fault(victim, blow, scenario.warm_up_seconds + fault_at, fault_for) if victim else None
-    outcome = _run(scenario, replace(rig, tls=tls), fault, keep)
-    write_json(json, outcome)
-    exit_with(outcome.holds, outcome.is_right)
+    outcomes = _run(scenarios, replace(rig, tls=tls), fault, keep)
+    write_json(json, outcomes if then else outcomes[0])
+    exit_with(all(each.holds for each in outcomes), all(each.is_right for each in outcomes))
 
 
 def rated(
@@ -191,7 +198,7 @@ def rated(
             workload, shares, workers, f"{rate:.0f}", "1x", seconds, None, width, scale
         )
         scenario = serving(scenario, model)
-        trials.append(_run(scenario, plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)))
+        trials.extend(_run([scenario], plan_rig(scenario, cpus=parsing.cpus(cpus), cores=cores)))
         if not trials[-1].is_right:
             raise typer.Exit(WRONG)
         return trials[-1].holds
@@ -211,7 +218,7 @@ def demo(seconds: Seconds = 40) -> None:
     scenario = scenario_of(
         Workload.FLASH_SALE, 2, 1, "10k", "20k", seconds, None, width=16, scale=0.2
     )
-    outcome = _run(scenario, plan_rig(scenario), is_brief=True)
+    [outcome] = _run([scenario], plan_rig(scenario), is_brief=True)
     if not outcome.is_right:
         raise typer.Exit(WRONG)
     typer.echo("Every answer checked was right. The cluster is stopped, and its files are gone.")
@@ -281,23 +288,25 @@ def serving(scenario: "Scenario", model: Path | None) -> "Scenario":
 
 
 def _run(
-    scenario: "Scenario",
+    scenarios: "list[Scenario]",
     rig: "Rig",
     fault: "Fault | None" = None,
     keep: Path | None = None,
     is_brief: bool = False,
-) -> "Outcome":
+) -> "list[Outcome]":
     from rich.console import Console
 
     from graphtide_lab.runners.bench import report
     from graphtide_lab.runners.bench.run import run
 
     console = Console(highlight=False)
-    console.print(report.describe(scenario, rig))
-    with report.live_view(scenario) as view:
-        outcome = run(scenario, rig, view, fault, keep)
-    (report.print_summary if is_brief else report.print_outcome)(outcome, console)
-    return outcome
+    for scenario in scenarios:
+        console.print(report.describe(scenario, rig))
+    with report.live_view(scenarios[0]) as view:
+        outcomes = list(run(scenarios, rig, view, fault, keep))
+    for outcome in outcomes:
+        (report.print_summary if is_brief else report.print_outcome)(outcome, console)
+    return outcomes
 
 
 def _per_second(text: str, base: int) -> float:

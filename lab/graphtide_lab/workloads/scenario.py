@@ -27,6 +27,7 @@ FEATURE_FRACTION = 0.12
 LARGE_SHARES_PER_WRITER = 10
 
 _MOST_SAMPLES = 80  # each costs the oracle a pass over the whole graph
+_MOST_SHARES_OFTEN_SAMPLED = 250  # on one machine, where a pass over more takes up to a minute
 _CANDIDATES_PER_WORKER = 48  # so many ids all but surely include three of any one partition
 
 
@@ -81,6 +82,8 @@ class Scenario:
     @property
     def samples(self) -> int:
         """At how many moments live answers are kept for the oracle."""
+        if self.is_large and self.market.shares > _MOST_SHARES_OFTEN_SAMPLED:
+            return max(1, int(self.seconds) // 60)
         return min(max(8, int(self.seconds) // 30), _MOST_SAMPLES)
 
     def model(self) -> bytes:

@@ -62,7 +62,10 @@ def test_a_small_run_is_right_and_leaves_nothing_behind(tmp_path, arguments):
 
 def test_a_small_large_rig_is_right_and_reports_its_giants_and_snapshots(tmp_path):
     small = "--shares 11 --scale 0.01 --seconds 4 --slowdown 4"
-    outcome = bench(tmp_path, f"flash-sale --rig large --celebrities 5 --tls {small}")
+    runs = "flash-sale --then steady --rig large --celebrities 5 --tls"
+    code, (outcome, later) = lab(tmp_path, f"bench {runs} {small}")
+    assert code == (0 if outcome["holds"] and later["holds"] else TOO_SLOW)
+    assert 0 < later["measurements"]["final_check"]["largest_error"] < 1e-5
     found, large = outcome["measurements"], outcome["measurements"]["large"]
     assert min(found["live_check"]["rows"], found["final_check"]["rows"]) > 1_000
     assert 0 < found["final_check"]["largest_error"] < 1e-5

@@ -3,8 +3,9 @@
 import asyncio
 import tempfile
 import time
-from collections.abc import Sequence
-from contextlib import ExitStack, nullcontext
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, nullcontext
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -15,7 +16,14 @@ from graphtide.cluster.local import commands as local
 from graphtide.cluster.status import ClusterStatus
 from graphtide.node.worker.status import WorkerStatus
 from graphtide_lab.checkers.freshness import saved
-from graphtide_lab.checkers.replay import Checked, check_samples, quiet_vertices, replaying
+from graphtide_lab.checkers.replay import (
+    AnyOracle,
+    Checked,
+    check_samples,
+    loaded_oracle,
+    quiet_vertices,
+    replaying,
+)
 from graphtide_lab.faults.timed import Fault, Outage, sabotage
 from graphtide_lab.runners.bench import figures, giants
 from graphtide_lab.runners.bench.board import Progress
@@ -69,21 +77,38 @@ class Evidence(NamedTuple):
 
 
 def run(
-    scenario: Scenario,
+    scenarios: Iterable[Scenario],
     rig: Rig,
     watcher: Watcher,
     fault: Fault | None = None,
     keep_in: Path | None = None,
-) -> Outcome:
-    evidence = gather_evidence(scenario, rig, watcher, [fault] if fault else [], keep_in)
-    began = time.monotonic()
-    checks = check_answers(scenario, evidence, watcher)
-    return _conclude(scenario, rig, evidence, checks, round(time.monotonic() - began, 1))
+) -> Iterator[Outcome]:
+    """One after another, on one cluster. The oracle begins once that has stopped."""
+    later, faults = iter(scenarios), [fault] if fault else []
+    last = next(later)
+    with _cluster(last, rig, watcher, keep_in) as cluster:
+        gathered = [(last, _exercise(cluster, last, rig, faults, watcher))]
+        for scenario in later:
+            last = replace(scenario, newcomers=last.numbers - last.market.vertices)
+            gathered.append((last, _exercise(cluster, last, rig, faults, watcher)))
+    began, oracle = time.monotonic(), loaded_oracle(last, last.model())
+    for scenario, evidence in gathered:
+        checks = check_answers(scenario, evidence, watcher, oracle)
+        yield _conclude(scenario, rig, evidence, checks, round(time.monotonic() - began, 1))
+        began = time.monotonic()
 
 
 def gather_evidence(
     scenario: Scenario, rig: Rig, watcher: Watcher, faults: Sequence[Fault], keep_in: Path | None
 ) -> Evidence:
+    with _cluster(scenario, rig, watcher, keep_in) as cluster:
+        return _exercise(cluster, scenario, rig, faults, watcher)
+
+
+@contextmanager
+def _cluster(
+    scenario: Scenario, rig: Rig, watcher: Watcher, keep_in: Path | None
+) -> Iterator[Started]:
     """Leaves no process behind, and no file unless there is a new folder to `keep_in`."""
     with ExitStack() as stack:
         root = keep_in or Path(
@@ -91,7 +116,7 @@ def gather_evidence(
         )
         cluster = stack.enter_context(started(root, scenario, rig, watcher.doing))
         with pinned(rig.load_cpus):
-            return _exercise(cluster, scenario, rig, faults, watcher)
+            yield cluster
 
 
 def _exercise(
@@ -187,12 +212,12 @@ def _exchange(workers: list[tuple[WorkerStatus, WorkerStatus]], recording: Recor
 
 
 def check_answers(
-    scenario: Scenario, evidence: Evidence, watcher: Watcher
+    scenario: Scenario, evidence: Evidence, watcher: Watcher, oracle: AnyOracle | None = None
 ) -> tuple[Checked, Checked]:
     """The live samples, and then what was read once quiet."""
     watcher.doing("checking live answers against the oracle")
     recording, model_bytes = evidence.recording, scenario.model()
-    with replaying(scenario, model_bytes, recording.writes, recording.ticks) as replay:
+    with replaying(scenario, model_bytes, recording.writes, recording.ticks, oracle) as replay:
         live, final = check_samples(replay, recording.samples.values()), Checked()
         watcher.doing("checking the last answers against the oracle")
         replay.check(evidence.quiet, int(recording.writes["position"].max(initial=0)), final)
