@@ -18,6 +18,7 @@ together ask for only `REPLAY_BYTES` of record batches at a time, and as much of
 import asyncio
 import contextlib
 import logging
+import math
 import threading
 from bisect import bisect_right
 from collections import deque
@@ -136,6 +137,8 @@ class LogFeed:
         cores: int = 1,
         report_skipped: Callable[[list[int]], Awaitable[None]] | None = None,
     ) -> None:
+        self.taken_bytes = 0  # in all
+        self.wanted_bytes = math.inf  # an offer goes little beyond that
         self._report_skipped = report_skipped
         self._log = log
         self._schema = schema
@@ -181,10 +184,11 @@ class LogFeed:
             if stretch.trimmed:
                 raise stretch.trimmed
             offered_bytes, removals_left = 0, MAX_OFFERED_REMOVALS // self._log_readers
+            most_bytes = min(self._max_offered_bytes, self.wanted_bytes)
             for held in stretch.held:
                 if held.first > stretch.taken + 1:
                     removals_left -= held.removals
-                if offered_bytes > self._max_offered_bytes or removals_left < 0:
+                if offered_bytes > most_bytes or removals_left < 0:
                     return Offer(held.first - 1, behind=True)
                 offered_bytes += held.cost_bytes + held.padding_bytes
             newest = stretch.newest
@@ -225,6 +229,7 @@ class LogFeed:
             del stretch.clocks[1 : stretch.clock_place(position)]
         if taken:
             freed_bytes = sum(each.cost_bytes for each in taken)
+            self.taken_bytes += freed_bytes
             self._loop.call_soon_threadsafe(stretch.holding.release, freed_bytes)
         return batches
 

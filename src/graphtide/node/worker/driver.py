@@ -6,6 +6,7 @@ snapshots and dumps. Other threads only read from the worker: its published view
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -34,10 +35,7 @@ HUBS_LISTED = 8
 HUBS_INTERVAL_S = 2.0
 COUNTING_SHARE = 0.001  # of the time, for counting edges, which looks at every vertex
 LONGEST_UNCOUNTED_S = 30.0
-SAVING_S = 0.03  # for a snapshot, after each window, or this share of the window's time if more
-SAVING_SHARE = 0.1
-IDLE_SAVING_S = 0.1  # after a window that had nothing to do
-DUMPING_S = 0.1  # longer, since a dump keeps more rows with each window that it outlasts
+DUMPING_S = 0.1  # at least, since a dump keeps more rows with each window that it outlasts
 
 logger = logging.getLogger(__name__)
 
@@ -69,6 +67,7 @@ class Driver:
         self._least_listed = 0  # degree
         self._thread = thread
         self._has_memory = False
+        self._setbacks, self._taken_bytes = pacing.Setbacks(), 0
         self._on_published = on_published
         self._dumps = dumps
         self.outflow: Outflow | None = None  # any thread may set it, to ask for a snapshot
@@ -114,14 +113,28 @@ class Driver:
         cost_s = self._run_window(mesh) or 0.0
         ended_s = time.monotonic()
         self._audit()
-        self._save_if_asked(cost_s)
-        self._dump_if_agreed()
+        copying_s = 0.0 if self._catches_up(cost_s) else pacing.copying_s(cost_s)
+        self._save_if_asked(deadline_s := time.monotonic() + copying_s)
+        self._dump_if_agreed(deadline_s)
         self._gather_statistics()
         self.timer.end_window(self.worker.position)
         # Log readers set the pace. The others wait for them in the next window's first round.
         is_pressed = self.worker.is_cut_short
         if isinstance(self.feed, LogFeed) and not (self.feed.offer().behind or is_pressed):
             time.sleep(max(0.0, ended_s + pacing.rest_s(cost_s) - time.monotonic()))
+
+    def _catches_up(self, cost_s: float) -> bool:
+        """After a setback, limit the next window, and say whether batches still queue for that.
+
+        Short windows would not help where each has a high fixed cost: among peers, or if dense.
+        """
+        worker, feed = self.worker, self.feed
+        if not (cost_s and isinstance(feed, LogFeed) and worker.graph.workers == 1):
+            return False
+        most_bytes = self._setbacks.most_bytes_after(cost_s, feed.taken_bytes - self._taken_bytes)
+        self._taken_bytes = feed.taken_bytes
+        feed.wanted_bytes = math.inf if worker.layers[-1].density.is_dense else most_bytes
+        return feed.wanted_bytes < math.inf and (cost_s > pacing.SETBACK_S or feed.offer().behind)
 
     def _recover(self, mesh: Mesh) -> None:
         """Replay the log, up to the window that rebuilds the derived state and publishes it."""
@@ -158,7 +171,7 @@ class Driver:
         self.timer.begin("audit")
         self.worker.audit()
 
-    def _save_if_asked(self, window_cost_s: float) -> None:
+    def _save_if_asked(self, deadline_s: float) -> None:
         if self._saving and self._saving[0].is_closed:
             self._saving[1].close()
             self._saving = None
@@ -168,8 +181,7 @@ class Driver:
         if self._saving is None:
             return
         self.timer.begin("snapshot")
-        (outflow, save), busy_s = self._saving, max(SAVING_S, SAVING_SHARE * window_cost_s)
-        deadline_s = time.monotonic() + (busy_s if window_cost_s else IDLE_SAVING_S)
+        outflow, save = self._saving
         while self._saving and outflow.wants_a_step and time.monotonic() < deadline_s:
             if save.advance(self.worker.position):
                 self._saving = None
@@ -196,14 +208,14 @@ class Driver:
         self.largest_hubs = dict(islice(hubs.items(), HUBS_LISTED))
         self.outline = PartitionOutline.of(graph.worker, graph.workers, self.edge_ends, hubs)
 
-    def _dump_if_agreed(self) -> None:
+    def _dump_if_agreed(self, deadline_s: float) -> None:
         worker = self.worker
         dump_id, worker.dump_id = worker.dump_id, self._dumps.take_dump_id(worker.position)
         if dump_id and not worker.recovering:
             self.timer.begin("dump")
             self._begin_dump(dump_id)
         if self._dumping and not worker.recovering:
-            self._advance_dump(*self._dumping)
+            self._advance_dump(*self._dumping, max(deadline_s, time.monotonic() + DUMPING_S))
 
     def _begin_dump(self, dump_id: int) -> None:
         worker = self.worker
@@ -218,9 +230,8 @@ class Driver:
         dump = worker.begin_dump(file, self.dump_memory_bytes)
         self._dumping = Copy(dump_id, dump.position, file), dump
 
-    def _advance_dump(self, copy: Copy, dump: Dump) -> None:
+    def _advance_dump(self, copy: Copy, dump: Dump, deadline_s: float) -> None:
         self.timer.begin("dump")
-        deadline_s = time.monotonic() + DUMPING_S
         while not dump.has_ended and (time.monotonic() < deadline_s or dump.is_pressed):
             self.worker.advance_dump()
         self._dumps.note(copy.dump_id, dump.folded / max(1, dump.total))
