@@ -213,7 +213,7 @@ def typed_columns(*records: tuple[list[MappingEntry], object]) -> list[list]:
         add(entries, value, out)
         lengths.append(out.length())
     out.take(lengths[0])
-    return [column.tolist() for column in decode(out.take(out.length()), TYPED)]
+    return [column.tolist() for column in decode(out.take(out.length()), TYPED)[:6]]
 
 
 def test_a_changed_attribute_replaces_the_edge_and_each_type_has_its_own_ids_and_width() -> None:

@@ -130,7 +130,7 @@ def test_a_real_clock_follows_real_time_through_wrong_clocks_and_failovers(seque
             assert others.items() <= clocks.items()
 
             write = LogWriter(log).write
-            with pytest.raises(InvalidInput, match=r"row 1: time is .* over a day ahead"):
+            with pytest.raises(InvalidInput, match=r"row 1: the time .* over a day ahead"):
                 await write(edges(None, now_ms() + DAY_MS + 60_000), "early", 1, 60)
             await write(edges(now_ms() + 2 * DAY_MS, op=1), None, None, 60)
             soon_ms = now_ms() + DAY_MS - 60_000

@@ -244,6 +244,7 @@ async def _ingest_all(
     from graphtide.connectors.copies import refuse_copy
     from graphtide.connectors.files import open_input, refuse_mirrored, refuse_mirrored_pipe
 
+    choices = choices.for_schema(schema)
     await asyncio.to_thread(refuse_mirrored, files, schema, choices)
     began_s = time.monotonic()
 

@@ -214,7 +214,9 @@ class _Replacement:
             return design
         description = await read_description(self._registry)
         schema = description.schema
-        stored = as_accepted(await read_model(self._registry, serving.model))
+        stored = as_accepted(
+            await read_model(self._registry, serving.model), has_times=schema.has_times
+        )
         model, old = [
             await asyncio.to_thread(load_model, content, schema.feature_limit)
             for content in (wish.model, stored)

@@ -19,6 +19,7 @@ from graphtide.log.named_writers import move_bookmark, read_bookmark
 from graphtide.log.sequencer_client import ask_until_answered
 from graphtide.log.writer import LogWriter
 from graphtide.protocol.errors import Error, InvalidInput, OutcomeUnknown, Overloaded
+from graphtide.protocol.schema import NO_TIME
 from graphtide.protocol.updates import count_additions
 
 ATTEMPT_S = 10.0
@@ -55,6 +56,7 @@ class Sender:
     def __init__(self, log: Log, batch_rows: int, rows_per_s: float | None) -> None:
         self.log = log
         self.position = 0  # the highest that was acknowledged
+        self.latest_time = NO_TIME  # that the cluster is known to accept for an edge
         paced_rows = int(rows_per_s * PACED_BATCH_S) + 1 if rows_per_s else batch_rows
         self.batch_rows = min(batch_rows, paced_rows)
         self._writer = LogWriter(log, keeps_bookmarks=True)
@@ -83,6 +85,16 @@ class Sender:
             if (pauses := pauses + 1) % _PAUSES_PER_WARNING == 0:
                 logger.warning("waiting for room: %s", answer.reason)
             await asyncio.sleep(_ROOM_PAUSE_S)
+
+    async def accepts_time(self, time: int) -> bool:
+        """Ask before a batch is bookmarked. The clock never goes back, so a yes holds for good."""
+        while time > self.latest_time:
+            answer = await ask_until_answered(self.log, Enquiry())
+            if answer.latest_time_ms != NO_TIME:
+                self.latest_time = max(self.latest_time, answer.latest_time_ms)
+                break
+            await asyncio.sleep(_ROOM_PAUSE_S)
+        return time <= self.latest_time
 
     async def withdraw(self, identity: Identity) -> Verdict:
         return await self._writer.withdraw(identity)

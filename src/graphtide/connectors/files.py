@@ -38,7 +38,7 @@ from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
 from graphtide.protocol.conventions import lasting, of_tables
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.json_updates import OPS, Update, updates_from_objects
+from graphtide.protocol.json_updates import EDGE_OPS, OPS, Update, updates_from_objects
 from graphtide.protocol.parquet import (
     MAGIC,
     MAX_GROWTH_BYTES,
@@ -73,6 +73,9 @@ class InputBuffer(Protocol):
 
     def peek(self, rows: int, schema: Schema) -> Batch:
         """Check the first of the rows held. Raises `InvalidInput`."""
+
+    def complaint(self, update: int, reason: str) -> InvalidInput:
+        """About one update of a batch that was peeked, with its place in the input."""
 
     def drop(self, rows: int) -> None:
         """Remove the first of the rows held."""
@@ -298,6 +301,9 @@ class _Table:
                 self._require_same_tables(schema)
             return batch
 
+    def complaint(self, update: int, reason: str) -> InvalidInput:
+        return InvalidInput(f"{self.name}: {InvalidRow(self._removed + update, reason)}")
+
     def _require_same_tables(self, schema: Schema) -> None:
         try:
             require_conventions(of_tables(schema.conventions), self.file.columns)
@@ -353,10 +359,11 @@ class _JsonLines:
         return len(self._held)
 
     def peek(self, rows: int, schema: Schema) -> Batch:
-        filled = [row for row, line in enumerate(self._held[:rows]) if line.strip()]
-        objects = [self._decode(row) for row in filled]
+        objects = [self._decode(row) for row in self._filled(rows)]
+        for each in () if schema.has_times else objects:
+            each.time = None
         self.is_literal |= any(
-            each.op is not msgspec.UNSET and OPS[each.op] <= Op.REMOVE_EDGE for each in objects
+            each.op is not msgspec.UNSET and OPS[each.op] in EDGE_OPS for each in objects
         )
         with _naming(self.name):
             if partition := _partition(self.name):
@@ -366,7 +373,10 @@ class _JsonLines:
         try:
             return check(updates_from_objects(objects, schema), schema)
         except InvalidRow as bad:
-            raise self._complaint(filled[bad.row], bad.reason) from bad
+            raise self.complaint(bad.row, bad.reason) from bad
+
+    def complaint(self, update: int, reason: str) -> InvalidInput:
+        return self._complaint(self._filled(len(self._held))[update], reason)
 
     def drop(self, rows: int) -> None:
         self._held_bytes -= sum(map(len, self._held[:rows])) + min(rows, len(self._held))
@@ -375,6 +385,9 @@ class _JsonLines:
 
     def fraction(self) -> float | None:
         return self._read_bytes / size_bytes if (size_bytes := self._source.size_bytes) else None
+
+    def _filled(self, rows: int) -> list[int]:
+        return [row for row, line in enumerate(self._held[:rows]) if line.strip()]
 
     def _read(self) -> None:
         with _reading(self.name):
@@ -392,7 +405,7 @@ class _JsonLines:
     def _decode(self, row: int) -> Update:
         line = self._held[row]
         try:
-            if self._choices is NO_CHOICES:
+            if not self._choices.sources and not self._choices.ignored:
                 return self._decoder.decode(line)
             fields = msgspec.json.decode(line, type=dict[str, Any])
             return msgspec.convert(_chosen_fields(fields, self._choices), Update)
@@ -435,12 +448,14 @@ def _fill_in_partition(objects: list[Update], partition: dict[str, Any], schema:
             if partition["op"] not in OPS:
                 raise InvalidInput(f"its folder gives the op {partition['op']}, which is unknown")
             each.op = partition["op"]
-        column = "kind" if OPS[each.op] <= Op.REMOVE_EDGE else "type"
+        column = "kind" if OPS[each.op] in EDGE_OPS else "type"
         if getattr(each, column) is None:
             setattr(each, column, partition.get(column))
+        if each.time is None and schema.has_times:
+            each.time = partition.get("time")
         if OPS[each.op] in (Op.ADD_EDGE, Op.SET_FEATURES):
             refuse_marked(partition, column == "kind", used=("op", column))
-    if any(OPS[each.op] <= Op.REMOVE_EDGE for each in objects):
+    if any(OPS[each.op] in EDGE_OPS for each in objects):
         refuse_unused(list(partition), schema)
 
 

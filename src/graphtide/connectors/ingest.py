@@ -34,6 +34,7 @@ from graphtide.metadata.topology import read_topology
 from graphtide.protocol.conventions import merged, of_tables
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import NO_TIME, too_far_ahead
 from graphtide.protocol.updates import Batch, Op, encode, most_updates
 
 
@@ -143,6 +144,7 @@ class Ingester:
             if of_tables(self._schema.conventions):  # a rollout may have replaced them
                 reading.schema = self._schema = await with_served_tables(self.log, self._schema)
             part = await self._within_room(reading, last, rows)
+            await self._require_near_times(source, part)
             await self._sender.pace(part.bookmark.rows)
             if writer:
                 await writer.move(msgspec.json.encode(part.bookmark))
@@ -181,6 +183,14 @@ class Ingester:
             if additions > most:
                 return await _Part.of(reading, first_row, most, last.abandoned)
         return part
+
+    async def _require_near_times(self, source: InputBuffer, part: _Part) -> None:
+        """Once a batch is bookmarked, its rows can no longer be corrected."""
+        if self._schema.has_times:
+            times = np.where(part.batch.op == Op.ADD_EDGE, part.batch.time, NO_TIME)
+            if not await self._sender.accepts_time(int(times.max(initial=NO_TIME))):
+                bad = too_far_ahead(times)
+                raise source.complaint(bad.row, bad.reason)
 
     async def _apply(
         self, reading: _Reading, writer: BookmarkedWriter | None, part: _Part

@@ -11,7 +11,8 @@ import msgspec
 
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.json_updates import Kind
-from graphtide.protocol.schema import Schema
+from graphtide.protocol.schema import NO_KEEP, KeepRule, Schema
+from graphtide.protocol.times import Unit
 from graphtide.protocol.type_names import (
     NEEDS_KIND,
     NO_EDGE_TYPES,
@@ -62,6 +63,8 @@ class Edges(MappingEntry):
     kind: Kind | None = None
     kind_column: str | None = None
     attributes: Columns | None = None
+    time: str | None = None  # a column, if the model has `keep`
+    time_unit: Unit | None = None  # if that holds numbers
     # True lets a plain topic's records have keys or headers like those of a table's changes, and
     # gains nothing else. It is not the default because an update of a row would then add a second
     # edge. Give it if every record is a new row. See journal/bugs/kafka_flattened_update.md.
@@ -69,7 +72,12 @@ class Edges(MappingEntry):
 
     @property
     def key_columns(self) -> list[str]:
-        return [self.src, self.dst, *filter(None, [self.kind_column])]
+        return [self.src, self.dst, *filter(None, [self.kind_column, self.time])]
+
+    @property
+    def has_deletes(self) -> bool:
+        """Whether its rows are a table's, which can be changed and deleted."""
+        return bool(self.table) or self.format == "debezium"
 
     @property
     def number_columns(self) -> list[str]:
@@ -137,6 +145,7 @@ def check_mapping(mapping: Mapping, schema: Schema) -> None:
             try:
                 if isinstance(entry, Edges):
                     _check_edges(entry, schema)
+                    _check_time(entry, schema)
                 elif isinstance(entry, Vertices):
                     vertex_type_number(entry.type, schema)
             except InvalidInput as error:
@@ -187,6 +196,8 @@ def _entry(fields: dict[str, Any], form: type[MappingEntry], connector: str) -> 
         raise InvalidInput("a table's rows are [[edges]] or [[vertices]]")
     if "kind" in fields and "kind_column" in fields:
         raise InvalidInput("give a kind or a kind_column, not both")
+    if "time_unit" in fields and "time" not in fields:
+        raise InvalidInput("time_unit goes with time, which names the column")
     if "inserts_only" in fields and (entry.table or entry.format == "debezium"):
         raise InvalidInput("inserts_only is for topics of plain rows")
     if entry.format == "debezium":
@@ -225,6 +236,19 @@ def _check_edges(entry: Edges, schema: Schema) -> None:
         raise InvalidInput("the model uses no attributes of these edges: leave out `attributes`")
     if not entry.attributes and 0 not in widths:
         raise InvalidInput("the model takes attributes of these edges: list them in `attributes`")
+
+
+def _check_time(entry: Edges, schema: Schema) -> None:
+    rules = schema.keep
+    if entry.time and not rules:
+        raise InvalidInput(NO_KEEP)
+    if rules and schema.is_typed and not entry.kind_column:
+        rules = (rules[edge_type_number(entry.kind, schema)],)
+    if entry.has_deletes and not entry.time and set(rules) - {KeepRule()}:
+        raise InvalidInput(
+            "the model has `keep`, so name the column of each row's `time`. Without one, old rows "
+            "would count as new, and deleting a row could remove the edge of another"
+        )
 
 
 def _refuse_unknown(fields: dict[str, Any], known: set[str]) -> None:

@@ -7,15 +7,16 @@ A value is what JSON or Arrow gives, or PostgreSQL's text for it.
 
 import reprlib
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices
-from graphtide.protocol.arrays import Bools
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.schema import KINDS, MAX_TYPED_ID, TYPE_SHIFT, Schema
+from graphtide.protocol.times import NO_TIME, NO_TIMES, NoUnit, time_in, too_far_ahead
 from graphtide.protocol.type_names import edge_type_number, vertex_type_number
 from graphtide.protocol.updates import (
     MAX_ID,
@@ -34,7 +35,7 @@ Row = dict[str, Any]
 Length = tuple[int, int]  # updates, and the numbers in all their features and attributes
 
 # As plain integers, which NumPy converts several times faster.
-_ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX, _ = map(int, Op)
+_ADD_EDGE, _REMOVE_EDGE, _SET_FEATURES, _REMOVE_VERTEX, _CLEAR_EDGES = map(int, Op)
 _CELLS = 4  # of an update: op, src, dst and kind
 _BRIEFLY = reprlib.Repr()  # `repr` fails on a value that is nested too deeply
 _BRIEFLY.maxstring = _BRIEFLY.maxother = 80
@@ -42,11 +43,19 @@ _BOOLEANS = {b"t": 1.0, b"f": 0.0}
 _NAMES = (str, tuple, bytes, int, type(None))  # of a type. Others may equal an int, or not hash.
 
 
+class TooFarAhead(InvalidInput):
+    """The cluster would refuse an edge's time today. The same record may be valid later."""
+
+
 class BatchBuilder:
     """Updates that wait for a batch. What raises `InvalidInput` has added nothing."""
 
-    def __init__(self, schema: Schema) -> None:
+    def __init__(
+        self, schema: Schema, accepts_time: Callable[[int], bool] = lambda _: True
+    ) -> None:
         self.schema = schema
+        self._accepts_time = accepts_time
+        self._times = array("q")  # of the updates up to the last that has one
         self._cells: list[int] = []
         self._numbers = array("f")  # features and attributes, in the order of their updates
         self._is_within_limit = float(schema.feature_limit).__ge__
@@ -65,7 +74,7 @@ class BatchBuilder:
         return len(self._cells) // _CELLS, len(self._numbers)
 
     def clear(self) -> None:
-        del self._cells[:], self._numbers[:]
+        del self._cells[:], self._numbers[:], self._times[:]
 
     def additions(self, first: int = 0) -> int:
         """How many of the updates, from that one on, may grow the graph."""
@@ -73,17 +82,28 @@ class BatchBuilder:
         return ops.count(_ADD_EDGE) + ops.count(_SET_FEATURES)
 
     def add_edge_update(
-        self, op: int, src: Any, dst: Any, kind: Any, attributes: Sequence[float] = ()
+        self,
+        op: int,
+        src: Any,
+        dst: Any,
+        kind: Any,
+        attributes: Sequence[float] = (),
+        time: int = NO_TIME,
     ) -> None:
         src, dst = _integer("src", src, self._max_id), _integer("dst", dst, self._max_id)
-        if self._is_bare and not attributes:
+        if self._is_bare and not attributes and time == NO_TIME:
             self._cells += op, src, dst, _integer("kind", kind, KINDS - 1)
             return
         kind = self._kind(kind) if self.schema.is_typed else _integer("kind", kind, KINDS - 1)
         src_bits, dst_bits, width, is_weighted = self._by_kind[kind]
+        if op == _CLEAR_EDGES:
+            self._cells += op, src | src_bits, dst | dst_bits, kind
+            return
         rounded = self._rounded("attribute", attributes, width)
         if is_weighted and rounded[0] < 0:
             raise InvalidInput(f"the model takes no edge weight below 0, such as {attributes[0]}")
+        if time != NO_TIME:
+            self._add_times([time], time if op == _ADD_EDGE else NO_TIME)
         self._cells += op, src | src_bits, dst | dst_bits, kind
         self._numbers += rounded
 
@@ -103,6 +123,9 @@ class BatchBuilder:
         self._cells += _REMOVE_VERTEX, vertex, 0, 0
 
     def extend(self, batch: Batch) -> None:
+        if len(batch.time):
+            latest = batch.time.max(initial=NO_TIME, where=batch.op == _ADD_EDGE)
+            self._add_times(batch.time.tolist(), int(latest))
         numbers = batch.features.reshape(-1)
         if len(batch.attributes):
             is_attribute = self._are_attributes(batch)
@@ -123,11 +146,27 @@ class BatchBuilder:
             features, attributes = features[~is_attribute], features[is_attribute] + np.float32(0)
         if not self.schema.is_typed:
             features = features.reshape(np.count_nonzero(op == _SET_FEATURES), self.schema.width)
-        batch = batch._replace(features=features, attributes=attributes)
+        batch = batch._replace(
+            features=features, attributes=attributes, time=self._take_times(length[0])
+        )
         require_little_padding(batch, self.schema)
         record = encode(batch)
         decode(record, self.schema)  # the log's readers would pass over a batch that they refuse
         return record
+
+    def _add_times(self, times: list[int], latest_added: int) -> None:
+        """For the updates that are about to be added."""
+        if not self._accepts_time(latest_added):
+            raise TooFarAhead(too_far_ahead(np.array([latest_added])).reason)
+        self._times.extend([NO_TIME] * (self.length()[0] - len(self._times)) + times)
+
+    def _take_times(self, updates: int) -> Int64s:
+        if not self.schema.has_times:
+            return NO_TIMES
+        times, given = np.full(updates, NO_TIME), self._times[:updates]
+        times[: len(given)] = given
+        del self._times[:updates]
+        return times
 
     def _are_attributes(self, batch: Batch) -> Bools:
         widths = feature_widths(batch, self.schema) + attribute_widths(batch, self.schema)
@@ -209,7 +248,19 @@ def _map_edge(entry: Edges, row: Row, is_new: bool, out: BatchBuilder) -> None:
     if src is not None and dst is not None:
         kind = row[entry.kind_column] if entry.kind_column else entry.kind or 0
         attributes = numbers_in(row, entry.attributes) if entry.attributes else ()
-        out.add_edge_update(_ADD_EDGE if is_new else _REMOVE_EDGE, src, dst, kind, attributes)
+        time = _time_of(entry, entry.time, row[entry.time]) if entry.time else NO_TIME
+        out.add_edge_update(_ADD_EDGE if is_new else _REMOVE_EDGE, src, dst, kind, attributes, time)
+
+
+def _time_of(entry: Edges, column: str, cell: Any) -> int:
+    cell = cell.decode(errors="replace") if isinstance(cell, bytes) else cell
+    try:
+        time = time_in(column, cell, entry.time_unit)
+    except NoUnit as error:
+        raise InvalidInput(f'{column} is a number: give its time_unit, such as "ms"') from error
+    if time == NO_TIME and entry.has_deletes:
+        raise InvalidInput(f"{column} is null, so the row's deletion could not find its edge")
+    return time
 
 
 def _map_vertex(entry: Vertices, row: Row, is_new: bool, out: BatchBuilder) -> None:

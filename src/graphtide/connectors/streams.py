@@ -97,6 +97,11 @@ class Destination:
     def submit(self, work: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(work, self.loop)
 
+    def accepts_time(self, time: int) -> bool:
+        """Whether an edge may be added with it."""
+        is_known = time <= self.sender.latest_time
+        return is_known or self.submit(self.sender.accepts_time(time)).result()
+
     def reject(self, source: str, offset: str, reason: str, record: bytes) -> None:
         """Raises `BadRecord` if there is no file for it."""
         if self.dead_letters is None:
@@ -124,7 +129,7 @@ class Stream:
     ) -> None:
         """`origin` must never change, and `terms` not once the source's own number is past 0."""
         self.source = source
-        self.out = BatchBuilder(destination.schema)
+        self.out = BatchBuilder(destination.schema, destination.accepts_time)
         self.applied = BEGINNING  # all records before this are; at first, where to read from
         self.bookmarked = BEGINNING  # where the bookmark was found to end
         self.memo: object = None
@@ -134,6 +139,7 @@ class Stream:
         self.finish_memo: Callable[[object], object] = lambda memo: memo  # as it is bookmarked
         self._most_updates = most_padded_updates(destination.schema)
         self._destination = destination
+        self._has_times = destination.schema.has_times
         self._last_updates = 0
         self._removals = 0  # that `out` is known to begin with
         self._shortest = [0, 0]  # updates before the batch's first mark with any, and boundary
@@ -256,7 +262,8 @@ class Stream:
         return OffsetBookmark(1, self._origin_at(offset), sequence, offset, offset, memo)
 
     def _is_oversize(self, length: Length) -> bool:
-        return length[0] > self._most_updates or encoded_size(*length) > MAX_BATCH_BYTES
+        size_bytes = encoded_size(*length, has_times=self._has_times)
+        return length[0] > self._most_updates or size_bytes > MAX_BATCH_BYTES
 
     def _fits(self, length: Length) -> bool:
         """A batch that the workers have no room for would be abandoned, and read again."""

@@ -77,8 +77,16 @@ def _data_operations(data: DataEndpoints) -> list[Operation]:
             query=messages.WriteQuery,
             body=messages.WriteRequest,
             answer=messages.Written,
-            arrow_body="Uncompressed columns: op, src, dst, kind, features, attributes, type.",
+            arrow_body="Uncompressed: op, src, dst, kind, features, attributes, type, time.",
             failures=(400, 403, 413, 415, 429, 503, 504),
+        ),
+        Operation(
+            *("POST", "/v1/clock", data.advance_clock, Role.WRITE),
+            "Advance a manual clock",
+            query=messages.ClockQuery,
+            body=messages.ClockRequest,
+            answer=messages.Written,
+            failures=(400, 403, 413, 503),
         ),
         Operation(
             *("POST", "/v1/read", data.read, Role.READ),

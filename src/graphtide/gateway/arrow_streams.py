@@ -6,16 +6,17 @@ dictionaries and views, by which a few bytes can stand for very many, are refuse
 
 import pyarrow as pa
 
-from graphtide.protocol.arrow import NOTICED_COLUMNS
+from graphtide.protocol.arrow import noticed_columns
 from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.errors import InvalidInput
 
 
-def decode(body: bytes, max_rows: int) -> pa.Table:
+def decode(body: bytes, max_rows: int, has_times: bool = False) -> pa.Table:
     """The columns that mean something to us, checked. Raises `InvalidInput`."""
-    table = read_stream(body, NOTICED_COLUMNS, max_rows, must_be_plain=True)
+    noticed = noticed_columns(has_times)
+    table = read_stream(body, noticed, max_rows, must_be_plain=True)
     for field in table.schema:
-        if field.name.strip().lower() in NOTICED_COLUMNS and not _is_plain(field.type):
+        if field.name.strip().lower() in noticed and not _is_plain(field.type):
             raise InvalidInput(
                 f"{field.name} may not have the type {field.type}: cast it to a plain one"
             )
@@ -33,4 +34,4 @@ def _is_plain(found: pa.DataType) -> bool:
     if isinstance(found, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
         found = found.value_type
     is_number = pa.types.is_integer(found) or pa.types.is_floating(found)
-    return is_number or found in (pa.string(), pa.large_string())
+    return is_number or pa.types.is_temporal(found) or found in (pa.string(), pa.large_string())

@@ -24,6 +24,8 @@ from graphtide.gateway.messages import (
     MAX_ARROW_IDS,
     MAX_JSON_IDS,
     MAX_JSON_VALUES,
+    ClockQuery,
+    ClockRequest,
     ReadQuery,
     ReadRequest,
     Vertex,
@@ -63,6 +65,14 @@ class DataEndpoints:
             # Or a prompt repeat might seem to be older than this refusal, and be refused for it.
             await asyncio.sleep(DOUBT_S)
             raise
+
+    async def advance_clock(self, request: Request) -> Response:
+        deadline = Deadline.of(request, requests.query(request, ClockQuery).timeout)
+        async with self._write_bodies.receive(request, deadline) as body:
+            time = requests.json(body, ClockRequest, max_values=10).time
+        client = await self._backend.client(deadline.left_s)
+        advancing = client.advance_clock(time, timeout=deadline.left_s)
+        return json_response(Written(str(await requests.while_connected(request, advancing))))
 
     async def read(self, request: Request) -> Response:
         query, is_arrow = requests.query(request, ReadQuery), requests.is_arrow(request)
@@ -155,5 +165,5 @@ def _arrow_rows(ids: NDArray[Any], found: ReadResult, seen: str) -> Response:
 
 def _updates(body: bytes, is_arrow: bool, schema: Schema) -> Updates:
     if is_arrow:
-        return updates_from_table(arrow_streams.decode(body, MAX_UPDATES), schema)
+        return updates_from_table(arrow_streams.decode(body, MAX_UPDATES, schema.has_times), schema)
     return updates_from_objects(requests.json(body, WriteRequest, MAX_JSON_VALUES).updates, schema)

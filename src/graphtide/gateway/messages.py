@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from graphtide.log.messages import MAX_SEQUENCE, MAX_WRITER_LENGTH
-from graphtide.protocol.json_updates import Decimal, Int64, Update
+from graphtide.protocol.json_updates import Decimal, Int64, JsonTime, Update
 from graphtide.protocol.updates import MAX_ID
 
 JSON = "application/json"
@@ -66,8 +66,18 @@ class WriteRequest(msgspec.Struct, forbid_unknown_fields=True):
     updates: list[Update]
 
 
+class ClockQuery(msgspec.Struct, forbid_unknown_fields=True):
+    timeout: Timeout = 30.0
+
+
+class ClockRequest(msgspec.Struct, forbid_unknown_fields=True):
+    """The clock never goes back, so this is safe to repeat."""
+
+    time: JsonTime
+
+
 class Written(msgspec.Struct):
-    """The batch is saved."""
+    """The write is saved."""
 
     position: Decimal
 

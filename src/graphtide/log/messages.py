@@ -237,6 +237,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     sources: tuple[str, ...] = ()  # for `AddSources`
     share_bytes: int = ANY_ROOM  # how much a client may have stored and not yet committed
     time_ms: int = NO_TIME  # as in the cut
+    latest_time_ms: int = NO_TIME  # that an edge may be added with, from now on, if that is known
     clock_errors_ms: dict[str, int] = {}  # by how much each log node with a wrong clock is ahead
 
 

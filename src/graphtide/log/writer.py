@@ -51,13 +51,12 @@ from graphtide.protocol.budget import ByteBudget
 from graphtide.protocol.errors import (
     Error,
     InvalidInput,
-    InvalidRow,
     OutcomeUnknown,
     Overloaded,
     Unavailable,
 )
 from graphtide.protocol.events import happens_within
-from graphtide.protocol.times import NO_TIME, time_text
+from graphtide.protocol.times import too_far_ahead
 from graphtide.protocol.updates import added_times, count_additions
 
 MAX_HELD_S = 2.0  # how long a write is slowed before it is refused
@@ -88,7 +87,6 @@ class _Gate:
 
     def __init__(self, log: Log, window: CongestionWindow) -> None:
         self.clock = LogClock()
-        self.time_ms = NO_TIME  # the edges' clock, in the last answer
         self.hold_s = 0.0
         self._share = ByteBudget(ANY_ROOM)  # of the batches that are stored, or on their way
         self._window = window
@@ -133,7 +131,6 @@ class _Gate:
         self.hold_s = stretched_hold_s(answer.hold_s, loop.time() - asked_s)
         self._window.note_sequencer(loop.time() - asked_s, answer.writers)
         self.clock.note(answer.clock_ms, asked_s, loop.time())
-        self.time_ms = answer.time_ms
         if answer.share_bytes != self._share.limit_bytes:
             self._share.resize(answer.share_bytes)
         self._room, self._reason = answer.room, answer.reason or self._reason
@@ -442,7 +439,7 @@ class LogWriter:
             elif outcome.verdict is Verdict.NO_ROOM:
                 return await self._refuse(write, Overloaded(TOO_MANY_NAMES))
             elif outcome.verdict is Verdict.AHEAD:
-                return await self._refuse(write, _too_far_ahead(write.record, self._gate.time_ms))
+                return await self._refuse(write, too_far_ahead(added_times(write.record)))
             elif outcome.verdict is Verdict.WITHDRAWN:
                 if write.has_met_a_refusal:
                     return await self._refuse(write, Overloaded(_ALREADY_REFUSED))
@@ -500,15 +497,6 @@ class LogWriter:
                 "whether it was applied before; it has not been applied now"
             )
         write.identity = None
-
-
-def _too_far_ahead(record: bytes, clock_ms: int) -> InvalidRow:
-    times = added_times(record)
-    return InvalidRow(
-        int(times.argmax()),
-        f"time is {time_text(times.max())}, which is over a day ahead of the cluster's clock, "
-        f"{time_text(clock_ms)}: check its unit and its zone",
-    )
 
 
 def identity_of(writer: str | None, sequence: int | None) -> Identity | None:

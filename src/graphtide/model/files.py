@@ -64,19 +64,23 @@ def read_program(data: bytes) -> Program:
     return program
 
 
-def as_accepted(data: bytes) -> bytes:
-    """For a file that a cluster has stored: the same, without what earlier releases ignored."""
+def as_accepted(data: bytes, *, has_times: bool = True) -> bytes:
+    """For a file that a cluster has stored: the same, without what earlier releases ignored.
+
+    If the cluster's edges have no times, that includes any `keep`.
+    """
     description = json.loads(_metadata(data)[_ENTRY])
     if description["architecture"] == "sage":
-        description = {
-            key: description[key] for key in _Sage.__struct_fields__ if key in description
-        }
+        known = set(_Sage.__struct_fields__) - (set() if has_times else {"keep"})
+        description = {key: value for key, value in description.items() if key in known}
     return safetensors.numpy.save(safetensors.numpy.load(data), {_ENTRY: json.dumps(description)})
 
 
 def stored_conventions(data: bytes) -> Conventions:
     """Those of a file that a cluster has stored."""
-    return schema_of(read_program(as_accepted(data)), DEFAULT_FEATURE_LIMIT).conventions
+    return schema_of(
+        read_program(as_accepted(data, has_times=False)), DEFAULT_FEATURE_LIMIT
+    ).conventions
 
 
 def save_program(program: Program) -> bytes:

@@ -21,9 +21,10 @@ from graphtide.protocol.columns import Coded, Names, Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput
 from graphtide.protocol.frames import as_table
 from graphtide.protocol.schema import Schema
+from graphtide.protocol.times import as_times
 from graphtide.protocol.type_names import SEPARATOR
 from graphtide.protocol.unused_columns import refuse_marked_rows
-from graphtide.protocol.updates import Op, Updates
+from graphtide.protocol.updates import Op, Updates, are_edges
 
 # What PyG and others call a column of edges, and what we do.
 _MISNAMED = {
@@ -32,23 +33,29 @@ _MISNAMED = {
     "weight": "attributes",
     "edge_type": "kind",
 }
-COLUMNS = FIELDS
-NOTICED_COLUMNS = (*COLUMNS, *_MISNAMED)
+_MISNAMED_TIMES = ("edge_time", "timestamp")
+COLUMNS = tuple(name for name in FIELDS if name != "time")  # that every model may use
 OPTIONAL_COLUMNS = ("op", "kind", "type", *_MISNAMED)  # whose absence may raise no error
 
 _OP_NAMES = [op.name.lower() for op in Op]
 
 
+def noticed_columns(has_times: bool) -> tuple[str, ...]:
+    """Those that are used, or that look meant to be."""
+    return (*COLUMNS, *_MISNAMED, *(("time", *_MISNAMED_TIMES) if has_times else ()))
+
+
 def updates_from_table(given: Any, schema: Schema) -> Updates:
     """From an Arrow table or a data frame. Raises `InvalidInput`, and leaves ranges to `check`."""
-    table = with_our_names(as_table(given, NOTICED_COLUMNS))
+    table = with_our_names(as_table(given, noticed_columns(schema.has_times)))
     op, names = ops(table), table.column_names
-    is_edge, has_features = op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
+    is_edge, is_copy, has_features = are_edges(op), op <= Op.REMOVE_EDGE, op == Op.SET_FEATURES
     if len(table) and not {"op", "dst", "features"}.intersection(names):
         raise InvalidInput(
             f"edges need a column named dst, and vertices one column named features, among {names}"
         )
-    unused = [at for at, name in enumerate(names) if name not in COLUMNS]
+    used = FIELDS if schema.has_times else COLUMNS
+    unused = [at for at, name in enumerate(names) if name not in used]
     refuse_marked_rows(table.select(unused), op == Op.ADD_EDGE, has_features)
     if "type" in names:  # an edge has no use for it, and Maxwell's says "delete"
         refuse_marked_rows(table.select([names.index("type")]), op == Op.ADD_EDGE, is_edge & False)
@@ -63,10 +70,11 @@ def updates_from_table(given: Any, schema: Schema) -> Updates:
         integers(table, "dst", is_edge),
         kind,
         _rows(table, "features", has_features, schema.width),
-        _rows(table, "attributes", is_edge, schema.attribute_width)
+        _rows(table, "attributes", is_copy, schema.attribute_width)
         if "attributes" in names
         else None,
         _names(table, "type", ~is_edge) if "type" in names else None,
+        times(table, "time", is_copy) if schema.has_times and "time" in names else None,
     )
 
 
@@ -74,7 +82,7 @@ def our_names(names: Sequence[str]) -> list[str]:
     """Warehouses and spreadsheets capitalise names. One that is spelled exactly comes first."""
     folded = (name.strip().lower() for name in names)
     return [
-        ours if ours in NOTICED_COLUMNS and ours not in names else name
+        ours if ours in noticed_columns(has_times=True) and ours not in names else name
         for name, ours in zip(names, folded, strict=True)
     ]
 
@@ -104,9 +112,11 @@ def _first_column(names: list[str], is_edge: Bools) -> str:
 def refuse_unused(names: list[str], schema: Schema) -> None:
     """Raise `InvalidInput` if edges with these columns would lose one that is for the model."""
     misnamed = _MISNAMED if "op" in names else _MISNAMED | {"features": "attributes"}
+    if schema.has_times and "time" not in names:
+        misnamed = misnamed | dict.fromkeys(_MISNAMED_TIMES, "time")
     for name in filter(misnamed.__contains__, names):
         ours = misnamed[name]
-        is_of_use = ours not in names and (ours == "kind" or schema.attribute_width)
+        is_of_use = ours not in names and (ours != "attributes" or schema.attribute_width)
         advice = f"name it {ours}" if is_of_use else "drop it, or export a model that takes it"
         raise InvalidInput(
             f"the column {name} looks meant for the model, but would not be used: {advice}"
@@ -136,6 +146,15 @@ def integers(table: pa.Table, name: str, needed: Bools) -> NDArray[Any]:
         return np.zeros(len(table), np.int64)
     _refuse_nulls(name, column, needed)
     return np.asarray(as_integers(name, column, needed).fill_null(0))
+
+
+def times(table: pa.Table, name: str, needed: Bools) -> NDArray[np.datetime64]:
+    """A column of timestamps, dates or text. Nulls, and rows that are not `needed`, get NaT."""
+    column = _column(table, name, needed)
+    if column is not None and pa.types.is_nested(column.type):
+        raise InvalidInput(f"{name} must hold timestamps, not {column.type}")
+    cells = None if column is None else column.to_numpy(zero_copy_only=False)
+    return as_times(name, cells, len(table), needed).view("datetime64[ms]")
 
 
 def embedding_column(embeddings: Float32s) -> pa.Array:

@@ -6,8 +6,9 @@ from fnmatch import fnmatchcase
 from typing import NamedTuple
 
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.schema import NO_KEEP, Schema
 
-FIELDS = ("op", "src", "id", "dst", "kind", "features", "attributes", "type")
+FIELDS = ("op", "src", "id", "dst", "kind", "features", "attributes", "type", "time")
 ROW_NUMBER = "#"  # as the name of a column
 
 _LISTED = ("features", "attributes")  # which may be put together from several columns
@@ -19,6 +20,7 @@ class ColumnChoices(NamedTuple):
 
     sources: Mapping[str, Sequence[str]] = {}  # by field of an update
     ignored: Sequence[str] = ()
+    has_times: bool = False  # or else `time` is one more column that is not used
 
     @staticmethod
     def of(sources: Mapping[str, Sequence[str]], ignored: Iterable[str]) -> "ColumnChoices":
@@ -26,6 +28,12 @@ class ColumnChoices(NamedTuple):
         if unknown := sources.keys() - FIELDS:
             raise InvalidInput(f"{min(unknown)!r} is not one of the fields {', '.join(FIELDS)}")
         return ColumnChoices(sources, tuple(ignored))
+
+    def for_schema(self, schema: Schema) -> "ColumnChoices":
+        """Raises `InvalidInput` if a column was chosen for times that the model has no use for."""
+        if "time" in self.sources and not schema.has_times:
+            raise InvalidInput(NO_KEEP)
+        return self._replace(has_times=schema.has_times)
 
     @property
     def counts_rows(self) -> bool:

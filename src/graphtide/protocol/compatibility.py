@@ -65,8 +65,12 @@ def _differences(model: Schema, graph: Schema) -> Iterator[str]:
         yield from _edge_differences(edges, stored)
     yield from _unequal(model.width, graph.width, "features")
     yield from _unequal(model.attribute_width, graph.attribute_width, "attributes of each edge")
-    if model.keep != graph.keep:
-        yield f"the model has {_keeping(model)}, but the graph was stored with {_keeping(graph)}"
+    # Arcs beyond the latest stay stored, but expired ones are gone, and times cannot be made up.
+    if [rule.within_ms for rule in model.keep] != [rule.within_ms for rule in graph.keep]:
+        yield (
+            f"the model has {_keeping(model)}, but the graph was stored with {_keeping(graph)}, "
+            "and only `latest` can be changed"
+        )
     if not set(model.weighted_kinds) <= set(graph.weighted_kinds):
         yield "the model takes no edge weight below 0, but the graph has been accepting them"
 

@@ -17,17 +17,20 @@ from graphtide.protocol.columns import Ragged, refuse_rows
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import Schema
 from graphtide.protocol.type_names import NEEDS_KIND, NO_EDGE_TYPES
-from graphtide.protocol.updates import MAX_ID, Op, Updates
+from graphtide.protocol.updates import MAX_ID, Op, Updates, are_edges
 
 Decimal = Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}$")]
 Int64 = Decimal | Annotated[int, msgspec.Meta(ge=0, le=MAX_ID)]
 # Beside a bounded int, `tuple[str, str, str]` makes msgspec 0.23 crash the garbage collector.
 Triple = Annotated[tuple[str, ...], msgspec.Meta(min_length=3, max_length=3)]
 Kind = Annotated[int, msgspec.Meta(ge=0, le=255)] | str | Triple
-OpName = Literal["add_edge", "remove_edge", "set_features", "remove_vertex"]
+OpName = Literal["add_edge", "remove_edge", "set_features", "remove_vertex", "clear_edges"]
+# Anything is let in, so that a number is refused with the reason.
+JsonTime = Annotated[Any, msgspec.Meta(extra_json_schema={"type": "string", "format": "date-time"})]
 
 OPS: dict[object, int] = {key: op.value for op in Op for key in (op.value, op.name.lower())}
 OPS[msgspec.UNSET] = Op.ADD_EDGE.value
+EDGE_OPS = (Op.ADD_EDGE, Op.REMOVE_EDGE, Op.CLEAR_EDGES)
 FEATURES_OF_AN_EDGE = (
     "without an op it adds an edge, which would not use its features: "
     "give the op set_features for a vertex, or name an edge's attributes"
@@ -40,15 +43,18 @@ class Update(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     `op` is add_edge unless it is given.
     In a graph with types, `type` names a vertex's, and `kind` an edge's, as [src, name, dst].
     An edge needs `attributes` if the model takes its weight or its features.
+    If the model has `keep`, `time` is in ISO 8601. By default an edge is added at the clock's time,
+    and the oldest copy is removed. clear_edges removes every copy, and needs neither.
     """
 
     src: Int64
-    op: OpName | Literal[0, 1, 2, 3] | msgspec.UnsetType = msgspec.UNSET
+    op: OpName | Literal[0, 1, 2, 3, 4] | msgspec.UnsetType = msgspec.UNSET
     dst: Int64 | None = None
     kind: Kind | None = None
     features: list[float] | None = None
     attributes: float | list[float] | None = None
     type: str | None = None
+    time: JsonTime = None
 
 
 def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
@@ -57,13 +63,14 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
     lacks_dst = np.frombuffer(bytes([row.dst is None for row in rows]), np.bool_)
     loses_features = bytes([row.op is msgspec.UNSET and bool(row.features) for row in rows])
     refuse_rows(np.frombuffer(loses_features, np.bool_), FEATURES_OF_AN_EDGE)
-    refuse_rows((op <= Op.REMOVE_EDGE) & lacks_dst, "an edge needs a dst")
+    refuse_rows(are_edges(op) & lacks_dst, "an edge needs a dst")
     if schema.needs_kinds:
         lacks_kind = np.array([row.kind is None for row in rows], np.bool_)
-        refuse_rows((op <= Op.REMOVE_EDGE) & lacks_kind, NEEDS_KIND)
+        refuse_rows(are_edges(op) & lacks_kind, NEEDS_KIND)
     is_plain = not [row for row in rows if row.type is not None or row.attributes is not None]
     if not is_plain:
         _refuse_marked_edges(rows)
+    times = [row.time for row in rows]
     return Updates(
         op,
         id_column([row.src for row in rows]),
@@ -72,6 +79,7 @@ def updates_from_objects(rows: Sequence[Update], schema: Schema) -> Updates:
         _ragged([row.features for row in rows]),
         None if is_plain else _ragged([as_list(row.attributes) for row in rows]),
         None if is_plain else [row.type for row in rows],
+        None if times.count(None) == len(rows) else times,
     )
 
 

@@ -21,6 +21,10 @@ MAX_LATEST = 2**31 - 1
 NO_TIME = -(2**63)  # the bits of NaT. Times are milliseconds since 1970
 MIN_TIME = -62_135_596_800_000  # the start of the year 1
 MAX_TIME = 253_402_300_799_999  # the end of the year 9999
+NO_KEEP = (
+    "the model has no `keep`, so its edges have no times: leave out `time`, "
+    "or export the model with keep=graphtide.Keep(...)"
+)
 
 ClockMode = Literal["real", "manual"]
 

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphtide.protocol import text_tables
-from graphtide.protocol.arrow import NOTICED_COLUMNS, our_names
+from graphtide.protocol.arrow import noticed_columns, our_names
 from graphtide.protocol.casts import as_numbers, plain
 from graphtide.protocol.column_choices import ROW_NUMBER, ColumnChoices
 from graphtide.protocol.errors import InvalidInput, InvalidRow
@@ -40,7 +40,7 @@ class TableFile(ABC):
         self._own = [
             name
             for name, ours in zip(others, our_names(others), strict=True)
-            if ours in NOTICED_COLUMNS
+            if ours in noticed_columns(choices.has_times)
         ]
         used = dict.fromkeys([*self._own, *(x for each in self._sources.values() for x in each)])
         if twice := [name for name, count in Counter(names).items() if count > 1 and name in used]:

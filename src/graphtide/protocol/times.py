@@ -4,26 +4,27 @@ A time with no zone is UTC, and a finer one rounds down. A bare number is refuse
 unknown. NaT or None stands for the default.
 """
 
+import re
 from collections.abc import Sequence
 from datetime import UTC, date, datetime, timedelta
-from typing import Any
+from fractions import Fraction
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.arrays import Bools, Int64s
 from graphtide.protocol.columns import refuse_rows, require_length
 from graphtide.protocol.errors import InvalidInput, InvalidRow
 from graphtide.protocol.schema import MAX_TIME as MAX_TIME
 from graphtide.protocol.schema import MIN_TIME as MIN_TIME
+from graphtide.protocol.schema import NO_KEEP as NO_KEEP
 from graphtide.protocol.schema import NO_TIME as NO_TIME
 
 NO_TIMES = np.zeros(0, np.int64)
+TICK_MS = 250  # a real clock takes a position of its own once it has had none for so long
+MOST_AHEAD_MS = 86_400_000  # of an edge's time, beyond a real clock
 
-NO_KEEP = (
-    "the model has no `keep`, so its edges have no times: leave out `time`, "
-    "or export the model with keep=graphtide.Keep(...)"
-)
 NOT_MANUAL = (
     "only a manual clock can be advanced: it takes a model with `keep`, "
     'and `up --clock manual` or serve(clock="manual")'
@@ -31,22 +32,46 @@ NOT_MANUAL = (
 
 Time = np.datetime64 | date | str
 Times = Time | Sequence[Time | None] | ArrayLike
+Unit = Literal["s", "ms", "us", "ns"]
 
+_NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+_NUMBER = re.compile(r"[-+]?\d{1,25}(\.\d{0,25})?")
+_OUT_OF_RANGE = " is not in the years 1 to 9999: check its unit"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MILLISECOND = timedelta(milliseconds=1)
 
 
-def as_times(name: str, values: Times | None, count: int) -> Int64s:
-    """One time for all the rows, or one for each. Raises `InvalidInput`."""
+class NoUnit(InvalidInput):
+    """A time was given as a bare number."""
+
+
+def as_times(name: str, values: Times | None, count: int, needed: Bools | None = None) -> Int64s:
+    """One time for all the rows, or one for each. Raises `InvalidInput`.
+
+    Rows that are not `needed` may hold anything, and get `NO_TIME`.
+    """
     column = _as_column(name, values)
     if column.ndim > 1:
         raise InvalidInput(f"{name} must be one time, or one for each row")
     if column.ndim:
         require_length(name, len(column), count)
     convert = _of_datetime64 if column.dtype.kind == "M" else _of_objects
-    times = convert(name, column.reshape(-1))
+    times, rows = np.full(count, NO_TIME), slice(None) if needed is None else needed
+    try:
+        times[rows] = convert(name, column[rows] if column.ndim else column.reshape(1))
+    except InvalidRow as bad:
+        row = np.arange(count)[rows][bad.row] if column.ndim else 0
+        raise InvalidRow(int(row), bad.reason) from None
     require_times(name, times)
-    return times if column.ndim else times.repeat(count)
+    return times
+
+
+def time_in(name: str, cell: object, unit: Unit | None = None) -> int:
+    """As `as_times`, for one cell of a record. With a `unit`, it counts those since 1970."""
+    time = _of_object(name, cell) if unit is None or cell is None else _counted(name, cell, unit)
+    if time != NO_TIME and not MIN_TIME <= time <= MAX_TIME:
+        raise InvalidInput(name + _OUT_OF_RANGE)
+    return time
 
 
 def as_time(value: Time, name: str = "time") -> int:
@@ -64,7 +89,7 @@ def as_time(value: Time, name: str = "time") -> int:
 def require_times(name: str, times: Int64s) -> None:
     """Raise `InvalidRow` for one that is out of range."""
     is_out = ((times < MIN_TIME) & (times != NO_TIME)) | (times > MAX_TIME)
-    refuse_rows(is_out, f"{name} is not in the years 1 to 9999: check its unit")
+    refuse_rows(is_out, name + _OUT_OF_RANGE)
 
 
 def time_text(time: int) -> str:
@@ -72,8 +97,13 @@ def time_text(time: int) -> str:
     return f"{np.datetime64(int(time), 'ms')}Z"
 
 
-def no_unit(name: str) -> str:
-    """Why a number is refused as a time."""
+def too_far_ahead(times: Int64s) -> InvalidRow:
+    """What a real clock says to the latest of these."""
+    reason = f"the time {time_text(times.max())} is over a day ahead of the clock: check its unit"
+    return InvalidRow(int(times.argmax()), reason)
+
+
+def _no_unit(name: str) -> str:
     return (
         f"{name} is a bare number, whose unit is unknown: give a datetime64 or a timestamp, such "
         "as np.array(seconds, 'datetime64[s]'), or ISO 8601 text, such as '2026-01-31T12:00:00Z'"
@@ -113,7 +143,7 @@ def _of_objects(name: str, column: NDArray[Any]) -> Int64s:
 
 def _of_object(name: str, value: object) -> int:
     if isinstance(value, str):
-        value = _parse(name, value)
+        value = _parse(name, value.strip())
     if value is None or (isinstance(value, date | float) and value != value):  # pandas' nulls
         return NO_TIME
     if isinstance(value, datetime):
@@ -124,15 +154,23 @@ def _of_object(name: str, value: object) -> int:
     if isinstance(value, np.datetime64):
         return int(_of_datetime64(name, np.array([value]))[0])
     if isinstance(value, int | float | np.number):
-        raise InvalidInput(no_unit(name))
+        raise NoUnit(_no_unit(name))
     raise InvalidInput(f"{name} must be a datetime64 or a datetime, not {type(value).__name__}")
 
 
+def _counted(name: str, cell: object, unit: Unit) -> int:
+    """By its decimal text, since 0.123 as a float may be just below that."""
+    if not isinstance(cell, int | float | str) or not _NUMBER.fullmatch(text := str(cell)):
+        raise InvalidInput(f"{name} must be a number, since it has the unit {unit}")
+    count = cell if isinstance(cell, int) else Fraction(text)
+    return max(MIN_TIME - 1, count * _NANOSECONDS[unit] // 10**6)
+
+
 def _parse(name: str, text: str) -> datetime:
-    if text.lstrip("+-").replace(".", "", 1).isdigit():  # some would pass for dates
-        raise InvalidInput(no_unit(name))
+    if _NUMBER.fullmatch(text):  # some would pass for dates
+        raise NoUnit(_no_unit(name))
     try:
-        return datetime.fromisoformat(text)
+        return datetime.fromisoformat(text.removesuffix(" UTC"))  # as BigQuery exports it
     except ValueError:
         raise InvalidInput(
             f"{name} is {text[:40]!r}, not a time in ISO 8601, such as '2026-01-31T12:00:00Z'"

@@ -509,7 +509,7 @@ def _attributes(given: Rows | None, batch: Batch, schema: Schema) -> Float32s:
 
 def _times(given: Times | None, op: Bytes, schema: Schema) -> Int64s:
     if schema.has_times:
-        return np.where(op <= _REMOVE_EDGE, as_times("time", given, len(op)), NO_TIME)
+        return as_times("time", given, len(op), op <= _REMOVE_EDGE)
     if given is not None:
         raise InvalidInput(NO_KEEP)
     return NO_TIMES

@@ -11,7 +11,7 @@ import xxhash
 
 from graphtide.connectors.kafka.formats import parsed, unjudged_columns
 from graphtide.connectors.mapping import Edges, MappingEntry, Vertices, key_of
-from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
+from graphtide.connectors.rows import BatchBuilder, Row, RowMapper, TooFarAhead
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput
 
@@ -111,12 +111,14 @@ class DebeziumDecoder:
                     news.append(before)
                     continue
                 mapper.change(dict(zip(columns, before, strict=True)), None, out)
-            length = out.length()
+            length, is_early = out.length(), False
             try:
                 mapper.change(None, row, out)
             except InvalidInput as error:
                 problems.append(error)
-            news.append(values if out.length() > length else None)
+                # The state must be the same whenever it is rebuilt. Its removal will find nothing.
+                is_early = isinstance(error, TooFarAhead)
+            news.append(values if is_early or out.length() > length else None)
         return msgspec.json.encode(news) if any(news) else None, problems
 
     def _read_key(self, key: bytes | None) -> tuple[bytes, int]:

@@ -9,11 +9,12 @@ import pyarrow as pa
 
 from graphtide.connectors.mapping import Edges, MappingEntry
 from graphtide.connectors.rows import BatchBuilder, Row, RowMapper
-from graphtide.protocol.arrow import NOTICED_COLUMNS, updates_from_table
+from graphtide.protocol.arrow import noticed_columns, updates_from_table
 from graphtide.protocol.arrow_ipc import read_stream
 from graphtide.protocol.change_markers import refuse_marked
 from graphtide.protocol.errors import InvalidInput, InvalidRow
-from graphtide.protocol.json_updates import FEATURES_OF_AN_EDGE, OPS, Update, as_list
+from graphtide.protocol.json_updates import EDGE_OPS, FEATURES_OF_AN_EDGE, OPS, Update, as_list
+from graphtide.protocol.times import NO_TIME, time_in
 from graphtide.protocol.updates import (
     MAX_UPDATES,
     Op,
@@ -93,10 +94,12 @@ def _json_update(value: bytes | None, out: BatchBuilder) -> None:
     op = OPS[update.op]
     if op == Op.ADD_EDGE and update.type is not None:
         refuse_marked({"type": update.type}, is_edge=True)
-    if op <= Op.REMOVE_EDGE:
+    if op in EDGE_OPS:
         attributes = as_list(update.attributes) or ()
         kind = update.kind if out.schema.is_typed or out.schema.needs_kinds else update.kind or 0
-        out.add_edge_update(op, update.src, update.dst, kind, attributes)
+        has_time = update.time is not None and out.schema.has_times and op != Op.CLEAR_EDGES
+        time = time_in("time", update.time) if has_time else NO_TIME
+        out.add_edge_update(op, update.src, update.dst, kind, attributes, time)
     elif op == Op.SET_FEATURES:
         out.set_features(update.src, update.features or (), update.type)
     else:
@@ -109,7 +112,7 @@ def _json_row(mapper: _Inserts, value: bytes | None, out: BatchBuilder) -> None:
 
 def _arrow_updates(value: bytes | None, out: BatchBuilder) -> None:
     most_rows = min(MAX_UPDATES, most_padded_updates(out.schema))
-    table = read_stream(value or b"", NOTICED_COLUMNS, most_rows)
+    table = read_stream(value or b"", noticed_columns(out.schema.has_times), most_rows)
     batch = check(updates_from_table(table, out.schema), out.schema)
     encode(batch)  # which refuses a record that no batch could hold
     out.extend(batch)

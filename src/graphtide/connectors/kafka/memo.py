@@ -71,6 +71,7 @@ def _meaning(entry: MappingEntry, schema: Schema) -> bytes:
         is_named = schema.is_typed and not entry.kind_column
         kind = edge_type_number(entry.kind, schema) if is_named else entry.kind or 0
         meaning = ["edges", entry.src, entry.dst, kind, entry.kind_column, entry.attributes]
+        meaning += [entry.time, entry.time_unit] if entry.time else []
     elif isinstance(entry, Vertices):
         meaning = ["vertices", entry.id, vertex_type_number(entry.type, schema), entry.features]
     return msgspec.json.encode(meaning)

@@ -41,6 +41,8 @@ def connect(settings: dict[str, Any], **more: Any) -> Database:
     """It prepares only the statements that ask for that."""
     database = psycopg.connect(autocommit=True, prepare_threshold=sys.maxsize, **settings | more)
     database.execute("SET extra_float_digits = 3")  # or a float's text may be rounded
+    database.execute("SET DateStyle = ISO")  # these two give a time one text on every connection
+    database.execute("SET TimeZone = UTC")
     database.execute("SET jit = off")  # it can take longer than a query of the catalogue
     database.execute("SET statement_timeout = 0")  # one statement may read all that the slot holds
     database.execute("SET row_security = off")  # an error, where a policy would hide rows

@@ -55,8 +55,9 @@ from graphtide.log.sequencer.pacing import QUEUE_S
 from graphtide.log.sequencer.recent import Recent
 from graphtide.log.sequencer.sources import HAS_EDGES, HAS_FEATURES, SOURCE_PREFIX, sources_of_edges
 from graphtide.log.sequencer.state import SequencerState, decode_state, is_session
-from graphtide.log.sequencer.timekeeping import MOST_AHEAD_MS, NO_AGREEMENT, TICK_MS, Timekeeper
+from graphtide.log.sequencer.timekeeping import NO_AGREEMENT, Timekeeper
 from graphtide.log.sequencer.tombstones import MAX_TOMBSTONES
+from graphtide.protocol.times import NO_TIME, TICK_MS
 
 STORED_LIFE_S = 15.0  # after which an uncommitted record batch may be trimmed
 ANNOUNCEMENT_WAIT_S = 0.2  # a commit can overtake the announcement of a large record batch
@@ -150,7 +151,7 @@ class _Draft:
     is_open: bool
     end: int
     room: int  # for additions
-    time_ms: int  # at its positions
+    latest_time_ms: int  # as in `Answer`
     additions: int = 0
     positions: dict[Identity, int] = field(default_factory=dict)
     writers: set[str] = field(default_factory=set)  # of the runs
@@ -288,7 +289,8 @@ class Leader:
         room = self._admission.room(now_s) if is_open else 0
         tick_reply, time_ms = self._next_time(now_s)
         has_tick = tick_reply is not None
-        draft = _Draft(is_open, state.position + (mark is not None or has_tick), room, time_ms)
+        latest_ms = self._timekeeper.latest_allowed_ms(time_ms, now_s)
+        draft = _Draft(is_open, state.position + (mark is not None or has_tick), room, latest_ms)
         decided = self._decide_queued(draft, now_s)
         for reply in filter(None, (mark_reply, tick_reply)):
             decided.append(_Decision(reply, [Outcome(Verdict.DONE, state.position + 1)]))
@@ -337,6 +339,7 @@ class Leader:
             relapsing=self._admission.relapsing(now_s),
             share_bytes=self._share_bytes(now_s),
             time_ms=time_ms,
+            latest_time_ms=latest_ms,
             clock_errors_ms=self._timekeeper.errors_ms,
         )
         answers = [
@@ -504,11 +507,11 @@ class Leader:
 
     def _judge_times(self, latest_ms: int | None, draft: _Draft) -> Outcome | None:
         """None if a batch has no times, or if its latest may be applied."""
-        if latest_ms is None or self._timekeeper.mode == "manual":
+        if latest_ms is None:
             return None
-        if self._timekeeper.mode is None:  # its writer has read the cluster's description first
+        if draft.latest_time_ms == NO_TIME:  # its writer has read the cluster's description first
             return Outcome(Verdict.AGAIN)
-        return Outcome(Verdict.AHEAD) if latest_ms > draft.time_ms + MOST_AHEAD_MS else None
+        return Outcome(Verdict.AHEAD) if latest_ms > draft.latest_time_ms else None
 
     def _delay(self, claim: Claim, stored: _Stored, now_s: float) -> Outcome | None:
         """None if the batch has its turn."""

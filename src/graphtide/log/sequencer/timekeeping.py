@@ -14,10 +14,9 @@ from collections.abc import Sequence
 
 import msgspec
 
-from graphtide.protocol.schema import NO_TIME, ClockMode
+from graphtide.protocol.schema import MAX_TIME, NO_TIME, ClockMode
+from graphtide.protocol.times import MOST_AHEAD_MS
 
-TICK_MS = 250  # a real clock takes a position of its own once it has had none for so long
-MOST_AHEAD_MS = 86_400_000  # of an edge's time, beyond a real clock
 WRONG_BY_MS = 1000  # a node's wall clock is reported from this error on
 NO_AGREEMENT = "the sequencer cannot hear the clocks of two log nodes"
 
@@ -72,6 +71,12 @@ class Timekeeper:
             return self._start_ms
         counted_s = min(now_s - self._agreed_s, _MOST_COUNTED_S)
         return max(self._start_ms, self._agreed_ms + int(1000 * counted_s))
+
+    def latest_allowed_ms(self, time_ms: int, now_s: float) -> int:
+        """For a new edge, when the clock shows `time_ms`. `NO_TIME` if that cannot be told yet."""
+        if self.mode is None or self.is_lost(now_s):
+            return NO_TIME
+        return MAX_TIME if self.mode == "manual" else time_ms + MOST_AHEAD_MS
 
     def _vote_ms(self, reading: Reading) -> int:
         incarnation, origin_ms = self._origins.get(reading.node, ("", 0))

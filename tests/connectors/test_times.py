@@ -1,0 +1,94 @@
+"""Times in files and in the records of topics. No server runs."""
+
+import json
+from dataclasses import replace
+
+import pyarrow as pa
+import pytest
+
+from graphtide import InvalidInput
+from graphtide.connectors.files import open_input
+from graphtide.connectors.kafka.debezium import DebeziumDecoder
+from graphtide.connectors.kafka.formats import decoder_for
+from graphtide.connectors.mapping import Edges, Mapping, MappingEntry, check_mapping
+from graphtide.connectors.rows import BatchBuilder
+from graphtide.gateway import arrow_streams
+from graphtide.protocol.column_choices import NO_CHOICES, ColumnChoices
+from graphtide.protocol.schema import NO_TIME
+from graphtide.protocol.updates import decode
+from tests.protocol.test_times import NOON, NOON_TEXT, PLAIN, TIMED
+
+EDGES = Edges(topic="t", src="a", dst="b", time="at")
+CHANGES = replace(EDGES, format="debezium", key=["id"], time_unit="us")
+
+
+def taken(out):
+    batch = decode(out.take(out.length()), TIMED)
+    return list(zip(batch.op.tolist(), batch.time.tolist(), strict=True))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"src,dst,NAME\n1,2,{NOON_TEXT}Z\n1,2,\n",
+        f'{{"src": 1, "dst": 2, "NAME": "{NOON_TEXT}"}}\n{{"src": 1, "dst": 2, "NAME": null}}\n',
+    ],
+    ids=["csv", "json"],
+)
+def test_a_files_times_are_used_only_with_keep(tmp_path, text):
+    def read(schema, name="time", choices=NO_CHOICES):
+        (path := tmp_path / "edges").write_text(text.replace("NAME", name))
+        with open_input(path, choices.for_schema(schema)) as source:
+            return source.peek(source.fill(9), schema).time.tolist()
+
+    chosen = ColumnChoices.of({"time": ["at"]}, [])
+    assert read(TIMED) == read(TIMED, "at", chosen) == [NOON, NO_TIME]
+    assert read(PLAIN) == []
+    with pytest.raises(InvalidInput, match="no `keep`"):
+        read(PLAIN, "at", chosen)
+
+
+def test_records_of_every_form_have_times_and_a_bad_one_adds_nothing():
+    out = BatchBuilder(TIMED, lambda time: time <= NOON + 500)
+
+    def add(entry, **row):
+        table = pa.Table.from_pylist([row])
+        value = arrow_streams.encode(table) if entry.format else json.dumps(row).encode()
+        decoder_for([entry])(value, out)
+
+    add(MappingEntry(), src=1, dst=2, op="clear_edges", time=NOON_TEXT)
+    add(MappingEntry(), src=1, dst=2, time=NOON_TEXT)
+    first = out.length()
+    add(MappingEntry(format="arrow"), src=1, dst=2, op=1, time="2026-01-31T12:00:01")
+    add(EDGES, a=1, b=2, at=None)
+    add(replace(EDGES, time_unit="s", format="arrow"), a=1, b=2, at=1769860800.123)
+    with pytest.raises(InvalidInput, match="give its time_unit"):
+        add(EDGES, a=1, b=2, at=NOON)
+    for form in None, "arrow":
+        with pytest.raises(InvalidInput, match="over a day ahead"):
+            add(replace(EDGES, format=form), a=1, b=2, at="2030-01-01")
+    assert decode(out.take(first), TIMED).time.tolist() == [NO_TIME, NOON]
+    assert taken(out) == [(1, NOON + 1000), (0, NO_TIME), (0, NOON + 123)]
+
+
+def test_debezium_removes_an_edge_with_the_time_that_it_was_added_with():
+    decoder, out = DebeziumDecoder([CHANGES], 1), BatchBuilder(TIMED, lambda time: time < NOON)
+    state, problems = None, []
+    for at in 5999, 7000, None, NOON * 1000:
+        row = {"a": 1, "b": 2, "at": at}
+        state, found = decoder.replace_edges(state, row, out)
+        assert state == decoder.replace_edges(None, row, BatchBuilder(TIMED))[0]  # when rebuilt
+        problems += found
+    assert taken(out) == [(0, 5), (1, 5), (0, 7), (1, 7)]
+    assert [str(each)[:10] for each in problems] == ["at is null", "the time 2"]
+
+
+def test_a_tables_mapping_needs_a_time_with_keep_and_may_have_none_without():
+    def check(entry, schema):
+        check_mapping(Mapping("kafka", {}, {"t": [entry]}), schema)
+
+    check(replace(EDGES, time=None), TIMED)
+    with pytest.raises(InvalidInput, match="name the column of each row's `time`"):
+        check(replace(CHANGES, time=None), TIMED)
+    with pytest.raises(InvalidInput, match="no `keep`"):
+        check(EDGES, PLAIN)
