@@ -32,6 +32,7 @@ import numpy as np
 
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
+from graphtide.protocol.times import NO_TIME as NO_TIME
 from graphtide.protocol.tokens import Role, narrow, password
 
 PROMISE_S = 2.0  # a row that may be further behind is marked
@@ -41,7 +42,6 @@ CLOCK_RATE_SLACK = 0.01
 MAX_IDS = 4096
 ID_BYTES = 8
 UNPUBLISHED = -1  # the position of a worker that has nothing to read yet
-NO_TIME = -(2**63)  # the log's clock, where it has none
 ANY_PARTITION = 2**32 - 1  # in a greeting to a relay
 MAX_SILENCE_S = 1.0  # how long a healthy server may leave a request without any answer
 BUSY_AFTER_S = 0.1  # of reads queueing all the time
@@ -68,6 +68,7 @@ class Answer(IntEnum):
     SOME_ROWS = 3  # from a relay: an array of `relayed_row` follows
     LAST_ROWS = 4  # the same, perhaps empty, and the ticket is done with
     EXPIRED = 5  # from a worker, in place of `ROWS`
+    REPLY = 6  # to a question: see `graphtide.protocol.questions`
 
 
 def relayed_row(width: int) -> np.dtype[np.void]:

@@ -40,6 +40,15 @@ class ReadResult(NamedTuple):
     clocks: NDArray[np.datetime64] = np.zeros(0, TIME)
 
 
+def result_at(
+    embeddings: Float32s, position: int, clock: int, model: str, *, is_stale: bool = False
+) -> ReadResult:
+    """For rows that are all at one position."""
+    count = len(embeddings)
+    positions, clocks = np.array([[position], [clock]]).repeat(count, axis=1)
+    return ReadResult(embeddings, positions, np.full(count, is_stale), model, clocks.view(TIME))
+
+
 def put_rows(result: ReadResult, rows: slice | Bools, new: ReadResult) -> None:
     """Overwrite some of a result's rows."""
     result.embeddings[rows], result.positions[rows] = new.embeddings, new.positions

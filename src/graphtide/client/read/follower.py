@@ -8,8 +8,9 @@ models.
 import asyncio
 import logging
 import time
-from collections.abc import Callable
-from typing import Self
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Self, TypeVar
 
 import numpy as np
 
@@ -19,6 +20,8 @@ from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.reader import ReplicaSetReader
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import AnotherCluster
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -74,18 +77,28 @@ class ReplicaSetFollower:
         at_least: int,
         timeout_s: float,
         width_of: Callable[[ReplicaSet], int] | None = None,
+        assuming: bytes | None = None,
     ) -> ReadResult:
         """Read checked ids, int64 [n]. `width_of` says how many of a model's columns they have."""
         deadline = time.monotonic() + timeout_s
-        while True:
-            width = width_of(self.reader.replica_set) if width_of else None
-            try:
-                result = await self.reader.read(ids, at_least, deadline)
-            except _HandedOver:
-                continue
+
+        async def attempt(reader: ReplicaSetReader) -> ReadResult:
+            width = width_of(reader.replica_set) if width_of else None
+            read = partial(reader.read_assuming, assuming) if assuming else reader.read
+            result = await read(ids, at_least, deadline)
             if width is None:
                 return result
             return result._replace(embeddings=np.ascontiguousarray(result.embeddings[:, :width]))
+
+        return await self.call(attempt)
+
+    async def call(self, attempt: Callable[[ReplicaSetReader], Awaitable[T]]) -> T:
+        """Make the attempt with the current reader, and again after each handover."""
+        while True:
+            try:
+                return await attempt(self.reader)
+            except _HandedOver:
+                continue
 
     def close(self) -> None:
         """Fail the reads in flight, and hang up."""

@@ -16,6 +16,7 @@ from graphtide.client.read.direct import MEETING_S, Addresses
 from graphtide.client.read.lookup import LookupCounters, ReplicaSet
 from graphtide.client.read.overload import FEW_IDS, ReadAdmission
 from graphtide.client.read.pacing import Pacer
+from graphtide.client.read.questions import Questions
 from graphtide.client.read.recent_positions import RecentPositions
 from graphtide.client.read.relayed import RelayedRoute
 from graphtide.client.read.teams import UNKNOWN_PLACEMENT, RelayPlacement
@@ -23,6 +24,7 @@ from graphtide.client.read.unproven import UnprovenRows
 from graphtide.protocol.access import Address
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.errors import Unavailable
+from graphtide.protocol.questions import MAX_QUESTION_IDS
 from graphtide.protocol.reads import MAX_IDS
 
 FULL_IDS_PER_WORKER = 512  # enough to be worth a message, however many workers there are
@@ -53,6 +55,7 @@ class ReplicaSetReader:
             replica_set, self._pacer, counters, self._route.waits_s, self._awaits_few
         )
         self.min_positions = self._route.direct.min_positions
+        self.questions = Questions(token, replica_set, self.min_positions, recent)
         self._full = min(max(MAX_IDS, FULL_IDS_PER_WORKER * replica_set.workers), MAX_BUNDLE_IDS)
         self._loop = asyncio.get_running_loop()
         self._gathering: dict[int, _Gathering] = {}  # by at_least
@@ -72,6 +75,7 @@ class ReplicaSetReader:
         self._has_relays = bool(relays)
         self._route.direct.set_workers(workers)
         self._route.set_relays(relays, placement)
+        self.questions.asker.set_servers(workers, relays)
 
     async def meet_workers(self) -> None:
         """Get ready for a first read, where that is cheap."""
@@ -88,9 +92,19 @@ class ReplicaSetReader:
         self._admission.check(ids, deadline)
         if 0 < len(ids) <= self._full:
             return self._gather(ids, at_least, deadline)
-        return self._read_in_pieces(ids, at_least, deadline)
+        return self._in_pieces(ids, self._full, lambda some: self._gather(some, at_least, deadline))
 
-    async def _read_in_pieces(self, ids: Int64s, at_least: int, deadline: float) -> ReadResult:
+    def read_assuming(
+        self, batch: bytes, ids: Int64s, at_least: int, deadline: float
+    ) -> Awaitable[ReadResult]:
+        """As `read`, with an encoded batch taken for written."""
+        read = partial(self.questions.assuming, batch, at_least=at_least, deadline=deadline)
+        fits = 0 < len(ids) <= MAX_QUESTION_IDS
+        return read(ids) if fits else self._in_pieces(ids, MAX_QUESTION_IDS, read)
+
+    async def _in_pieces(
+        self, ids: Int64s, size: int, read: Callable[[Int64s], Awaitable[ReadResult]]
+    ) -> ReadResult:
         result = ReadResult(
             np.empty((len(ids), self.replica_set.width), np.float32),
             np.empty(len(ids), np.int64),
@@ -98,9 +112,9 @@ class ReplicaSetReader:
             self.replica_set.model,
             np.empty(len(ids), TIME),
         )
-        for start in range(0, len(ids), self._full):
-            rows = slice(start, start + self._full)
-            put_rows(result, rows, await self._gather(ids[rows], at_least, deadline))
+        for start in range(0, len(ids), size):
+            rows = slice(start, start + size)
+            put_rows(result, rows, await read(ids[rows]))
         return result
 
     def close(self, error: Callable[[], Exception] = lambda: Unavailable(CLOSED)) -> None:
@@ -112,6 +126,7 @@ class ReplicaSetReader:
         self._gathering.clear()
         for bundle in list(self._bundles):
             bundle.fail(error)
+        self.questions.asker.close(error)
         self.set_servers({}, [])
 
     def _awaits_few(self, more: int) -> bool:

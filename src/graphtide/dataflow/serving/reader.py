@@ -19,7 +19,8 @@ from graphtide.kernels.compiling import inline, kernel, unchecked
 from graphtide.kernels.threads import PerThread, Pool, Work
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Float32s, Int64s
-from graphtide.protocol.reads import NO_TIME, UNPUBLISHED
+from graphtide.protocol.reads import UNPUBLISHED
+from graphtide.protocol.times import NO_TIME
 
 _IDS_AT_ONCE = 256
 _IDS_FOR_A_THREAD = 1024  # at width 16: about half a millisecond, which is worth waking one for

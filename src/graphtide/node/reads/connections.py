@@ -12,9 +12,12 @@ from abc import ABC, abstractmethod
 from typing import Any, NamedTuple, cast
 
 from graphtide.node.listener import Caller, Listener, Port
+from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk
 from graphtide.node.reads.pausing import Costs, next_pause_s, pause_to_ask_ms
 from graphtide.protocol import reads
+from graphtide.protocol.questions import ASKS
 from graphtide.protocol.reads import ANSWER, GREETING, ID_BYTES, MAX_IDS, REQUEST, Answer
+from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.tls import server_context
 
 BEAT_S = 0.2
@@ -56,6 +59,7 @@ class Server(ABC):
         self._loop = asyncio.get_running_loop()
         self._listener: Listener | None = None
         self._next_beat: asyncio.TimerHandle | None = None
+        self._desk = QuestionDesk()
         self._pause_s = 0.0
         self._refusals = 0
         self._clients: set[ReadConnection] = set()
@@ -78,6 +82,7 @@ class Server(ABC):
             self._next_beat.cancel()
         for connection in [*self._strangers, *self._clients]:
             self._hang_up(connection)
+        self._desk.close()
 
     @abstractmethod
     def _objection(self, replica: int, partition: int) -> str | None:
@@ -90,6 +95,10 @@ class Server(ABC):
     @abstractmethod
     def _serve(self, connection: "ReadConnection") -> None:
         """A client may have a request that can be taken."""
+
+    @abstractmethod
+    def _handler(self, replica: int) -> Handler:
+        """For the questions of a new client."""
 
     def _beat(self) -> None:
         self._next_beat = self._loop.call_later(BEAT_S, self._beat)
@@ -117,7 +126,7 @@ class Server(ABC):
         self, connection: "ReadConnection", kind: Answer, number: int, flags: int, body: bytes = b""
     ) -> None:
         header = ANSWER.pack(
-            kind, flags, self.pause_ms, len(body), number, reads.NO_TIME, time.monotonic()
+            kind, flags, self.pause_ms, len(body), number, NO_TIME, time.monotonic()
         )
         if not self._unsent:
             self._loop.call_soon(self._flush)
@@ -157,11 +166,19 @@ class Server(ABC):
     def _greet(self, connection: "ReadConnection") -> None:
         greeting = bytes(connection.take(GREETING.size))
         _, _, replica, partition = GREETING.unpack(greeting)
+        asks, replica = replica & ASKS, replica & ~ASKS
         objection = reads.objection_to(greeting, self._digest)
         if objection := objection or self._objection(replica, partition):
             self._refuse(connection, objection)
         elif not connection.caller.admit():
             self._refuse(connection, "it has too many clients")
+        elif asks:
+            self._strangers.remove(connection)
+            asker = QuestionConnection(
+                self._desk, self._handler(replica), connection.caller.release
+            )
+            connection.transport.set_protocol(asker)
+            asker.begin(connection.transport)
         else:
             self._strangers.remove(connection)
             self._clients.add(connection)

@@ -3,6 +3,7 @@
 It accepts callers, shakes hands and checks their greetings. So only clients reach the read threads,
 which answer all their requests. It also sets the pause that clients are asked for, and has watches
 answered: at every publication and every beat, but the longer the pause, the more rarely.
+Connections for questions stay on the loop.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from graphtide.node.exchange.secure_socket import receive_exactly
 from graphtide.node.listener import Caller, Listener
 from graphtide.node.reads import openssl
 from graphtide.node.reads.connections import BEAT_S, is_remote, log_refusal
+from graphtide.node.reads.desk import Handler, QuestionConnection, QuestionDesk, StreamWire
 from graphtide.node.reads.pausing import next_pause_s, pause_to_ask_ms, worker_costs
 from graphtide.node.reads.threads import (
     MAX_DESCRIPTOR,
@@ -27,6 +29,7 @@ from graphtide.node.reads.threads import (
 )
 from graphtide.protocol import reads
 from graphtide.protocol.partition import Partitioner
+from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
 from graphtide.protocol.reads import GREETING, MAX_IDS, MAX_SILENCE_S
 from graphtide.protocol.tls import is_encrypted
 
@@ -36,6 +39,7 @@ TURNS_IN_A_PAUSE = 2.5
 PAUSES_BETWEEN_STATUSES = 4
 
 _UNREAD_BYTES = 1 << 18
+_LOADING = Reply.failure(Outcome.LATER, "it is still loading")
 _REASONS = {
     Ending.TOO_MANY_IDS: f"a read has more ids than the limit of {MAX_IDS}",
     Ending.FOREIGN_ID: "an id is negative, or belongs to another partition",
@@ -99,6 +103,9 @@ class ReadServer:
         self._clients: dict[int, _Connection] = {}  # by descriptor
         self._pause_s = self._announced_s = 0.0
         self._refusals = 0
+        self._desk = QuestionDesk()
+        self.on_question: Handler = lambda _, reply: reply(_LOADING)
+        self.on_publication: Callable[[], None] = lambda: None
         self.threads = ReadThreads(
             OwnedIds(partitioner.multipliers, workers, self._partition),
             width,
@@ -129,6 +136,7 @@ class ReadServer:
         if self._next_beat is not None:
             self._next_beat.cancel()
         self.threads.close()
+        self._desk.close()
         while self._clients:
             self._clients.popitem()[1].close()
 
@@ -137,11 +145,14 @@ class ReadServer:
         self._loop.call_soon_threadsafe(self._announce_publication)
 
     async def _attend(self, caller: Caller) -> None:
-        connection = _Connection(caller, self._tls_context)
+        connection, asks = _Connection(caller, self._tls_context), False
         try:
             greeting = await receive_exactly(connection.stream, GREETING.size)
             if objection := self._objection(greeting, connection):
                 self._refuse(connection, objection)
+            elif asks := GREETING.unpack(greeting)[2] >= ASKS:
+                asker = QuestionConnection(self._desk, self._take_question, connection.close)
+                asker.begin(StreamWire(connection.stream, asker))
             else:
                 session = connection.session.address if connection.session else 0
                 self.threads.add(connection.descriptor, session)
@@ -149,13 +160,17 @@ class ReadServer:
         except OSError as error:
             logger.debug("no greeting from %s: %r", caller.host, error)
         finally:
-            if connection.descriptor not in self._clients:
+            if not asks and connection.descriptor not in self._clients:
                 connection.close()
+
+    def _take_question(self, question: Question, reply: Callable[[Reply], None]) -> None:
+        self.on_question(question, reply)
 
     def _objection(self, greeting: bytes, connection: _Connection) -> str | None:
         if objection := reads.objection_to(greeting, self._digest):
             return objection
-        if GREETING.unpack(greeting)[2:] != (self._replica, self._partition):
+        _, _, replica, partition = GREETING.unpack(greeting)
+        if (replica & ~ASKS, partition) != (self._replica, self._partition):
             return f"this is partition {self._partition} of replica {self._replica}"
         has_room = connection.descriptor < MAX_DESCRIPTOR and not self._is_closed
         return None if has_room and connection.caller.admit() else "it has too many clients"
@@ -187,6 +202,7 @@ class ReadServer:
     def _announce_publication(self) -> None:
         if (position := self._published()) is not None:
             self._announce(position)
+            self.on_publication()
 
     def _announce(self, position: float) -> None:
         """Answer the watches for up to this position, unless others were answered too lately."""

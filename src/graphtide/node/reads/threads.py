@@ -38,12 +38,12 @@ from graphtide.protocol.reads import (
     BUSY_AFTER_S,
     ID_BYTES,
     MAX_IDS,
-    NO_TIME,
     REQUEST,
     STALE,
     UNPUBLISHED,
     Answer,
 )
+from graphtide.protocol.times import NO_TIME
 
 MAX_DESCRIPTOR = 1 << 16
 ASSURED_IDS_PER_S = 80_000  # for each thread, whatever they cost: twice a share's reads

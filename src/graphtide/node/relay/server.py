@@ -17,12 +17,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+from graphtide.client.read.asking import Asker
 from graphtide.client.read.direct import Addresses, DirectRoute
 from graphtide.client.read.lookup import MISSING, Lookup, LookupCounters, ReplicaSet
 from graphtide.client.read.pacing import Pacer
 from graphtide.node.reads.connections import ReadConnection, Server
+from graphtide.node.reads.desk import Handler
 from graphtide.node.reads.pausing import RELAY_COSTS
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.questions import Question, Reply
 from graphtide.protocol.reads import (
     ANY_PARTITION,
     BUSY,
@@ -96,9 +99,11 @@ class RelayServer(Server):
                 self._token, replica_set, self.counters, self._send
             )
             desk.route.set_workers(addresses)
+            desk.asker.set_servers(addresses)
             self._desks[first] = desk
         for dropped in old.values():
             dropped.route.set_workers({})
+            dropped.asker.set_servers({})
             for connection in [each for each, at in self._desk_of.items() if at is dropped]:
                 self._hang_up(connection)
 
@@ -115,6 +120,9 @@ class RelayServer(Server):
     def _welcome(self, connection: ReadConnection, replica: int) -> None:
         self._desk_of[connection] = self._desks[replica]
         self._answer(connection, Answer.STATUS, 0, 0)
+
+    def _handler(self, replica: int) -> Handler:
+        return self._desks[replica].pass_on
 
     def _forget(self, connection: ReadConnection) -> None:
         super()._forget(connection)
@@ -194,12 +202,23 @@ class _Desk:
     ) -> None:
         self.pacer = Pacer(self._depart)
         self.route = DirectRoute(token, replica_set, self.pacer, counters)
+        self.asker = Asker(token, replica_set)
+        self._asking: set[asyncio.Task[None]] = set()  # the loop does not keep its tasks alive
         self._replica_set = replica_set
         self._counters = counters
         self._send = send
         self._gathered: list[_Read] = []
         self._gathered_ids = 0
         self._last_was_shared = False
+
+    def pass_on(self, question: Question, reply: Callable[[Reply], None]) -> None:
+        """Questions are not merged. One is held for long enough to hear a worker's reason."""
+
+        async def ask() -> None:
+            reply(await self.asker.ask(question, time.monotonic() + LONGEST_HOLD_S))
+
+        self._asking.add(task := asyncio.create_task(ask()))
+        task.add_done_callback(self._asking.remove)
 
     def take(self, read: _Read) -> None:
         self._gathered.append(read)

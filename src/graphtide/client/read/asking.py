@@ -1,0 +1,211 @@
+"""Getting a question answered: by a relay, or by any of a partition's workers.
+
+It goes to one server at a time. The next is asked too if that one is late, stale or cannot answer.
+"""
+
+import asyncio
+import itertools
+import random
+import time
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+
+from graphtide.client.read.channel import CHECK_INTERVAL_S, GIBBERISH, Greeting, ServerChannel
+from graphtide.client.read.direct import Addresses
+from graphtide.client.read.link import RECONNECT_DELAY_S
+from graphtide.client.read.lookup import ReplicaSet
+from graphtide.client.read.pacing import Pacer
+from graphtide.protocol.access import Address
+from graphtide.protocol.questions import ASKS, Outcome, Question, Reply
+from graphtide.protocol.reads import ANY_PARTITION, STALE, UNPUBLISHED, Answer
+
+LATE_AFTER_S = 0.05
+MAX_OPEN = 256  # questions on one link
+RELAYS_TRIED = 2
+
+_CHECKS_AT_ONCE = 10
+
+
+class QuestionLink(ServerChannel):
+    """Every question sent on it gets a reply, if only `LATER` once the connection is lost."""
+
+    def __init__(self, address: Address, greeting: Greeting) -> None:
+        super().__init__(address, greeting, Pacer(lambda: None), RECONNECT_DELAY_S)
+        self.position = UNPUBLISHED  # of its last reply, unless that was stale or had none
+        self._tickets = itertools.count()
+        self._open: dict[int, tuple[float, Callable[[Reply], None]]] = {}  # with when each left
+        self._early: list[bytes] = []  # frames that wait for the first connection
+        self._is_checking = False
+
+    @property
+    def can_be_asked(self) -> bool:
+        return self.is_up and len(self._open) < MAX_OPEN
+
+    @property
+    def is_late(self) -> bool:
+        asked_s, _ = next(iter(self._open.values()), (time.monotonic(), None))
+        return time.monotonic() - max(asked_s, self.heard_s) > LATE_AFTER_S
+
+    def ask(self, question: Question, hear: Callable[[Reply], None]) -> None:
+        ticket = next(self._tickets)
+        self._open[ticket] = time.monotonic(), hear
+        (self._early.append if self.trouble else self._send)(question.encode(ticket))
+        if not self._is_checking:
+            self._check()
+
+    def _check(self) -> None:
+        self._is_checking = bool(self._open)
+        if self._open:
+            self._loop.call_later(_CHECKS_AT_ONCE * CHECK_INTERVAL_S, self._check)
+            self._count_silence(_CHECKS_AT_ONCE)
+
+    def _take_status(self, position: int, stale: bool) -> None:
+        self._judge_clock(self._connected_s)
+        while self._early:
+            self._send(self._early.pop(0))
+
+    def _take_rows(self, kind: int, number: int, stale: bool, body: bytearray) -> None:
+        if kind != Answer.REPLY or number not in self._open:
+            self._hang_up(GIBBERISH)
+            return
+        (asked_s, hear), reply = self._open.pop(number), Reply.decode(body)
+        if mark := self._judge_clock(asked_s):
+            reply = reply._replace(mark=reply.mark | mark)
+        is_good = reply.outcome == Outcome.DONE and not reply.mark & STALE
+        self.position = reply.position if is_good else UNPUBLISHED
+        hear(reply)
+
+    def _forget_connection(self) -> None:
+        lost, self._open = self._open, {}
+        self._early.clear()
+        for _, hear in lost.values():
+            hear(Reply.failure(Outcome.LATER, self.trouble))
+
+
+class Asker:
+    """A server is linked to when it is first needed."""
+
+    def __init__(self, token: str, replica_set: ReplicaSet) -> None:
+        self._token, self._replica_set = token, replica_set
+        self._replicas = random.sample(replica_set.replicas, len(replica_set.replicas))
+        self._workers: Addresses = {}
+        self._relays: Sequence[Address] = []
+        self._links: dict[tuple[int, int, Address], QuestionLink] = {}
+        self._inquiries: set[_Inquiry] = set()
+        self._closed_with: Callable[[], Exception] | None = None
+
+    def set_servers(self, workers: Addresses, relays: Sequence[Address] = ()) -> None:
+        """Ask these from now on."""
+        kept = [each for each in self._relays if each in relays]
+        others = [each for each in random.sample(relays, len(relays)) if each not in kept]
+        self._workers, self._relays = workers, (kept + others)[:RELAYS_TRIED]
+        for key in list(self._links):
+            if key[2] != workers.get(key[:2]) and key[2] not in self._relays:
+                self._links.pop(key).close()
+
+    async def ask(self, question: Question, deadline: float) -> Reply:
+        """`LATER` if there is no answer by the deadline, which is by `time.monotonic`."""
+        if self._closed_with:
+            raise self._closed_with()
+        inquiry = _Inquiry(question, deadline, partial(self._links_for, question))
+        self._inquiries.add(inquiry)
+        try:
+            inquiry.advance()
+            return await inquiry.reply
+        finally:
+            self._inquiries.remove(inquiry)
+            inquiry.end()
+
+    def close(self, error: Callable[[], Exception]) -> None:
+        """Fail the questions in flight and all later ones with such an error."""
+        self._closed_with = error
+        for inquiry in self._inquiries:
+            if not inquiry.reply.done():
+                inquiry.reply.set_exception(error())
+
+    def _links_for(self, question: Question) -> Iterator[QuestionLink]:
+        """The most promising first. Workers are not linked to while relays answer."""
+        first = self._replica_set.replicas[0]
+        relays = [self._link(first, ANY_PARTITION, address) for address in self._relays]
+        yield from (link for link in relays if not link.is_late)
+        workers = [
+            self._link(replica, question.partition, address)
+            for replica in self._replicas
+            if (address := self._workers.get((replica, question.partition)))
+        ]
+        if len(workers) > 1:
+            workers.sort(key=lambda link: (link.is_late, link.position < question.at_least))
+        yield from workers + relays
+
+    def _link(self, replica: int, partition: int, address: Address) -> QuestionLink:
+        if (key := (replica, partition, address)) not in self._links:
+            partitioner = self._replica_set.partitioner
+            greeting = Greeting.to(self._token, ASKS | replica, partition, partitioner)
+            self._links[key] = QuestionLink(address, greeting)
+        return self._links[key]
+
+
+class _Inquiry:
+    """One question. It goes round the servers, with a pause after each round."""
+
+    def __init__(
+        self, question: Question, deadline: float, links: Callable[[], Iterator[QuestionLink]]
+    ) -> None:
+        self._question, self._deadline, self._links = question, deadline, links
+        self._loop = asyncio.get_running_loop()
+        self.reply: asyncio.Future[Reply] = self._loop.create_future()
+        self._asked: set[QuestionLink] = set()  # in this round
+        self._awaited: set[QuestionLink] = set()
+        self._reasons: dict[QuestionLink, bytes] = {}
+        self._stale: Reply | None = None
+        self._timer: asyncio.TimerHandle | None = None
+
+    def advance(self) -> None:
+        """Ask the next server, if there is one."""
+        if self._timer is None:
+            wait_s = min(LATE_AFTER_S, self._deadline - time.monotonic())
+            self._timer = self._loop.call_later(wait_s, self._tick)
+        for link in self._links():
+            if link not in self._asked and link.can_be_asked:
+                self._asked.add(link)
+                self._awaited.add(link)
+                link.ask(self._question, partial(self._hear, link))
+                return
+        if self._stale and not self._awaited:
+            self.reply.set_result(self._stale)
+
+    def end(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
+    def _hear(self, link: QuestionLink, reply: Reply) -> None:
+        self._awaited.remove(link)
+        if self.reply.done():
+            return
+        if reply.outcome == Outcome.LATER:
+            self._reasons[link] = reply.body
+        elif not reply.mark & STALE:
+            self.reply.set_result(reply)
+            return
+        elif self._stale is None or reply.position > self._stale.position:
+            self._stale = reply
+        self.advance()
+
+    def _tick(self) -> None:
+        self._timer, is_over = None, time.monotonic() >= self._deadline
+        if self.reply.done():
+            return
+        has_asked_all = all(link in self._asked for link in self._links() if link.can_be_asked)
+        if is_over or (self._stale and has_asked_all):
+            self.reply.set_result(self._stale or Reply.failure(Outcome.LATER, self._explain()))
+            return
+        if has_asked_all:
+            self._asked = self._awaited.copy()
+        self.advance()
+
+    def _explain(self) -> str:
+        def state(link: QuestionLink) -> str:
+            reason = self._reasons.get(link, b"it has not answered yet").decode(errors="replace")
+            return "{}:{}: {}".format(*link.address, link.trouble or reason)
+
+        return "; ".join(map(state, dict.fromkeys(self._links()))) or "it has no worker"

@@ -1,0 +1,68 @@
+"""What `edges` and `features` return."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphtide.client.read.bundle import TIME
+from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.questions import EdgeList, most_edges, newest_copies
+from graphtide.protocol.schema import MAX_TYPED_ID, Schema
+from graphtide.protocol.type_names import triple
+from graphtide.protocol.updates import type_tables
+
+
+class EdgesResult(NamedTuple):
+    """The n newest stored copies of a vertex's edges, as `remove_edges` takes them.
+
+    src, dst     int64 [n]
+    kind         uint8 [n]; in a graph with types, each is a triple (src type, name, dst type)
+    attributes   float32 [n, width]; or one row for each, if their types differ in width
+    time         datetime64[ms] [n], which never rises; NaT without `keep`
+    position     at which the vertex has just these edges
+    count        of all its copies, of which these may be only some
+    """
+
+    src: Int64s
+    dst: Int64s
+    kind: NDArray[Any]
+    attributes: NDArray[Any]
+    time: NDArray[np.datetime64]
+    position: int
+    count: int  # type: ignore[assignment]
+
+
+class FeaturesResult(NamedTuple):
+    """One row for each of n ids, in the same order.
+
+    features     float32 [n, width], as they were set; or zeros
+    positions    int64 [n]
+    """
+
+    features: Float32s
+    positions: Int64s
+
+
+def edges_result(
+    parts: Sequence[EdgeList], position: int, limit: int, schema: Schema
+) -> EdgesResult:
+    """From all the workers that keep any."""
+    count, most = sum(part.total for part in parts), most_edges(schema.attribute_width)
+    if min(count, limit) > most:
+        raise InvalidInput(f"the vertex has {count:,} edges: give a limit of at most {most:,}")
+    rows = newest_copies(np.concatenate([part.newest for part in parts]), limit)
+    names = ("src", "dst", "kind", "attributes", "time")
+    src, dst, kind, attributes, time = (rows[name].repeat(rows["copies"], 0) for name in names)
+    if schema.is_typed:
+        widths = type_tables(schema).attribute_widths[kind].tolist()
+        if len(set(widths)) > 1:
+            own = (row[:width] for row, width in zip(attributes, widths, strict=True))
+            attributes = np.fromiter(own, object)
+        elif widths:
+            attributes = attributes[:, : widths[0]]
+        kind = np.fromiter(map(triple, schema.edge_types), object)[kind]
+        src, dst = src & MAX_TYPED_ID, dst & MAX_TYPED_ID
+    return EdgesResult(src, dst, kind, attributes, time.view(TIME), position, count)

@@ -1,0 +1,130 @@
+"""A client's questions to one replica set: `assuming`, `edges` and `features`.
+
+They share the minimum positions of ordinary reads, so neither kind goes behind the other.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from functools import partial
+
+import numpy as np
+
+from graphtide.client.read.asking import Asker
+from graphtide.client.read.bundle import Read, ReadResult, result_at
+from graphtide.client.read.inspection import EdgesResult, FeaturesResult, edges_result
+from graphtide.client.read.lookup import ReplicaSet
+from graphtide.client.read.min_positions import MinPositions
+from graphtide.client.read.recent_positions import RecentPositions
+from graphtide.client.read.unproven import UnprovenRows
+from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.errors import Error, InvalidInput, Unauthorized, Unavailable
+from graphtide.protocol.questions import (
+    MAX_QUESTION_IDS,
+    MAX_REPLY_BYTES,
+    SHARDED,
+    EdgeList,
+    Outcome,
+    Question,
+    Reply,
+    Topic,
+    admin_proof,
+    encode_body,
+)
+from graphtide.protocol.reads import STALE, UNPROVEN
+from graphtide.protocol.schema import Schema
+
+_ERRORS: dict[int, type[Error]] = {
+    Outcome.INVALID: InvalidInput,
+    Outcome.UNAUTHORIZED: Unauthorized,
+}
+
+
+class Questions:
+    """Ids are checked, and deadlines are by `time.monotonic`."""
+
+    def __init__(
+        self, token: str, replica_set: ReplicaSet, seen: MinPositions, recent: RecentPositions
+    ) -> None:
+        self.asker = Asker(token, replica_set)
+        self._token, self._replica_set, self._seen, self._recent = token, replica_set, seen, recent
+        self._owners = replica_set.partitioner.owners
+
+    async def assuming(
+        self, batch: bytes, ids: Int64s, at_least: int, deadline: float
+    ) -> ReadResult:
+        """The rows of 1 to `MAX_QUESTION_IDS` ids, after an encoded batch."""
+        if self._replica_set.workers > 1:
+            raise InvalidInput(SHARDED)
+        began_s = time.monotonic()
+        result, mark = await self._assume(batch, ids, at_least, deadline)
+        if mark != UNPROVEN:
+            return result
+
+        async def again(ids: Int64s, at_least: int, deadline: float, _: float) -> ReadResult:
+            return (await self._assume(batch, ids, at_least, deadline))[0]
+
+        read = Read(ids, began_s, deadline, asyncio.get_running_loop().create_future())
+        UnprovenRows(self._recent, again).settle(read, result, np.ones(len(ids), np.bool_))
+        return await read.result
+
+    async def features(
+        self, ids: Int64s, width: int, at_least: int, deadline: float
+    ) -> FeaturesResult:
+        """Of ids whose type has this width."""
+        proof = admin_proof(self._token)
+        found = FeaturesResult(np.empty((len(ids), width), np.float32), np.empty_like(ids))
+        for partition, rows in self._pieces(ids, MAX_REPLY_BYTES // (4 * width + 1)):
+            body = encode_body(ids[rows], proof)
+            question = Question(Topic.FEATURES, partition, at_least, body)
+            reply = await self._ask(question, ids[rows], deadline)
+            found.features[rows] = np.frombuffer(reply.body, np.float32).reshape(len(rows), width)
+            found.positions[rows] = reply.position
+        return found
+
+    async def edges(
+        self, ids: Int64s, limit: int, schema: Schema, at_least: int, deadline: float
+    ) -> EdgesResult:
+        """Of one id. A split vertex's are on all workers, who are asked until they agree."""
+        body = encode_body(ids, limit.to_bytes(8, "little") + admin_proof(self._token))
+        workers, ask = self._replica_set.workers, partial(self._ask, ids=ids, deadline=deadline)
+        partitions = self._owners(ids, workers).tolist()
+        while True:
+            asked = (Question(Topic.EDGES, each, at_least, body) for each in partitions)
+            replies = await asyncio.gather(*map(ask, asked))
+            parts = [EdgeList.decode(each.body, schema.attribute_width) for each in replies]
+            positions = {reply.position for reply in replies}
+            editions = {part.split_edition for part in parts}
+            if len(positions) == len(editions) == 1 and (editions == {0} or len(parts) == workers):
+                return edges_result(parts, positions.pop(), limit, schema)
+            partitions = range(workers)
+
+    async def _assume(
+        self, batch: bytes, ids: Int64s, at_least: int, deadline: float
+    ) -> tuple[ReadResult, int]:
+        question = Question(Topic.ASSUMING, 0, at_least, encode_body(ids, batch))
+        reply = await self._ask(question, ids, deadline)
+        rows = np.frombuffer(reply.body, np.float32).reshape(len(ids), -1)
+        about = reply.position, reply.clock, self._replica_set.model
+        return result_at(rows, *about, is_stale=bool(reply.mark & STALE)), reply.mark
+
+    async def _ask(self, question: Question, ids: Int64s, deadline: float) -> Reply:
+        ranges = set(self._owners(ids, self._replica_set.slices.ranges).tolist())
+        at_least = max(question.at_least, *(self._seen[each] for each in ranges))
+        reply = await self.asker.ask(question._replace(at_least=at_least), deadline)
+        if reply.outcome != Outcome.DONE:
+            reason = reply.body.decode(errors="replace")
+            if reply.outcome == Outcome.LATER:
+                reason = f"the read timed out waiting for partition {question.partition} ({reason})"
+            raise _ERRORS.get(reply.outcome, Unavailable)(reason)
+        for each in ranges:
+            self._seen.lift(each, reply.position)
+        return reply
+
+    def _pieces(self, ids: Int64s, most: int) -> Iterator[tuple[int, Int64s]]:
+        """A partition, and the places of some of its ids."""
+        owners, size = self._owners(ids, self._replica_set.workers), min(most, MAX_QUESTION_IDS)
+        for partition in np.unique(owners).tolist():
+            rows = np.flatnonzero(owners == partition)
+            for first in range(0, len(rows), size):
+                yield partition, rows[first : first + size]
