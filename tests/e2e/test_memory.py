@@ -15,7 +15,7 @@ from graphtide.cli.main import app
 from graphtide.cluster.bootstrap import compiling_kernels, report_nothing
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.replacement import Wish
-from graphtide.kernels.compiling import _cache_folder
+from graphtide.kernels.caching import cache_folder
 from graphtide.log.sequencer.admission import CRASH_LOOP_RESTARTS
 from tests.cluster.waiting import eventually
 from tests.e2e.rig import PATIENCE_S, Rig, open_rig, send
@@ -107,13 +107,13 @@ def test_a_worker_whose_cache_lacks_kernels_is_no_larger_for_it(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     with compiling_kernels(report_nothing):
-        shared = Path(_cache_folder())
+        shared = cache_folder()
     (own := tmp_path / "cache" / "graphtide").mkdir(mode=0o700, parents=True)
     shutil.copytree(shared, own / shared.name, copy_function=os.symlink)
     monkeypatch.setenv("XDG_CACHE_HOME", str(own.parent))
     with open_rig(tmp_path, workers=1) as rig:
         warm_bytes = rig.worker("worker-0").resident_bytes
-        lost = list(own.rglob("reads_*/*.nbi"))
+        lost = list(own.rglob("graphtide.node.reads.*"))
         for index in lost:
             index.unlink()
         _kill_and_await_successor(rig)

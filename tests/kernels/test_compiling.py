@@ -1,5 +1,4 @@
 import errno
-import fcntl
 import importlib
 import os
 import shutil
@@ -8,18 +7,11 @@ import sys
 from pathlib import Path
 
 import pytest
-from numba.core.caching import Cache, IndexDataCacheFile
 
 import graphtide
 from graphtide.cluster.local.processes import server_environment
-from graphtide.kernels.compiling import (
-    CACHED_VERSIONS,
-    _cache_folder,
-    _made_private,
-    c_function,
-    kernel,
-    typed_kernel,
-)
+from graphtide.kernels.caching import CACHED_VERSIONS, _made_private, cache_folder
+from graphtide.kernels.compiling import c_function, kernel, typed_kernel
 
 
 def test_nobody_else_can_write_to_the_cache(tmp_path):
@@ -30,10 +22,10 @@ def test_nobody_else_can_write_to_the_cache(tmp_path):
 
 @pytest.mark.parametrize("mode", [0o777, 0o770, 0o1700], ids=["all", "group", "interrupted"])
 def test_kernels_that_others_could_have_written_are_not_kept(tmp_path, mode):
-    planted, unrelated = tmp_path / f"{7:016x}" / "kernel.nbi", tmp_path / "notes"
+    planted, unrelated = tmp_path / f"{7:016x}" / "kernel.kernel", tmp_path / "notes"
     planted.parent.mkdir()
     planted.touch(), unrelated.touch()
-    assert list(_made_private(tmp_path).rglob("*.nbi")) == [planted]
+    assert list(_made_private(tmp_path).rglob("*.kernel")) == [planted]
     tmp_path.chmod(mode)
     assert list(_made_private(tmp_path).iterdir()) == [unrelated]
     assert tmp_path.stat().st_mode & 0o7777 == 0o700
@@ -47,39 +39,25 @@ def test_another_users_cache_is_refused(tmp_path, monkeypatch):
 
 def test_the_cache_keeps_only_the_versions_that_were_used_last(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    current = Path(_cache_folder.__wrapped__())
+    current = Path(cache_folder.__wrapped__())
     others = [current.with_name(f"{age:016x}") for age in range(CACHED_VERSIONS + 3)]
     for age, folder in enumerate([*others, current]):
         (folder / "kernels").mkdir(parents=True)
         os.utime(folder, (1000 - age, 1000 - age))
-    _cache_folder.__wrapped__()
+    cache_folder.__wrapped__()
     assert set(current.parent.iterdir()) == {current, *others[: CACHED_VERSIONS - 1]}
 
 
-def test_no_other_process_saves_a_kernel_at_the_same_time(monkeypatch):
-    """Or both would give theirs one name, and later processes load it for the wrong types."""
-    saved = []
-
-    def save(*_):
-        with Path(__file__).open("rb") as other, pytest.raises(BlockingIOError):
-            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        saved.append(True)
-
-    monkeypatch.setattr(Cache, "save_overload", save)
-    assert kernel(lambda number: number + 1)(1) == 2
-    assert saved
-
-
-def test_a_kernel_runs_though_the_disk_is_full_and_no_index_names_its_code(monkeypatch):
-    def refuse(*_):
+def test_a_kernel_runs_though_the_disk_is_full_and_leaves_no_file(own_cache, monkeypatch):
+    def refuse(path, _):
+        path.touch()
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(IndexDataCacheFile, "_save_data", refuse)
-    doubled = kernel(lambda number: 2 * number)
-    assert doubled(2) == 4
-    assert not doubled._cache._cache_file._load_index()
+    monkeypatch.setattr(Path, "write_bytes", refuse)
+    assert kernel(lambda number: 2 * number)(2) == 4
     assert typed_kernel(lambda number: 3 * number, "int64(int64)")(2) == 6
     assert c_function(lambda number: 4 * number, "int64(int64)").ctypes(2) == 8
+    assert not list(own_cache.iterdir())
 
 
 def tripled(number):
@@ -88,7 +66,7 @@ def tripled(number):
 
 @pytest.fixture
 def own_cache(tmp_path, monkeypatch):
-    monkeypatch.setattr("graphtide.kernels.compiling._cache_folder", lambda: str(tmp_path))
+    monkeypatch.setattr("graphtide.kernels.caching.cache_folder", lambda: tmp_path)
     return tmp_path
 
 
@@ -100,10 +78,9 @@ DAMAGE = {
 
 
 @pytest.mark.parametrize("damage", DAMAGE)
-@pytest.mark.parametrize("pattern", ["*.nbi", "*.nbc"], ids=["index", "code"])
-def test_a_kernel_whose_file_is_damaged_is_compiled_and_saved_again(own_cache, pattern, damage):
+def test_a_kernel_whose_file_is_damaged_is_compiled_and_saved_again(own_cache, damage):
     kernel(tripled)(1)
-    [path] = own_cache.rglob(pattern)
+    [path] = own_cache.iterdir()
     path.write_bytes(DAMAGE[damage](path.read_bytes()))
     later = kernel(tripled), kernel(tripled)
     assert [(each(2), len(each.stats.cache_hits)) for each in later] == [(6, 0), (6, 1)]
@@ -111,17 +88,16 @@ def test_a_kernel_whose_file_is_damaged_is_compiled_and_saved_again(own_cache, p
 
 def test_code_for_other_types_is_not_taken_for_what_a_crash_kept_from_being_saved(own_cache):
     kernel(tripled)(1)
-    [index], [code] = own_cache.rglob("*.nbi"), own_cache.rglob("*.nbc")
-    for_integers = code.read_bytes()
-    index.unlink()
+    [first] = own_cache.iterdir()
     kernel(tripled)(0.5)
-    code.write_bytes(for_integers)
+    [second] = set(own_cache.iterdir()) - {first}
+    second.write_bytes(first.read_bytes())
     assert kernel(tripled)(0.5) == 1.5
 
 
 BORROWER = """
 from graphtide.kernels.compiling import kernel
-from graphtide.kernels.lender import RELEASE
+from graphtide.lender import RELEASE
 
 release = kernel(lambda: RELEASE)
 print(release(), len(release.stats.cache_hits))
@@ -138,12 +114,55 @@ def test_no_kernel_of_an_earlier_release_runs_where_the_cache_cannot_be_written(
         folder.touch()
 
     def run(release):
-        (package / "kernels/lender.py").write_text(f"RELEASE = {release}")
+        (package / "lender.py").write_text(f"RELEASE = {release}")
         command = [sys.executable, "-B", "-m", "graphtide.kernels.borrower"]
         user = os.environ | {"XDG_CACHE_HOME": str(caches)}
         return subprocess.check_output(command, cwd=tmp_path, env=user, text=True).split()
 
     assert [run(1), run(2), run(2)] == [["1", "0"], ["2", "0"], ["2", str(int(is_kept))]]
+
+
+LENDER = """
+from enum import IntEnum
+from typing import NamedTuple
+import numpy as np
+from graphtide.kernels.compiling import inline
+
+CONSTANT, TABLE = 1, np.array([0, 2])
+Code = IntEnum("Code", {"ONE": 3})
+Pair = NamedTuple("Pair", [("a", int), ("b", int)])
+
+def adder(amount):
+    return inline(lambda number: number + amount)
+
+add = adder(4)
+
+@inline
+def inner(number, more=5):
+    return add(number) + more + TABLE[1] + Code.ONE.value + 6
+"""
+CALLER = """
+import lender
+from graphtide.kernels.compiling import kernel
+
+total = kernel(lambda pair: lender.inner(pair.a) + lender.CONSTANT)
+print(total(lender.Pair(0, 100)), len(total.stats.cache_hits))
+"""
+
+
+def test_a_kernel_is_compiled_again_after_any_edit_that_reaches_it_and_no_other(tmp_path):
+    (tmp_path / "caller.py").write_text(CALLER)
+
+    def run(old, new):
+        (tmp_path / "lender.py").write_text(LENDER.replace(old, new))
+        user = os.environ | {"XDG_CACHE_HOME": str(tmp_path)}
+        command = [sys.executable, "-B", "caller.py"]
+        return subprocess.check_output(command, cwd=tmp_path, env=user, text=True).split()
+
+    assert [run("", ""), run("def adder", "OTHER = 1\ndef adder")] == [["21", "0"], ["21", "1"]]
+    swap = '("a", int), ("b", int)', '("b", int), ("a", int)'
+    edits = [(old, f"10{old}") for old in ("1, np", "2])", "3}", "4)", "5)", "6\n")]
+    assert [run(*edit) for edit in (*edits, swap)] == [["121", "0"]] * 7
 
 
 def test_tests_leave_the_users_cache_alone(tmp_path):
@@ -156,9 +175,9 @@ def test_tests_leave_the_users_cache_alone(tmp_path):
 
 
 def test_a_process_that_a_test_starts_shares_its_cache():
-    code = "from graphtide.kernels.compiling import _cache_folder; print(_cache_folder())"
+    code = "from graphtide.kernels.caching import cache_folder; print(cache_folder())"
     printed = subprocess.check_output([sys.executable, "-c", code], env=server_environment())
-    assert printed.decode().strip() == _cache_folder()
+    assert printed.decode().strip() == str(cache_folder())
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ import uvloop
 
 from graphtide.dataflow.ports import EmptyFeed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
-from graphtide.kernels.compiling import count_cached_versions
+from graphtide.kernels.caching import count_cached_versions
 from graphtide.log.connection import Log, connect
 from graphtide.log.feed import LogFeed, log_readers
 from graphtide.log.registry import Registry

@@ -11,9 +11,8 @@ import sys
 from contextlib import suppress
 from typing import Any
 
-from numba.core.caching import Cache
-
 from graphtide.dataflow.warmup import compile_for, compile_kernels
+from graphtide.kernels.caching import KernelCache
 from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
 from graphtide.node import tuning
@@ -47,7 +46,7 @@ class KernelLoader:
 
     def load_all(self, model: Model | None = None, model_file: bytes = b"") -> None:
         """As `compile_all`. Give the file that the model came from. One thread may call it."""
-        load, has_tried = Cache.load_overload, False
+        load, has_tried = KernelCache.load_overload, False
 
         def load_once_compiled(*given: Any) -> Any:
             """Numba holds its lock meanwhile, so no other thread begins to compile."""
@@ -58,11 +57,11 @@ class KernelLoader:
             self._run_child(model_file, model.schema.feature_limit if model else 0)
             return load(*given)
 
-        Cache.load_overload = load_once_compiled
+        KernelCache.load_overload = load_once_compiled  # type: ignore[method-assign, assignment]
         try:
             compile_all(model)
         finally:
-            Cache.load_overload = load
+            KernelCache.load_overload = load  # type: ignore[method-assign]
 
     def child_cpu_s(self) -> float:
         """For how long the child has run, or 0 if there is none. Any thread may ask."""
