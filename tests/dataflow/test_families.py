@@ -11,7 +11,7 @@ from graphtide.dataflow.exchange.checksums import ChecksumMismatch
 from graphtide.dataflow.exchange.routing import Routed, Router
 from graphtide.dataflow.ports import Audit
 from graphtide.graph import features
-from graphtide.graph.records import ATTRIBUTES
+from graphtide.graph.records import PLAIN_COLUMNS
 from graphtide.model.files import load_model, save_program
 from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Op, Updates, check
@@ -67,18 +67,18 @@ def test_a_replica_of_another_size_is_cut_from_snapshots_with_types_and_attribut
 
 
 def flip_the_last_bit_of_an_attribute(hold, router, records, rows, removals):
-    records[-1:, ATTRIBUTES] ^= 1
+    records[-1:, PLAIN_COLUMNS] ^= 1
     hold(router, records, rows, removals)
 
 
 def fill_the_padding_of_an_attribute(hold, router, records, rows, removals):
-    records[-1:, ATTRIBUTES] |= 1 << 32
+    records[-1:, PLAIN_COLUMNS] |= 1 << 32
     hold(router, records, rows, removals)
 
 
 def give_each_edge_the_next_ones_attributes(sort, *given):
     records, rows = sort(*given)
-    records[:, ATTRIBUTES] = np.roll(records[:, ATTRIBUTES], 1)
+    records[:, PLAIN_COLUMNS] = np.roll(records[:, PLAIN_COLUMNS], 1)
     return Routed(records, rows)
 
 

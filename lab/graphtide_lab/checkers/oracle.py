@@ -23,6 +23,7 @@ from graphtide_lab.checkers.chain_reference import (
     forward,
     tolerances_for,
 )
+from graphtide_lab.checkers.stored_edges import Edge, StoredEdges
 
 
 class SageLayer(NamedTuple):
@@ -90,26 +91,34 @@ class Oracle:
 
     def __init__(self, model_bytes: bytes, stand_in: bool = False) -> None:
         self._width, self._direction, self._steps = _read_steps(model_bytes)
-        self.edges: Counter[tuple[int, int, int]] = Counter()  # copies of (src, dst, kind), > 0
+        keep = description_of(model_bytes).get("keep", {})
+        self.stored = StoredEdges(lambda _: round(1000 * keep.get("within_s", 0)))
         self.features: dict[int, Float64s] = {}
         self._stand_in = stand_in
 
-    def apply(self, updates: Updates) -> None:
-        """Apply valid updates, in order."""
+    @property
+    def edges(self) -> Counter[Edge]:
+        """How many copies of each are stored."""
+        return Counter(copy[:3] for copy in self.stored)
+
+    def apply(self, updates: Updates, clock: int = 0) -> None:
+        """Apply valid updates, in order. `clock` is that at their position, in milliseconds."""
+        self.stored.advance_clock(clock)
         ops, sources = np.asarray(updates.op).tolist(), np.asarray(updates.src).tolist()
         zeros = [0] * len(ops)
         targets = zeros if updates.dst is None else np.asarray(updates.dst).tolist()
         kinds = zeros if updates.kind is None else np.asarray(updates.kind).tolist()
         features = np.asarray(updates.features)
+        given = np.array("NaT" if updates.time is None else updates.time, "datetime64[ms]")
+        times = np.broadcast_to(given.view(np.int64), len(ops)).tolist()
         for row, (op, src, dst, kind) in enumerate(zip(ops, sources, targets, kinds, strict=True)):
-            if op == Op.ADD_EDGE:
-                self.edges[src, dst, kind] += 1
-            elif op == Op.REMOVE_EDGE:
-                self._remove_edge((src, dst, kind))
-            elif op == Op.SET_FEATURES:
+            if op == Op.SET_FEATURES:
                 self.features[src] = features[row].astype(np.float32).astype(np.float64)
+            elif op == Op.REMOVE_VERTEX:
+                self.features.pop(src, None)
+                self.stored.remove_vertex(src)
             else:
-                self._remove_vertex(src)
+                self.stored.apply(op, (src, dst, kind), (), times[row])
 
     def embeddings(self, ids: ArrayLike) -> Float64s:
         """The embeddings, float64 [n, output width], of the ids, int64 [n]."""
@@ -118,7 +127,7 @@ class Oracle:
     def reference(self, ids: ArrayLike) -> Reference:
         """The embeddings of the ids, int64 [n], with the promised tolerance for each."""
         wanted = np.asarray(ids, np.int64)
-        edges = np.array(list(self.edges.elements()), np.int64).reshape(-1, 3)
+        edges = np.array([copy[:3] for copy in self.stored], np.int64).reshape(-1, 3)
         vertices = np.unique(np.concatenate([wanted, edges[:, :2].ravel()]))
         edges[:, :2] = np.searchsorted(vertices, edges[:, :2])
         messages = Messages.along(edges, self._direction)
@@ -134,14 +143,3 @@ class Oracle:
             tolerances[largest_feature <= PLAIN_MAGNITUDE] = TOLERANCE
         places = np.searchsorted(vertices, wanted)
         return Reference(rows[places], tolerances[places])
-
-    def _remove_edge(self, edge: tuple[int, int, int]) -> None:
-        if self.edges[edge] > 1:
-            self.edges[edge] -= 1
-        else:
-            self.edges.pop(edge, None)
-
-    def _remove_vertex(self, vertex: int) -> None:
-        self.features.pop(vertex, None)
-        for edge in [edge for edge in self.edges if vertex in edge[:2]]:
-            del self.edges[edge]

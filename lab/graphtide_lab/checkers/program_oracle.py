@@ -14,41 +14,45 @@ from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Batch, Op
 from graphtide.pyg.reference import embeddings
 from graphtide_lab.checkers.oracle import Reference
-
-Numbers = tuple[float, ...]
+from graphtide_lab.checkers.stored_edges import NOT_GIVEN, Numbers, StoredEdges
 
 
 class Multigraph:
     """Ids are the engine's. A graph without types has one width of each sort for all."""
 
     def __init__(self, program: Program) -> None:
-        self.edges: Counter[tuple[int, int, int, Numbers]] = Counter()  # with kind and attributes
+        self.stored = StoredEdges(self._within, self._is_undirected)
         self.features: dict[int, Numbers] = {}
         self.program = program
 
-    def apply(self, batch: Batch) -> None:
-        """Apply a batch's updates, in order."""
+    @property
+    def edges(self) -> Counter[tuple[int, int, int, Numbers]]:
+        """How many copies are stored of each src, dst, kind and attributes."""
+        return Counter(copy[:4] for copy in self.stored)
+
+    def apply(self, batch: Batch, clock: int = 0) -> None:
+        """Apply a batch's updates, in order. `clock` is that at its position."""
+        self.stored.advance_clock(clock)
+        times = batch.time.tolist() or [NOT_GIVEN] * len(batch.op)
         features, attributes = (
             iter(batch.features.ravel().tolist()),
             iter(batch.attributes.tolist()),
         )
-        for op, src, dst, kind in zip(*(column.tolist() for column in batch[:4]), strict=True):
+        columns = (column.tolist() for column in batch[:4])
+        for op, src, dst, kind, time in zip(*columns, times, strict=True):
             if op == Op.SET_FEATURES:
                 self.features[src] = tuple(next(features) for _ in range(self._width(src)))
             elif op == Op.REMOVE_VERTEX:
                 self.features.pop(src, None)
-                self.edges = Counter({e: n for e, n in self.edges.items() if src not in e[:2]})
+                self.stored.remove_vertex(src)
             else:
-                given = tuple(next(attributes) for _ in range(self._attribute_width(kind)))
-                is_missing = op == Op.REMOVE_EDGE and (src, dst, kind, given) not in self.edges
-                if is_missing and self._is_undirected(kind):
-                    src, dst = dst, src
-                self._change((src, dst, kind, given), 1 if op == Op.ADD_EDGE else -1)
+                width = self._attribute_width(kind) * (op != Op.CLEAR_EDGES)
+                given = tuple(next(attributes) for _ in range(width))
+                self.stored.apply(op, (src, dst, kind), given, time)
 
-    def _change(self, edge: tuple[int, int, int, Numbers], copies: int) -> None:
-        self.edges[edge] += copies
-        if self.edges[edge] <= 0:
-            del self.edges[edge]
+    def _within(self, kind: int) -> int:
+        keep = self.program.keep
+        return keep[kind if self.program.edge_types else 0].within_ms if keep else 0
 
     def _is_undirected(self, kind: int) -> bool:
         types = self.program.edge_types
@@ -72,10 +76,10 @@ class ProgramOracle(Multigraph):
 
     def reference(self, ids: ArrayLike) -> Reference:
         """Those of narrow types are padded with zeros."""
-        program, copies = self.program, list(self.edges.elements())
+        program, copies = self.program, list(self.stored)
         widest = max([program.attribute_width, *(t.attribute_width for t in program.edge_types)])
         attributes = np.zeros((len(copies), widest))
-        for row, (*_, given) in zip(attributes, copies, strict=True):
-            row[: len(given)] = given
+        for row, copy in zip(attributes, copies, strict=True):
+            row[: len(copy.attributes)] = copy.attributes
         edges = np.array([copy[:3] for copy in copies], np.int64)
         return Reference(*embeddings(program, self.features, edges, attributes, ids))

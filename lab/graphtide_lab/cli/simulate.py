@@ -2,6 +2,7 @@
 
 import os
 from collections import Counter
+from datetime import timedelta
 from functools import partial
 from typing import Annotated
 
@@ -15,17 +16,24 @@ def simulate(
     # stand-in. Off because each new architecture is compiled first; that time was not measured.
     # Turn it on after changing a kernel. See journal/one-form-of-layer.md.
     any_model: Annotated[bool, typer.Option(help="Give each trial a random architecture.")] = False,
+    times: Annotated[bool, typer.Option(help="Give edges times, and let them expire.")] = False,
 ) -> None:
     """Crash and delay the dataflow's workers in a simulator, and check every answer."""
     from concurrent.futures import ProcessPoolExecutor
 
     from rich.progress import track
 
+    from graphtide import Keep
     from graphtide.dataflow.warmup import compile_kernels
+    from graphtide.model.files import load_model, stand_in
+    from graphtide_lab.runners.simulator.times import WITHIN_MS
     from graphtide_lab.runners.simulator.trial import run_trial
 
-    compile_kernels()
-    trial = partial(run_trial, any_model=any_model)
+    if times and any_model:
+        raise typer.BadParameter("--times needs the stand-in, so leave out --any-model")
+    keep = Keep(within=timedelta(milliseconds=WITHIN_MS)) if times else None
+    compile_kernels(load_model(stand_in(keep=keep)))
+    trial = partial(run_trial, any_model=any_model, keep=keep)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         trials = pool.map(trial, range(first_seed, first_seed + seeds), chunksize=10)
         events = sum(track(trials, "simulating", seeds, transient=True), Counter[str]())

@@ -11,6 +11,8 @@ class Counters:
     updates: int = 0  # that this worker took from the log and routed
     records: int = 0  # an edge update is one record for each end
     missed_removals: int = 0  # of edges that were not there; each counts at one worker
+    too_old_edges: int = 0  # that were dropped as they were written; likewise
+    expired_edges: int = 0  # likewise
     rows_sent: int = 0
     rows_received: int = 0
     deltas: int = 0  # one arc's effect on one aggregator

@@ -36,6 +36,7 @@ class Plan(NamedTuple):
     """What all workers have agreed to take in next."""
 
     end: int
+    clock: int  # at the end, or `NO_TIME` if no feed knows it
     mark: Audit | None  # the last up to `end`
     is_behind: bool
     tops_up: bool  # whether to take in more before the layers run
@@ -55,16 +56,18 @@ def agree(
     wanted, is_behind = _reach(feed, standing, is_compared=is_compared)
     reach = router.limit(feed, wanted, shares)
     mark = max((mark for mark in feed.marks() if mark.position <= reach), default=_NO_MARK)
-    own = announcement(grid, reach, is_behind, reach < wanted, *mark, *standing)
+    clock = feed.clock_at(reach)
+    own = announcement(grid, reach, clock, is_behind, reach < wanted, *mark, *standing)
     announced, *routed = yield from scatter(grid, own, *router.route(feed, reach))
     router.hold(*routed)
-    reaches, behind, cut_short, *rest = by_worker(announced)
+    reaches, clocks, behind, cut_short, *rest = by_worker(announced)
     marks, standings = rest[: len(mark)], rest[len(mark) :]
     trusts, dense, dump_ids, versions, edits, must_gather, *intakes = standings
     end = min(reaches)
     mark = Audit(*(column[reaches.index(end)] for column in marks))  # not all read the log
     return Plan(
         end,
+        max(clock for reach, clock in zip(reaches, clocks, strict=True) if reach == end),
         None if mark == _NO_MARK else mark,
         is_behind=any(behind) or any(cut_short),
         tops_up=(all(dense) or min(trusts) < Trust.EVERYTHING) and mark.position != end,

@@ -10,16 +10,19 @@ from graphtide.dataflow.in_process import OneAtATime, run_together
 from graphtide.dataflow.ports import EmptyFeed, Feed
 from graphtide.dataflow.worker import Budget, Tuning, Worker
 from graphtide.graph.arcs import Arcs
+from graphtide.graph.changes import Changes
 from graphtide.graph.partition import Partition
 from graphtide.graph.pieces import Kind, edges_piece
 from graphtide.graph.restoring import restore
 from graphtide.graph.snapshots import Save
+from graphtide.graph.times import FOR_EVER
 from graphtide.kernels.crew import Crew
 from graphtide.kernels.threads import PerThread, Pool, T, Work
 from graphtide.model.files import load_model, stand_in
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.schema import TYPE_SHIFT, Schema
+from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Batch, Op, type_tables
 
 
@@ -74,15 +77,17 @@ def _remove_a_busy_vertex(model: Model) -> None:
     graph = Partition(model.schema, pool=_EagerPool(2, largest_grain=4), encoder=model.encoder)
     edges = _batch(Op.ADD_EDGE, np.zeros(16, np.int64), np.arange(16), model.schema)
     removal = _batch(Op.REMOVE_VERTEX, edges.src[:1], edges.dst[:1], model.schema)
-    for batch in (edges, removal):
+    clearing = _batch(Op.CLEAR_EDGES, edges.src[:1], edges.dst[:1], model.schema)
+    for batch in (edges, clearing, removal, edges):
         graph.apply(*route(batch, 1, widths=graph.widths)[0])
+    graph.advance_clock(FOR_EVER, Changes())
     graph.fullness()
 
 
 def compile_for(model: Model) -> None:
     """After `compile_kernels()`: compile what a model unlike the stand-in needs besides."""
     has_float64 = any(weights.aggregation.row_type != np.float32 for weights in model.layers)
-    if has_float64 or model.encoder or model.schema.attribute_width:
+    if has_float64 or model.encoder or model.schema.attribute_width or model.schema.has_times:
         compile_kernels(model)
 
 
@@ -95,8 +100,9 @@ def _batch(op: Op, src: Int64s, dst: Int64s, schema: Schema) -> Batch:
     return Batch(
         np.full(count, op, np.uint8),
         src | src_type << TYPE_SHIFT,
-        (dst | dst_type << TYPE_SHIFT) * is_edge,
+        (dst | dst_type << TYPE_SHIFT) * (is_edge or op == Op.CLEAR_EDGES),
         np.zeros(count, np.uint8),
         features.ravel() if schema.is_typed else features,
         np.full(count * is_edge * tables.attribute_widths[0], schema.feature_limit / 2, np.float32),
+        np.full(count * schema.has_times, NO_TIME),
     )

@@ -2,7 +2,7 @@
 
 A window takes the replica from one position to another:
 
-    route, and agree on its end -> apply to the graph -> each layer in turn -> publish
+    route, and agree on its end -> apply to the graph -> expire -> each layer in turn -> publish
 
 The graph is changed in one step, between rounds, and only by records beyond its position, so it is
 right whenever a worker is interrupted. Everything else is derived. After `join`, the first
@@ -90,7 +90,7 @@ class Tuning(NamedTuple):
 
 class Start(NamedTuple):
     """A graph that is yet to be built. `fill` is given an empty one, and whom to tell how much of
-    its work is done."""
+    its work is done. If edges have times, it sets the graph's `clock`."""
 
     position: int
     fill: Callable[[Partition, Callable[[float], None]], None]
@@ -146,7 +146,6 @@ class Worker:
             tuning.quiet_windows,
         )
         self.position = start.position if start else 0
-        self.clock = NO_TIME  # the log's, at that position
         self._unrestored = start
         self.restored = 0.0  # the fraction of the graph that has been built
         self.counters = Counters()
@@ -182,6 +181,11 @@ class Worker:
     def published(self) -> int | None:
         """The position that reads see, once there is one."""
         return self.reader.position
+
+    @property
+    def clock(self) -> int:
+        """The log's, at `position`. It is `NO_TIME` if edges have no times."""
+        return self.graph.clock if self.graph.widths.has_times else NO_TIME
 
     @property
     def recovering(self) -> bool:
@@ -274,14 +278,14 @@ class Worker:
             if self.graph.is_sweep_due:  # a snapshot or a dump has held it up
                 self._sweep()
             return
-        self._advance_graph(feed, plan.end)
+        self._advance_graph(feed, plan)
         passed = plan.mark
         if plan.tops_up:
             # Those updates took a while to apply. Whatever arrived meanwhile costs little now,
             # and would otherwise wait for all of this window and all of the next.
             plan = yield from self._agree(feed)
             self.on_phase("apply")
-            self._advance_graph(feed, plan.end)
+            self._advance_graph(feed, plan)
             passed = plan.mark or passed
         if self.recovering and (plan.is_behind or plan.end < self._whole_at):
             self._end_replay_window()
@@ -334,7 +338,8 @@ class Worker:
             self.on_phase("apply")
         return plan
 
-    def _advance_graph(self, feed: Feed, end: int) -> None:
+    def _advance_graph(self, feed: Feed, plan: Plan) -> None:
+        end = plan.end
         self.graph.between_slices = self._keeps_view
         new = (batches.between(self.position, end) for batches in feed.take(end))
         self.counters.updates += sum(len(batches.updates.op) for batches in new)
@@ -346,8 +351,11 @@ class Worker:
             else:
                 self.graph.apply(*routed, self._changes)
             self.counters.records += len(routed.records)
+        self.graph.advance_clock(plan.clock, self._changes)
         self.graph.between_slices = bool  # or only the collector could free a worker
         self.counters.missed_removals = self.graph.missed_removals
+        self.counters.too_old_edges = self.graph.too_old_edges
+        self.counters.expired_edges = self.graph.expired_edges
         self._agreed_to, self.position = end, max(end, self.position)
         if self._patchwork and self.position >= self._patchwork.whole_at:
             self._patchwork = None

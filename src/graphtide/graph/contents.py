@@ -33,7 +33,7 @@ from graphtide.graph.snapshots import take_image
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.partition import Partitioner
-from graphtide.protocol.updates import Op
+from graphtide.protocol.updates import Op, are_edges
 
 _CELLS_FOR_A_CHANGE = 64  # in the filter, so about one edge in so many is taken for changed
 _CELLS_FOR_AN_EDGE_BYTE = 1 / 16  # at least, so that those are few in a large graph too
@@ -161,7 +161,7 @@ class _Changed:
         )
         self._hash, self._order = Partitioner.random(), max(3, int(cells).bit_length())
         self._filter = np.zeros(1 << self._order - 3, np.uint8)  # a bit for each cell
-        self._note(*(records[ops <= Op.REMOVE_EDGE, end] for end in (VERTEX, NEIGHBOUR)))
+        self._note(*(records[are_edges(ops), end] for end in (VERTEX, NEIGHBOUR)))
         featured = [records[ops == Op.SET_FEATURES, VERTEX]]
         for part in reader.read(Kind.CHANGED_FEATURES, Kind.CHANGED_EDGES):
             if isinstance(part, Edges):

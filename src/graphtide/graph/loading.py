@@ -17,6 +17,7 @@ from graphtide.graph.columns import Column, distinct
 from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import LOOP_SHIFT
+from graphtide.graph.times import put_times
 from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Bytes, Int64s
 from graphtide.protocol.in_order import map_in_order
@@ -38,7 +39,7 @@ class Source(NamedTuple):
     """A partition's part of a graph."""
 
     vertices: Sequence[Chunk]  # set features of owned vertices. Where one repeats, the last wins
-    edges: Sequence[Chunk]  # add the edges that are to be kept here, each once
+    edges: Sequence[Chunk]  # add the edges that are to be kept here, each once, with any times
 
 
 def load(
@@ -157,9 +158,11 @@ class _Loading:
         graph, size = self._graph, _ARCS_AT_ONCE // self._graph.lists.arc_size
         for batch in (some for each in batches for some in slices_of(each, graph.schema, size)):
             src, dst = (np.require(ids, None, ["C", "W", "A"]) for ids in (batch.src, batch.dst))
-            kinds, attributes = batch.kind.copy(), NO_ATTRIBUTES
-            if width := graph.widths.attributes:
-                attributes = np.zeros((len(src), width), np.float32)
+            kinds, width = batch.kind.copy(), graph.widths.payload
+            attributes = np.zeros((len(src), width), np.float32) if width else NO_ATTRIBUTES
+            if graph.widths.has_times:
+                put_times(attributes, batch.time)
+            if graph.widths.attributes:
                 counts = graph.widths.count_attributes(batch.op, kinds)
                 attributes[np.arange(width) < counts[:, np.newaxis]] = batch.attributes
             arcs = Arcs(graph.index.find(src), graph.index.find(dst), np.ones_like(src), attributes)

@@ -8,7 +8,7 @@ neighbours, a mirror lists its neighbours that are owned here, and the same list
 messages and to push changes. `graphtide.graph.vertex_cut` has the exception, for very large
 vertices.
 
-Features and arcs are a pure function of the records applied, however those were grouped.
+Features and arcs are a pure function of the clock and of the records, however those were grouped.
 
 With `latest`, only some of a list's arcs count: see `graphtide.graph.latest`.
 
@@ -21,27 +21,35 @@ from typing import Protocol
 
 import numpy as np
 
-from graphtide.graph.arcs import Arcs, Filter, removals_of
+from graphtide.graph.arcs import NO_ARCS, Arcs, Filter, removals_of
 from graphtide.graph.cells import Adjacency, length_of
 from graphtide.graph.changes import Changes
 from graphtide.graph.columns import Column, distinct, places_in
 from graphtide.graph.counted_hubs import CountedHubs
+from graphtide.graph.expiry import Expiry
 from graphtide.graph.features import EncodedFeatures, Encoder, features_for
 from graphtide.graph.hubs import Hubs
 from graphtide.graph.index import FREE, MAX_VERTICES, Index
 from graphtide.graph.latest import Latest
 from graphtide.graph.limits import MAX_DEGREE, MAX_NEIGHBOURS
 from graphtide.graph.lists import Lists
-from graphtide.graph.placing import count_missed, find_ends, place, remove_any_vertex
+from graphtide.graph.matching import resolve
+from graphtide.graph.placing import (
+    RECORDS_AT_ONCE,
+    Placer,
+    count_edges,
+    count_missed,
+    find_ends,
+    remove_any_vertex,
+)
 from graphtide.graph.records import (
     VERTEX,
     LastRemovals,
-    Undirected,
-    attributes_of,
     featured_ids,
     ops_of,
 )
 from graphtide.graph.rows import Rows
+from graphtide.graph.times import FOR_EVER, lifetimes_of
 from graphtide.graph.vertex_cut import LONGEST_LIST, Ranks, SplitList, are_among
 from graphtide.graph.views import (
     HUB,
@@ -61,12 +69,11 @@ from graphtide.model.latest import Limits
 from graphtide.protocol.arrays import Bools, Bytes, Float32s, Floats, Int64s
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import Schema
-from graphtide.protocol.updates import Op
+from graphtide.protocol.updates import Op, are_edges
 
 HUB_ORDER = 8  # a vertex becomes a hub beyond 2^8 entries, and stops being one below 96
 RECORDS_IN_A_SLICE = 1 << 17  # for each core, without attributes
 
-_RECORDS_AT_ONCE = 1 << 10
 _RECORDS_SCANNED = 1 << 13  # at once, where each takes only a nanosecond
 _HUBS_AT_ONCE = 1 << 16
 _FLAGS_AT_ONCE = 1 << 20
@@ -131,14 +138,18 @@ class Partition:
         self.owned_count = self._swept_to = self._unswept = 0
         self.clock = 0  # the log's, at the graph's position, in Unix milliseconds
         self.missed_removals = 0  # of edges that were not there. Each counts at one worker
-        self._undirected = Undirected.of(self.schema)
+        self.expired_edges = 0  # likewise
+        self.lifetimes = lifetimes_of(self.schema)
+        expires = self.lifetimes.min() < FOR_EVER
+        self.expiry = Expiry(self.lists, self.lifetimes, self.pool) if expires else None
+        self._placer = Placer(self.schema, widths, index, self.pool)
         self.feature_rows = 0  # that the owned vertices' features take in an image
         # Each is told of vertices before their lists or features change. While there is any, no
         # number is released.
         self.watchers: list[Callable[[Int64s], None]] = []
         self.recorders: list[Recorder] = []
-        self._sought = np.empty((self.pool.cores, 2 * _RECORDS_AT_ONCE), np.int64)
-        self.between_slices: Callable[[], object] = bool  # of vertices' removal. It may `withdraw`
+        self._sought = np.empty((self.pool.cores, 2 * RECORDS_AT_ONCE), np.int64)
+        self.between_slices: Callable[[], object] = bool  # of many removals. It may `withdraw`
         self.add_vertices(np.zeros(0, np.int64), are_distinct=True)
 
     @property
@@ -208,6 +219,11 @@ class Partition:
     def arc_count(self) -> int:
         """With every copy, in all lists."""
         return self.lists.copies
+
+    @property
+    def too_old_edges(self) -> int:
+        """The additions that were dropped. Each counts at one worker."""
+        return self._placer.too_old
 
     @property
     def list_bytes(self) -> int:
@@ -355,9 +371,20 @@ class Partition:
         """
         if self.gathered:
             ops, is_leaving = ops_of(records), are_among(records[:, VERTEX], self.leaving)
-            is_due = (ops == Op.REMOVE_VERTEX) | (is_leaving & (ops <= Op.REMOVE_EDGE))
+            is_due = (ops == Op.REMOVE_VERTEX) | (is_leaving & are_edges(ops))
             self.gathered.apply(records[is_due], self.gathered.widths.zeros(), is_symmetric=False)
         self._apply(records, features, changes or Changes(), is_symmetric)
+
+    def advance_clock(self, clock: int, changes: Changes) -> None:
+        """After the records up to a position: remove the arcs that have expired by its clock."""
+        self.clock = max(self.clock, clock)
+        if self.gathered:
+            self.gathered.advance_clock(self.clock, Changes())
+        for arcs in self.expiry.due(self.clock) if self.expiry else ():
+            counting = count_edges, self.vertices, self.workers > 1, arcs
+            self.expired_edges += sum(self.pool.share(len(arcs.keys), _RECORDS_SCANNED, *counting))
+            self.change_arcs(arcs.negated(), changes)
+            self.between_slices()
 
     def split(self, ids: Int64s, changes: Changes, *, is_symmetric: bool = True) -> None:
         """Append these vertices to the split list, and keep only what it assigns here."""
@@ -378,6 +405,8 @@ class Partition:
         self._tell_watchers(arcs.vertices)
         emptied = self.lists.emptied
         self.lists.change(arcs)
+        if self.expiry:
+            self.expiry.arcs_changed(arcs)
         for recorder in self.recorders:
             recorder.arcs_changed(arcs)
         self.sweep_for(self.lists.emptied - emptied)
@@ -524,15 +553,17 @@ class Partition:
                 lasting = removals.are_outlasted_by(some, first)
                 are_set = lasting[ops_of(some) == Op.SET_FEATURES]
                 some, rows = some[lasting], self.widths.select(featured_ids(some), rows, are_set)
-            self._apply_slice(some, rows, changes)
+            self._apply_slice(some, rows, changes, is_symmetric)
 
-    def _apply_slice(self, records: Int64s, features: Float32s, changes: Changes) -> None:
+    def _apply_slice(
+        self, records: Int64s, features: Float32s, changes: Changes, is_symmetric: bool
+    ) -> None:
         """None of the records removes a vertex."""
         count = len(records)
         ends, sought = np.empty(2 * count, np.int64), self._sought
         unknown, sets_features = np.empty(2 * count, np.bool_), np.empty(count, np.bool_)
         found = (self.index.table, records, sought, ends, unknown, sets_features)
-        self.pool.share(count, _RECORDS_AT_ONCE, find_ends, *found)
+        self.pool.share(count, RECORDS_AT_ONCE, find_ends, *found)
         if (missing := np.flatnonzero(unknown)).size:
             # A removal gives out no number. With number 0 it finds nothing to remove.
             ids = records[missing >> 1, missing & 1]
@@ -543,28 +574,29 @@ class Partition:
             ends[missing] = self.index.find(ids)
         featured = ends.take(2 * np.flatnonzero(sets_features))
         self.set_features(featured, features)
-        self._change_edges(records, ends, changes)
+        self._change_edges(records, ends, changes, is_symmetric)
 
     def _tell_watchers(self, numbers: Int64s) -> None:
         for watcher in self.watchers:
             watcher(numbers)
 
-    def _change_edges(self, records: Int64s, ends: Int64s, changes: Changes) -> None:
+    def _change_edges(
+        self, records: Int64s, ends: Int64s, changes: Changes, is_symmetric: bool
+    ) -> None:
         has_mirrors = self.workers > 1 or len(self.split_ranks) > 0
-        arcs = Arcs.empty(len(records) << has_mirrors, self.widths.attributes)
-        if width := self.widths.attributes:
-            by_record = arcs.attributes.reshape(len(records), 1 + has_mirrors, width)
-            attributes = attributes_of(records, width)[:, np.newaxis]
-            np.add(attributes, np.float32(0), out=by_record)  # which leaves no negative zero
-        pairs = np.empty(len(records) * has_mirrors, np.int64)
-        are_counted = np.empty(len(records), np.bool_)
-        placing = (self.vertices, self.worker, self._undirected, records, ends, arcs, pairs)
-        self.pool.share(len(records), _RECORDS_AT_ONCE, place, *placing, are_counted)
+        placed, introductions = self._placer.place(records, ends, self.vertices, has_mirrors)
         if has_mirrors:
-            changes.introduced.append(pairs.take(np.flatnonzero(pairs != 0)))
-        self.change_arcs(arcs, changes)
-        counting = count_missed, are_counted, arcs.copies.reshape(-1, 1 + has_mirrors)
-        self.missed_removals += sum(self.pool.share(len(records), _RECORDS_SCANNED, *counting))
+            changes.introduced.append(introductions)
+        removals, missed = NO_ARCS, 0
+        if placed.matches.any():
+            stored = self.lists.adjacency, self.widths, self.pool
+            removals, missed = resolve(placed, *stored, is_symmetric=is_symmetric)
+        self.change_arcs(placed.arcs, changes)
+        if len(removals.copies):
+            self.change_arcs(removals, changes)
+        counting = count_missed, placed.are_counted, placed.arcs.copies.reshape(-1, placed.step)
+        missed += sum(self.pool.share(len(records), _RECORDS_SCANNED, *counting))
+        self.missed_removals += missed
 
     def _remove_vertices(self, ids: Int64s, changes: Changes, is_symmetric: bool) -> None:
         numbers = distinct(self.index.find(ids))

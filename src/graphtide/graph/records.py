@@ -3,13 +3,14 @@
 An edge becomes two records, one for the owner of each end. Each owner sees every update of that
 edge in the same order, so both decide alike whether a removal finds a copy, without talking.
 
-    detail  | position: 51 | op: 2 | loop: 1 | kind: 8 | side: 1 |      tag = the last three
+    detail  | position: 50 | op: 3 | loop: 1 | kind: 8 | side: 1 |      tag = the last three
 
 The side is 1 where the vertex is the edge's src, so (a, b) and (b, a) stay different edges. For an
 undirected kind, a removal that finds no (a, b) takes a (b, a), which both owners also decide alike.
 The loop bit marks a self loop, which some models leave out.
 
-Where edges have attributes, every record has further columns, each with two of them as float32.
+Where edges have times, every record has two more columns: its update's time, and the clock at its
+position. Where they have attributes, further columns follow, each with two of them as float32.
 """
 
 from typing import NamedTuple
@@ -18,19 +19,20 @@ import numpy as np
 
 from graphtide.graph.entries import TAG_BITS
 from graphtide.graph.index import Index
+from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import inline
 from graphtide.protocol.arrays import Bools, Float32s, Int64s
 from graphtide.protocol.schema import KINDS, Schema
-from graphtide.protocol.updates import Op
+from graphtide.protocol.updates import Op, are_edges
 
-VERTEX, NEIGHBOUR, DETAIL = range(3)
-ATTRIBUTES = 3  # the first of their columns
+VERTEX, NEIGHBOUR, DETAIL, TIME, CLOCK = range(5)
+PLAIN_COLUMNS = 3  # which every record has
 
 LOOP_SHIFT = TAG_BITS - 1
 TAG_MASK = (1 << TAG_BITS) - 1
 OP_SHIFT = TAG_BITS
-OP_MASK = 3
-POSITION_SHIFT = OP_SHIFT + 2
+OP_MASK = 7
+POSITION_SHIFT = OP_SHIFT + 3
 
 
 class Undirected(NamedTuple):
@@ -45,11 +47,23 @@ class Undirected(NamedTuple):
 
 
 @inline
+def is_of_edge(op: int | np.int64) -> bool:
+    """Whether an `Op` adds, removes or clears edges."""
+    return bool((op <= Op.REMOVE_EDGE) | (op == Op.CLEAR_EDGES))
+
+
+@inline
+def kind_in(tagged: int) -> int:
+    """Of a detail, or of an arc's key."""
+    return tagged >> 1 & KINDS - 1
+
+
+@inline
 def takes_either_side(undirected: Undirected, detail: int) -> bool:
-    """Whether a record with this detail is such a removal."""
+    """Whether the record of an edge, with this detail, is such a removal."""
     return (  # type: ignore[no-any-return]
-        (detail >> OP_SHIFT & OP_MASK == Op.REMOVE_EDGE)
-        & undirected.by_kind[detail >> 1 & KINDS - 1]
+        (detail >> OP_SHIFT & OP_MASK != Op.ADD_EDGE)
+        & undirected.by_kind[kind_in(detail)]
         & (detail >> POSITION_SHIFT > undirected.after)
     )
 
@@ -72,6 +86,11 @@ def featured_ids(records: Int64s) -> Int64s:
 def columns_for(attribute_width: int) -> int:
     """How many int64 hold so many attributes."""
     return -(-attribute_width // 2)
+
+
+def record_columns(widths: Widths) -> int:
+    """How many a record has in all."""
+    return PLAIN_COLUMNS + 2 * widths.has_times + columns_for(widths.attributes)
 
 
 def with_attributes(rows: Int64s, width: int, attributes: Float32s | None = None) -> Int64s:
@@ -103,7 +122,7 @@ class LastRemovals:
         """Which of the records from place `first` on come after the removals of all they name."""
         vertices = self._removed.find(some[:, VERTEX].copy())
         neighbours = self._removed.find(some[:, NEIGHBOUR].copy())
-        neighbours *= ops_of(some) <= Op.REMOVE_EDGE
+        neighbours *= are_edges(ops_of(some))
         last = np.maximum(self._places[vertices], self._places[neighbours])
         lasting: Bools = first + np.arange(len(some)) > last
         return lasting

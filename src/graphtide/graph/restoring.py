@@ -80,6 +80,7 @@ def restore_patches(
     require_sound(len(distinct(listed.ids)) == len(listed.ids) <= LONGEST_LIST)
     require_sound(np.array_equal(listed.with_leaving(listed.leaving).leaving, listed.leaving))
     require_sound(widths.are_known(listed.ids))
+    graph.clock = min(patch.image.summary.clock for patch in patches)
     _Restoring(graph, patches, progress).run()
     is_symmetric = not any(patch.selects for patch in patches)
     adopt_list(graph, listed._replace(is_gathered=is_gathered), is_symmetric=is_symmetric)

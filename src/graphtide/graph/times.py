@@ -11,6 +11,9 @@ import numpy as np
 from graphtide.graph.cells import Adjacency, start_of, stride_of
 from graphtide.kernels.compiling import inline, uncompiled
 from graphtide.protocol.arrays import Float32s, Int64s
+from graphtide.protocol.schema import KINDS, Schema
+
+FOR_EVER = 1 << 56  # milliseconds
 
 _BITS = 30
 _WORD_BIAS = 1 << _BITS - 1
@@ -47,6 +50,12 @@ def put_time(payloads: Float32s, i: int, time: int) -> None:
     high, low = _words_of(time)
     payloads[i, -2] = np.int32(high).view(np.float32)
     payloads[i, -1] = np.int32(low).view(np.float32)
+
+
+def lifetimes_of(schema: Schema) -> Int64s:
+    """By kind: the age at which an edge is gone, or else `FOR_EVER`."""
+    given = [rule.within_ms or FOR_EVER for rule in schema.keep] or [FOR_EVER]
+    return np.pad(given, (0, KINDS - len(given)), "edge")  # a plain graph has one rule for all
 
 
 def times_in(payloads: Float32s) -> Int64s:

@@ -38,6 +38,7 @@ class Widths:
             tuple(each.width for each in schema.vertex_types),
             schema.attribute_width,
             tuple(each.attribute_width for each in schema.edge_types),
+            schema.has_times,
         )
 
     @property

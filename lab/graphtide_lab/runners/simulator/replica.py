@@ -4,6 +4,8 @@ import random
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from graphtide.dataflow.exchange.rounds import Round
 from graphtide.dataflow.ports import Audit, EmptyFeed, Feed, Offer
 from graphtide.dataflow.repartition import Repartition
@@ -14,6 +16,7 @@ from graphtide.kernels.threads import Pool
 from graphtide.model.weights import Model
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.partition import UNKEYED, Partitioner
+from graphtide.protocol.times import NO_TIME
 from graphtide.protocol.updates import Batch
 from graphtide_lab.runners.simulator.network import Network, Runner
 
@@ -30,6 +33,10 @@ class Log:
 
     batches: list[Batch] = field(default_factory=list)
     marks: list[Audit] = field(default_factory=list)
+    clocks: list[int] = field(default_factory=list)  # by position, or none if it stays at 0
+
+    def clock_at(self, position: int) -> int:
+        return self.clocks[position] if self.clocks else 0
 
 
 class _Feed:
@@ -37,10 +44,10 @@ class _Feed:
 
     def __init__(self, log: Log, index: int, workers: int, chance: random.Random) -> None:
         self._log, self._index, self._workers, self._chance = log, index, workers, chance
-        self._taken = self._held = 0
+        self._sought = self._taken = self._held = 0
 
     def seek(self, position: int) -> None:
-        self._taken = self._held = position
+        self._sought = self._taken = self._held = position
 
     def offer(self) -> Offer:
         self._held = min(self._held + self._chance.choice((0, 1, 1, 5)), len(self._log.batches))
@@ -54,14 +61,15 @@ class _Feed:
             raise AssertionError(f"position {position} was not offered")
         positions = range(self._taken + 1, position + 1)
         own = [(p, self._log.batches[p - 1]) for p in positions if p % self._workers == self._index]
-        return [Batches.of(own[first : first + 2]) for first in range(0, len(own), 2)]
+        runs = [Batches.of(own[first : first + 2]) for first in range(0, len(own), 2)]
+        return [run.at(np.array([self._log.clock_at(p) for p in run.positions])) for run in runs]
 
     def take(self, position: int) -> list[Batches]:
         batches, self._taken = self.peek(position), position
         return batches
 
     def clock_at(self, position: int) -> int:
-        return 0
+        return NO_TIME if position == self._sought else self._log.clock_at(position)
 
 
 def _rounds_of(worker: Worker, feed: Feed) -> Iterator[Round]:

@@ -19,6 +19,7 @@ from graphtide.model.files import load_model, save_program, stand_in
 from graphtide.model.program import Program
 from graphtide.model.weights import Model
 from graphtide.protocol.arrays import Int64s
+from graphtide.protocol.keep import Keep
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.updates import MAX_ID, Batch, Op, Updates, check
 from graphtide_lab.checkers.oracle import Oracle, Reference
@@ -26,6 +27,7 @@ from graphtide_lab.checkers.program_oracle import ProgramOracle
 from graphtide_lab.runners.simulator.models import random_model
 from graphtide_lab.runners.simulator.replica import Deadlock, ImageInSteps, Replica
 from graphtide_lab.runners.simulator.schemas import fit_to_schema, typed_ids
+from graphtide_lab.runners.simulator.times import with_times
 
 _MOST_STEPS = 3_000_000
 _MANY = 255
@@ -55,6 +57,8 @@ class Setup:
     cores: int = 1  # with more, real threads take part, and only the answers repeat exactly
     link_chunks: int | None = None  # the most that a link holds
     program: Program | None = None  # a model in place of those, with its own widths and depth
+    keep: Keep | None = None  # of a model like the stand-in. A program has its own
+    clears: bool = False  # whether the stream has op 4, as it always does if edges have times
 
     @staticmethod
     def draw(seed: int) -> "Setup":
@@ -156,29 +160,42 @@ class _Script(NamedTuple):
     batches: list[Batch]
     ids: Int64s
     references: list[Reference]  # by position
+    clocks: list[int]  # likewise
+
+
+def _timed(
+    random: np.random.Generator, stream: list[Updates], model: Model, setup: Setup
+) -> tuple[list[Updates], list[int]]:
+    if setup.clears or model.schema.has_times:
+        return with_times(random, stream, model.schema)
+    return stream, [0] * len(stream)
 
 
 def _script_for_plain(seed: int, setup: Setup) -> _Script:
-    model_bytes = (random_model if setup.any_model else stand_in)(setup.width, seed, setup.depth)
-    model, (stream, ids) = load_model(model_bytes), _draw_stream(np.random.default_rng(seed), setup)
+    shape, random = (setup.width, seed, setup.depth), np.random.default_rng(seed)
+    model_bytes = random_model(*shape) if setup.any_model else stand_in(*shape, setup.keep)
+    model, (stream, ids) = load_model(model_bytes), _draw_stream(random, setup)
+    stream, clocks = _timed(random, stream, model, setup)
     oracle = Oracle(model_bytes, stand_in=setup.depth == 2 and not setup.any_model)
     references = [oracle.reference(ids)]
-    for updates in stream:
-        oracle.apply(updates)
+    for updates, clock in zip(stream, clocks, strict=True):
+        oracle.apply(updates, clock)
         references.append(oracle.reference(ids))
-    return _Script(model, [check(updates, model.schema) for updates in stream], ids, references)
+    batches = [check(updates, model.schema) for updates in stream]
+    return _Script(model, batches, ids, references, [0, *clocks])
 
 
 def _script_for_program(seed: int, setup: Setup, program: Program) -> _Script:
     model, random = load_model(save_program(program)), np.random.default_rng(seed)
     stream, ids = _draw_stream(random, replace(setup, width=model.schema.width))
-    batches = [check(each, model.schema) for each in fit_to_schema(random, stream, model.schema)]
+    stream, clocks = _timed(random, fit_to_schema(random, stream, model.schema), model, setup)
+    batches = [check(each, model.schema) for each in stream]
     oracle, ids = ProgramOracle(program), typed_ids(ids, model.schema)
     references = [oracle.reference(ids)]
-    for batch in batches:
-        oracle.apply(batch)
+    for batch, clock in zip(batches, clocks, strict=True):
+        oracle.apply(batch, clock)
         references.append(oracle.reference(ids))
-    return _Script(model, batches, ids, references)
+    return _Script(model, batches, ids, references, [0, *clocks])
 
 
 class Trial:
@@ -186,7 +203,7 @@ class Trial:
 
     def __init__(self, seed: int, setup: Setup) -> None:
         self._setup, self._chance = setup, random.Random(~seed)
-        model, batches, self._ids, self._references = (
+        model, batches, self._ids, self._references, clocks = (
             _script_for_program(seed, setup, setup.program)
             if setup.program
             else _script_for_plain(seed, setup)
@@ -198,6 +215,7 @@ class Trial:
         self.replica = Replica(
             model, setup.workers, seed, tuning, setup.partitioner, setup.cores, setup.link_chunks
         )
+        self.replica.log.clocks = clocks if model.schema.has_times else []
         self._images: list[list[Image | None]] = [[None] for _ in range(setup.workers)]
         self._copies: dict[Worker, ImageInSteps] = {}
         self._dumps: dict[Worker, Dump] = {}
@@ -363,6 +381,8 @@ class Trial:
         answers[owned] = embeddings
         if (wrong := self._references[position].wrong(answers)).any():
             raise Violation(f"ids {self._ids[wrong]} are wrong at position {position}")
+        if (clocks := self.replica.log.clocks) and worker.reader.clock != clocks[position]:
+            raise Violation(f"worker {worker.index} has a wrong clock at position {position}")
         if position < self._seen.get(worker, 0):
             raise Violation(f"worker {worker.index} went back to position {position}")
         if any(report.has_findings for report in worker.audits):
@@ -371,9 +391,11 @@ class Trial:
         self.events["reads"] += 1
 
 
-def run_trial(seed: int, any_model: bool = False, program: Program | None = None) -> Counter[str]:
+def run_trial(
+    seed: int, any_model: bool = False, program: Program | None = None, keep: Keep | None = None
+) -> Counter[str]:
     """Run the trial that belongs to a seed, and count what happened in it."""
-    trial = Trial(seed, replace(Setup.draw(seed), any_model=any_model, program=program))
+    trial = Trial(seed, replace(Setup.draw(seed), any_model=any_model, program=program, keep=keep))
     try:
         trial.run()
     except Exception as error:
@@ -387,6 +409,7 @@ def run_trial(seed: int, any_model: bool = False, program: Program | None = None
             dense_passes=counters.dense_passes,
             segments_repaired=counters.segments_repaired,
             resumptions=counters.resumptions,
+            expired_edges=counters.expired_edges,
             split=len(worker.graph.split_owned),
             audits=len(worker.audits),
         )

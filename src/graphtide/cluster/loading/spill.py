@@ -13,7 +13,7 @@ import numpy as np
 
 from graphtide.dataflow.exchange.removals import take_removals
 from graphtide.dataflow.exchange.routing import Routed, join_batches, merge, route
-from graphtide.graph.records import ATTRIBUTES, columns_for, with_attributes
+from graphtide.graph.records import PLAIN_COLUMNS, record_columns
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Bytes, Int64s
 from graphtide.protocol.batches import Batches
@@ -39,7 +39,7 @@ class Spill:
     def write(self, batches: Iterable[Batch]) -> None:
         """Route the batches of a graph that is being loaded, and keep the records."""
         for batch in joined(batches, 4 * self._widths.attributes):
-            self._keep(batch, 0)
+            self._keep(batch, 0, 0)
 
     def write_from_log(self, runs: list[Batches]) -> None:
         """Likewise for batches with their positions, which `read_in_order` gives back.
@@ -50,9 +50,10 @@ class Spill:
             whole = batches.updates
             positions = batches.positions.repeat(np.diff(batches.ends, prepend=0))
             removals, others, positions = take_removals(whole, positions, self._widths)
-            removals = with_attributes(removals, self._widths.attributes)
+            removals = np.pad(removals, ((0, 0), (0, record_columns(self._widths) - PLAIN_COLUMNS)))
             self._append(Routed(removals, others.features[:0]), self._segments)
-            self._keep(others, positions)
+            at = batches.positions.searchsorted(positions)
+            self._keep(others, positions, batches.clocks[at] if self._widths.has_times else 0)
 
     def read(self, buckets: Iterable[int]) -> Iterator[Routed]:
         """The buckets' segments. Whoever hands one to a kernel must first see that it is sound."""
@@ -68,8 +69,10 @@ class Spill:
         records, features = map(np.concatenate, zip(nothing, *self.read([bucket]), strict=True))
         return merge(records, features, after, self._widths)
 
-    def _keep(self, batch: Batch, positions: Int64s | int) -> None:
-        by_bucket = route(batch, len(self._segments), positions, self._partitioner, self._widths)
+    def _keep(self, batch: Batch, positions: Int64s | int, clocks: Int64s | int) -> None:
+        by_bucket = route(
+            batch, len(self._segments), positions, self._partitioner, self._widths, clocks=clocks
+        )
         for segments, routed in zip(self._segments, by_bucket, strict=True):
             self._append(routed, [segments])
         self._file.flush()
@@ -90,7 +93,7 @@ def _pack(routed: Routed) -> list[Bytes]:
 
 def _views(content: Bytes, widths: Widths) -> Routed:
     count = int.from_bytes(content[:8].data, "little")
-    columns = ATTRIBUTES + columns_for(widths.attributes)
+    columns = record_columns(widths)
     records, features = content[8 : 8 + 8 * columns * count], content[8 + 8 * columns * count :]
     return Routed(
         records.view(np.int64).reshape(count, columns),

@@ -23,14 +23,16 @@ from graphtide.dataflow.ports import UNLIMITED, Feed, Garbled
 from graphtide.graph.index import Index
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import (
-    ATTRIBUTES,
     DETAIL,
     LOOP_SHIFT,
     NEIGHBOUR,
     OP_MASK,
     OP_SHIFT,
+    PLAIN_COLUMNS,
     POSITION_SHIFT,
     VERTEX,
+    is_of_edge,
+    record_columns,
 )
 from graphtide.graph.vertex_cut import are_among
 from graphtide.kernels.compiling import inline, kernel
@@ -61,7 +63,7 @@ class CheckedRouter(Router):
         super().__init__(graph, positions)
         self._counters = counters
         widths = graph.widths
-        columns = max(widths.widest, widths.attributes + 1)  # a record may have one of padding
+        columns = max(widths.widest, 2 * record_columns(widths))
         weights = _ODD ** np.arange(1, columns + 1, dtype=np.uint64)
         self._shapes = _Shapes(weights, widths.spans * widths.unit, widths.attributes_by_kind)
 
@@ -134,6 +136,7 @@ class _Taken(NamedTuple):
     features: Words
     attributes: Words
     positions: Int64s  # by batch
+    clocks: Int64s  # likewise, if edges have times
     bounds: Int64s  # [batches + 1, 3]: where each begins in those three
     is_cut: Bools  # [2, updates], by src and dst: its owner keeps nothing of the edge; or empty
     removed: Int64s  # [2, updates]: a number above 0 for an end that any batch removes; or empty
@@ -158,6 +161,7 @@ class _Taken(NamedTuple):
             updates.features.view(np.uint32).ravel(),
             updates.attributes.view(np.uint32),
             batches.positions,
+            batches.clocks if graph.widths.has_times else batches.clocks[:0],
             batches.bounds * (1, graph.widths.unit, 1),
             is_cut,
             removed,
@@ -177,12 +181,20 @@ def _hash(row_hash: np.uint64, vertex: int, neighbour: int, detail: int) -> np.u
 
 
 @inline
-def _hash_row(words: Words, first: int, count: int, shapes: _Shapes) -> np.uint64:
-    """Zeros add nothing, so it is the same with padding and without."""
+def _hash_row(words: Words, first: int, count: int, shapes: _Shapes, after: int) -> np.uint64:
+    """As the words `after` so many others. Zeros add nothing, so padding does not matter."""
     bits = np.uint64(0)
     for column in range(count):
-        bits += shapes.weights[np.uint64(column)] * words[np.uint64(first + column)]
+        bits += shapes.weights[np.uint64(after + column)] * words[np.uint64(first + column)]
     return bits
+
+
+@inline
+def _hash_pair(number: int, pair: int, shapes: _Shapes) -> np.uint64:
+    """As `_hash_row`, of the two words of an int64 that comes after so many others."""
+    both, half = np.uint64(number), np.uint64(32)
+    low, high = shapes.weights[2 * pair], shapes.weights[2 * pair + 1]
+    return low * (both << half >> half) + high * (both >> half)  # type: ignore[no-any-return]
 
 
 @inline
@@ -221,6 +233,7 @@ def _sum_batch(
     """Add up each worker's records. Going backwards, it meets a removal before what that undoes."""
     updates, removed, removed_at = taken.updates, taken.removed, taken.removed_at
     has_cuts, has_removals = taken.is_cut.size > 0, removed.size > 0
+    has_times = len(taken.clocks) > 0
     feature, attribute = taken.bounds[batch + 1, 1], taken.bounds[batch + 1, 2]
     position, removals, of_removals = taken.positions[batch], 0, np.uint64(0)
     for i in range(taken.bounds[batch + 1, 0] - 1, taken.bounds[batch, 0] - 1, -1):
@@ -233,12 +246,15 @@ def _sum_batch(
         if op == Op.SET_FEATURES:
             count = shapes.features[src >> TYPE_SHIFT]
             feature -= count
-            row_hash = _hash_row(taken.features, feature, count, shapes)
-        elif attribute:
+            row_hash = _hash_row(taken.features, feature, count, shapes, 0)
+        elif attribute and op != Op.CLEAR_EDGES:
             count = shapes.attributes[updates.kind[i]]
             attribute -= count
-            row_hash = _hash_row(taken.attributes, attribute, count, shapes)
-        is_edge = op <= Op.REMOVE_EDGE
+            row_hash = _hash_row(taken.attributes, attribute, count, shapes, 4 * has_times)
+        if has_times:
+            row_hash += _hash_pair(updates.time[i], 0, shapes)
+            row_hash += _hash_pair(taken.clocks[batch], 1, shapes)
+        is_edge = is_of_edge(op)
         if has_removals and (
             removed_at[removed[0, i]] == position
             or (is_edge and removed_at[removed[1, i]] == position)
@@ -266,12 +282,10 @@ def _count_features(work: Work, records: Int64s, by_type: Int64s, counts: Int64s
 
 @inline
 def _hash_attributes(records: Int64s, i: int, shapes: _Shapes) -> np.uint64:
-    """As `_hash_row`, of those in a record."""
-    bits, half = np.uint64(0), np.uint64(32)
-    for pair in range(records.shape[1] - ATTRIBUTES):
-        both = np.uint64(records[i, ATTRIBUTES + pair])
-        bits += shapes.weights[2 * pair] * (both << half >> half)
-        bits += shapes.weights[2 * pair + 1] * (both >> half)
+    """As `_hash_row`, of those in a record, and of its time and clock."""
+    bits = np.uint64(0)
+    for pair in range(records.shape[1] - PLAIN_COLUMNS):
+        bits += _hash_pair(records[i, PLAIN_COLUMNS + pair], pair, shapes)
     return bits
 
 
@@ -295,7 +309,7 @@ def _sum_records(
             detail, row_hash = records[i, DETAIL], _hash_attributes(records, i, shapes)
             if detail >> OP_SHIFT & OP_MASK == Op.SET_FEATURES:
                 width = min(rows_set_by(records, i, shapes.features), len(features) - feature)
-                row_hash += _hash_row(features, feature, width, shapes)
+                row_hash += _hash_row(features, feature, width, shapes, 0)
                 feature += width
             position = detail >> POSITION_SHIFT
             count += (after < position) & (previous <= position) & (position <= end)

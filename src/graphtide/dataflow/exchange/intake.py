@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphtide.graph.records import ATTRIBUTES, columns_for
+from graphtide.graph.records import record_columns
 from graphtide.graph.widths import Widths
 from graphtide.kernels.compiling import kernel
 from graphtide.protocol.arrays import Int32s, Int64s
@@ -35,7 +35,7 @@ class Intake(NamedTuple):
 
 def record_bytes(widths: Widths) -> int:
     """Without features."""
-    return 8 * (ATTRIBUTES + columns_for(widths.attributes))
+    return 8 * record_columns(widths)
 
 
 def most_intake_bytes(batch: Batch, widths: Widths) -> int:
@@ -106,7 +106,7 @@ def _count_fitting(
             owner = owners[end, i]
             if owner >= 0:
                 left[_BYTES, owner] -= size
-                left[_ADDITIONS, owner] -= op != Op.REMOVE_EDGE
+                left[_ADDITIONS, owner] -= (op != Op.REMOVE_EDGE) & (op != Op.CLEAR_EDGES)
                 least_left, left_in_all = min(least_left, left[_BYTES, owner]), left_in_all - size
                 if left[_ADDITIONS, owner] < 0:
                     return i

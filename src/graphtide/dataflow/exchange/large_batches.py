@@ -10,7 +10,7 @@ applies it before any record that it holds.
 
 import hashlib
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,9 +22,18 @@ from graphtide.dataflow.exchange.tables import Broadcast, Table
 from graphtide.dataflow.ports import Feed, Garbled
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput
+from graphtide.protocol.times import MAX_TIME
 from graphtide.protocol.updates import Batch, decode, pack, slices_of
 
 SLICE_BYTES = 1 << 20  # of records. A batch with no more than that is always routed
+
+_CLOCK_BYTES = 8  # which go before the batch, if edges have times
+
+
+class _Large(NamedTuple):
+    position: int
+    clock: int
+    batch: Batch
 
 
 class SlicingRouter(CheckedRouter):
@@ -32,8 +41,8 @@ class SlicingRouter(CheckedRouter):
 
     def rewind(self, position: int) -> None:
         super().rewind(position)
-        self._to_send: tuple[int, Batch] | None = None  # from `limit` to `route`
-        self._whole: tuple[int, Batch] | None = None  # from `hold` to its window
+        self._to_send: _Large | None = None  # from `limit` to `route`
+        self._whole: _Large | None = None  # from `hold` to its window
 
     def limit(self, feed: Feed, reach: int, shares: Shares) -> int:
         """As the router's, but it stops before a large batch, or at one that is the next."""
@@ -49,12 +58,13 @@ class SlicingRouter(CheckedRouter):
         large = next((each for each in suspects if is_large(each[1])), None)
         if large is None:
             return super().limit(feed, reach, shares)
-        position, _ = large
+        position, batch = large
         if position <= self._routed_to:
             return min(reach, self._routed_to)
         if position > self._released_to + 1:
             return super().limit(feed, position - 1, shares)
-        self._to_send = large
+        clock = feed.clock_at(position) if widths.has_times else 0
+        self._to_send = _Large(position, clock, batch)
         return position
 
     def route(self, feed: Feed, reach: int) -> list[Table | Broadcast]:
@@ -63,36 +73,41 @@ class SlicingRouter(CheckedRouter):
             self._routed_to = reach
         tables, record = super().route(feed, reach), b""
         if self._to_send:
-            record, self._to_send = pack(self._to_send[1]), None
+            (_, clock, batch), self._to_send = self._to_send, None
+            record = clock.to_bytes(_CLOCK_BYTES) * self._graph.widths.has_times + pack(batch)
         return [*tables, Broadcast(np.frombuffer(record, np.uint8).reshape(-1, 1))]
 
     def hold(self, *tables: NDArray[Any]) -> None:
         super().hold(*tables[:-1])
         if len(tables[-1]):
-            self._whole = self._released_to + 1, self._decode(tables[-1])
+            self._whole = self._decode(tables[-1].ravel().data)
             self._owed -= self._sum_whole(*self._whole)[self._graph.worker]
 
     def release_in_parts(self, after: int, end: int) -> Iterator[Routed]:
         """As `release`, to be applied in turn. All are checked before the first is given."""
         rest = self.release(after, end)
-        if self._whole and self._whole[0] <= end:
-            (position, batch), self._whole = self._whole, None
-            if position > after:
-                yield from self._records_in_slices(position, batch)
+        if self._whole and self._whole.position <= end:
+            large, self._whole = self._whole, None
+            if large.position > after:
+                yield from self._records_in_slices(*large)
         yield rest
 
-    def _decode(self, record: NDArray[np.uint8]) -> Batch:
+    def _decode(self, sent: memoryview) -> _Large:
+        start = _CLOCK_BYTES * self._graph.widths.has_times
+        if (clock := int.from_bytes(sent[:start])) > MAX_TIME:
+            raise Garbled("a peer's large batch is not one of the log: its clock is out of range")
         try:
-            return decode(record.ravel().data, self._graph.schema, has_size_limits=False)
+            batch = decode(sent[start:], self._graph.schema, has_size_limits=False)
+            return _Large(self._released_to + 1, clock, batch)
         except InvalidInput as error:
             raise Garbled(f"a peer's large batch is not one of the log: {error}") from error
 
-    def _records_in_slices(self, position: int, batch: Batch) -> Iterator[Routed]:
+    def _records_in_slices(self, position: int, clock: int, batch: Batch) -> Iterator[Routed]:
         """They are made twice, since there is no memory to keep those that have been checked."""
         graph = self._graph
         size = max(1, SLICE_BYTES // (2 * record_bytes(graph.widths)))
         parts = (Batches.of([(position, each)]) for each in slices_of(batch, graph.schema, size))
-        slices = [join_batches([each], graph.widths) for each in parts]
+        slices = [join_batches([each.at(clock)], graph.widths) for each in parts]
         for each in slices:
             made = self._sum_routed(self._own_records(each), position - 1, position)
             self._require(made, super()._sum_batches(each)[graph.worker], position - 1)
@@ -103,9 +118,9 @@ class SlicingRouter(CheckedRouter):
             return self._sum_whole(*self._to_send)
         return super()._sum_batches(batches)
 
-    def _sum_whole(self, position: int, batch: Batch) -> Sums:
+    def _sum_whole(self, position: int, clock: int, batch: Batch) -> Sums:
         """It counts as one record, for each worker whose graph lacks it."""
-        digest = hashlib.blake2b(b"%d " % position, digest_size=8)
+        digest = hashlib.blake2b(b"%d %d " % (position, clock), digest_size=8)
         for column in batch:
             digest.update(np.ascontiguousarray(column).ravel().data)
         sums = np.zeros((self._graph.workers, 2), np.uint64)

@@ -11,7 +11,7 @@ from graphtide.graph.index import Index
 from graphtide.graph.records import OP_SHIFT, POSITION_SHIFT
 from graphtide.graph.widths import Widths
 from graphtide.protocol.arrays import Bools, Int64s
-from graphtide.protocol.updates import Batch, Op
+from graphtide.protocol.updates import Batch, Op, are_edges
 
 NO_RECORDS = np.zeros((0, 3), np.int64)
 
@@ -20,7 +20,7 @@ _UPDATE_BITS = 32
 
 def has_removals(updates: Batch) -> bool:
     """Whether any of the updates removes a vertex."""
-    return bool(updates.op.max(initial=0) == Op.REMOVE_VERTEX)
+    return bool((updates.op == np.uint8(Op.REMOVE_VERTEX)).any())
 
 
 def take_removals(
@@ -28,7 +28,7 @@ def take_removals(
 ) -> tuple[Int64s, Batch, Int64s]:
     """The removals' records, the updates that outlast them, and those updates' positions.
 
-    `positions` has one for each update, and does not fall. The records have no attributes' columns.
+    `positions` has one for each update, and does not fall. The records have only three columns.
     """
     removals = np.flatnonzero(updates.op == Op.REMOVE_VERTEX)
     details = positions[removals] << POSITION_SHIFT | int(Op.REMOVE_VERTEX) << OP_SHIFT
@@ -48,7 +48,7 @@ def _are_undone(updates: Batch, positions: Int64s, removals: Int64s) -> Bools:
     undone: Bools = updates.op == Op.REMOVE_VERTEX
     removed = Index()
     keys = np.sort(removed.add(updates.src[removals]) << _UPDATE_BITS | removals)
-    for ids, matter in ((updates.src, ~undone), (updates.dst, updates.op <= Op.REMOVE_EDGE)):
+    for ids, matter in ((updates.src, ~undone), (updates.dst, are_edges(updates.op))):
         numbers = removed.find(ids.copy()) * matter
         named = np.flatnonzero(numbers)
         vertices = numbers[named] << _UPDATE_BITS

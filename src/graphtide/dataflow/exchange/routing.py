@@ -22,20 +22,22 @@ from graphtide.dataflow.exchange.tables import Broadcast, Table
 from graphtide.dataflow.ports import Feed, Garbled
 from graphtide.graph.partition import Partition
 from graphtide.graph.records import (
-    ATTRIBUTES,
+    CLOCK,
     DETAIL,
     LOOP_SHIFT,
     NEIGHBOUR,
     OP_MASK,
     OP_SHIFT,
+    PLAIN_COLUMNS,
     POSITION_SHIFT,
+    TIME,
     VERTEX,
     attributes_of,
     columns_for,
     featured_ids,
     ops_of,
     positions_of,
-    with_attributes,
+    record_columns,
 )
 from graphtide.graph.vertex_cut import are_among
 from graphtide.graph.widths import Widths
@@ -45,7 +47,8 @@ from graphtide.protocol.arrays import Float32s, Int32s, Int64s
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide.protocol.schema import MAX_VERTEX_TYPES, TYPE_SHIFT
-from graphtide.protocol.updates import Batch, Op
+from graphtide.protocol.times import MAX_TIME, MIN_TIME, NO_TIME
+from graphtide.protocol.updates import Batch, Op, are_edges
 
 _NOBODY = -1
 _UPDATES_AT_ONCE = 1 << 11
@@ -64,7 +67,7 @@ class Routed(NamedTuple):
     @staticmethod
     def empty(widths: Widths) -> "Routed":
         """No records, of the right shape."""
-        return Routed(with_attributes(NO_RECORDS, widths.attributes), widths.zeros())
+        return Routed(np.zeros((0, record_columns(widths)), np.int64), widths.zeros())
 
     def is_sound(self, widths: Widths, pool: Pool | None = None) -> bool:
         """Whether kernels may see it. Anything that was received must be asked first."""
@@ -73,12 +76,21 @@ class Routed(NamedTuple):
         found = (pool or Pool()).share(
             len(records), _RECORDS_AT_ONCE, _inspect, *given, widths.spans
         )
+        first_attribute = record_columns(widths) - columns_for(widths.attributes)
         return (
             all(rows >= 0 for rows in found)
             and sum(found) == len(self.features)
             and widths.are_known(records[:, :DETAIL])
-            and bool(np.isfinite(records[:, ATTRIBUTES:].view(np.float32)).all())
+            and bool(np.isfinite(records[:, first_attribute:].view(np.float32)).all())
+            and (not widths.has_times or _are_times(records))
         )
+
+
+def _are_times(records: Int64s) -> bool:
+    """Removals of vertices may lack those columns."""
+    times, clocks = records[:, TIME : TIME + 1], records[:, CLOCK : CLOCK + 1].view(np.uint64)
+    are_sound = ((times >= MIN_TIME) | (times == NO_TIME)) & (times <= MAX_TIME)
+    return bool(are_sound.all() and clocks.max(initial=0) <= MAX_TIME)
 
 
 class Router:
@@ -145,13 +157,15 @@ class Router:
 
     def _deal_batches(self, batches: Batches) -> tuple[list[Table], Int64s]:
         """The tables of records and of features, and the removals of vertices."""
-        graph, removals = self._graph, NO_RECORDS
+        graph, removals, clocks = self._graph, NO_RECORDS, batches.clocks
         joined, positions, ends = batches.updates, batches.positions, batches.ends
         if has_removals(joined):
             positions = positions.repeat(np.diff(ends, prepend=0))
             removals, joined, positions = take_removals(joined, positions, graph.widths)
             ends = np.arange(len(positions)) + 1
-        addressed = _Addressed.of(joined, positions, ends, self._receivers(joined), graph.widths)
+            clocks = _clocks_at(positions, batches.positions, clocks)
+        owners = self._receivers(joined)
+        addressed = _Addressed.of(joined, (positions, ends, clocks), owners, graph.widths)
         return _deal(addressed, graph.workers, graph.pool), removals
 
     def _own_records(self, batches: Batches) -> Routed:
@@ -168,7 +182,7 @@ class Router:
             lead = graph.split_ranks.ranks(updates.dst) - graph.split_ranks.ranks(updates.src)
             if len(graph.leaving):  # unless it is gathering that end's edges
                 lead[are_among(np.where(lead > 0, updates.src, updates.dst), graph.leaving)] = 0
-            owners[0, (lead > 0) & (updates.op <= Op.REMOVE_EDGE)] = _NOBODY
+            owners[0, (lead > 0) & are_edges(updates.op)] = _NOBODY
             owners[1, lead < 0] = _NOBODY
         return owners
 
@@ -179,27 +193,35 @@ def route(
     positions: Int64s | int = 0,
     partitioner: Partitioner = UNKEYED,
     widths: Widths | None = None,
+    *,
+    clocks: Int64s | int = 0,
 ) -> list[Routed]:
     """What each partition gets of a batch, if no vertex is split.
 
-    `positions` is one for the whole batch, or one for each update. Each partition gets its own
-    copy of every removal of a vertex, so take those out first if the partitions are many. Without
-    `widths` the graph is plain, and has no attributes.
+    `positions` and `clocks` are one for the whole batch, or one for each update. Each partition
+    gets its own copy of every removal of a vertex, so take those out first if the partitions are
+    many. Without `widths` the graph is plain, and has no attributes or times.
     """
     widths = widths or Widths(batch.features.shape[1])
     batch = batch._replace(features=batch.features.reshape(-1, widths.unit))
     batch = Batch._make(np.require(column, None, ["C", "W", "A"]) for column in batch)
     pool, positions, removals = Pool(), np.array(positions, np.int64, ndmin=1), NO_RECORDS
+    clocks = np.broadcast_to(clocks, len(positions))
     if has_removals(batch):
-        removals, batch, positions = take_removals(
-            batch, np.resize(positions, len(batch.op)), widths
-        )
+        given = positions
+        removals, batch, positions = take_removals(batch, np.resize(given, len(batch.op)), widths)
+        clocks = _clocks_at(positions, given, clocks)
     ends = np.arange(len(batch.op) + 1 - len(positions), len(batch.op) + 1)
     owners = _owners(batch, workers, partitioner, pool)
-    records, features = _deal(_Addressed.of(batch, positions, ends, owners, widths), workers, pool)
+    addressed = _Addressed.of(batch, (positions, ends, clocks), owners, widths)
+    records, features = _deal(addressed, workers, pool)
     parts = zip(records.split(), features.split(), strict=True)
     first = Routed(removals, widths.zeros())
     return [_merged([first, Routed(*part)], widths, pool) for part in parts]
+
+
+def _clocks_at(wanted: Int64s, positions: Int64s, clocks: Int64s) -> Int64s:
+    return clocks.take(positions.searchsorted(wanted), mode="clip") if len(clocks) else clocks
 
 
 def merge(records: Int64s, features: Float32s, after: int, widths: Widths) -> Routed:
@@ -268,13 +290,17 @@ class _Addressed(NamedTuple):
     ends: Int64s  # by batch: where its updates end
     owners: Int32s  # [2, updates]: of src and of dst
     spans: Int64s  # as in `Widths`
-    attributes: Int64s  # [updates, columns], as a record has them
+    attributes: Int64s  # [updates, columns]: with any times, all that follows a record's detail
 
     @staticmethod
     def of(
-        updates: Batch, positions: Int64s, ends: Int64s, owners: Int32s, widths: Widths
+        updates: Batch, by_batch: tuple[Int64s, Int64s, Int64s], owners: Int32s, widths: Widths
     ) -> "_Addressed":
-        packed = np.zeros((len(updates.op), columns_for(widths.attributes)), np.int64)
+        positions, ends, clocks = by_batch
+        packed = np.zeros((len(updates.op), record_columns(widths) - PLAIN_COLUMNS), np.int64)
+        if widths.has_times:
+            packed[:, TIME - PLAIN_COLUMNS] = updates.time if len(updates.time) else NO_TIME
+            packed[:, CLOCK - PLAIN_COLUMNS] = clocks.repeat(np.diff(ends, prepend=0))
         if widths.attributes:
             counts = widths.count_attributes(updates.op, updates.kind)
             are_given = np.arange(widths.attributes) < counts[:, np.newaxis]
@@ -305,7 +331,7 @@ def _deal(addressed: _Addressed, workers: int, pool: Pool) -> list[Table]:
     """The tables of records and of features. Blocks of updates are counted, and then written."""
     blocks, rows = -(-len(addressed.updates.op) // _UPDATES_AT_ONCE), addressed.updates.features
     counts = np.zeros((blocks, 2, workers + _PADDING), np.int64)
-    columns = ATTRIBUTES + addressed.attributes.shape[1]
+    columns = PLAIN_COLUMNS + addressed.attributes.shape[1]
     deal = partial(pool.share, blocks, 1, _deal_blocks, addressed, _UPDATES_AT_ONCE)
     deal(counts, np.zeros(blocks, np.int64), np.empty((0, columns), np.int64), rows[:0])
     totals, before = counts.sum(axis=0), counts.cumsum(axis=0) - counts
@@ -349,7 +375,7 @@ def _give(
     if len(records):
         records[at, VERTEX], records[at, NEIGHBOUR], records[at, DETAIL] = row
         for column in range(packed.shape[1]):
-            records[at, ATTRIBUTES + column] = packed[i, column]
+            records[at, PLAIN_COLUMNS + column] = packed[i, column]
 
 
 @inline
