@@ -9,18 +9,21 @@ The worker is that of `one_of_many.py`. Each chore is run between or inside ordi
 import argparse
 import multiprocessing
 import pickle
+import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import psutil
 
-from graphtide.dataflow.exchange.rounds import carrying
+from graphtide.dataflow.exchange.grid import Grid
+from graphtide.dataflow.exchange.rounds import END, Chunk, carrying
 from graphtide.dataflow.ports import Audit
 from graphtide.dataflow.warmup import compile_kernels
 from graphtide.dataflow.worker import Worker
@@ -37,15 +40,15 @@ from graphtide.model.files import load_model, stand_in
 from graphtide.node import tuning
 from graphtide.protocol.partition import UNKEYED
 from graphtide.snapshots.migration import FlatImage, upgrade
-from graphtide_lab.micro import one_of_many
-from graphtide_lab.micro.one_of_many import (
+from graphtide_lab.micro import made_up_partition as made_up
+from graphtide_lab.micro.made_up_partition import (
     EDGE_CHANGES,
     FEATURE_CHANGES,
     RANDOM,
     Array,
     chunks_of,
-    say,
 )
+from graphtide_lab.micro.one_of_many import say
 from graphtide_lab.workloads.marketplace import SHARE_EDGES, SHARE_VERTICES
 
 WINDOW_S, WIDTH = 0.6, 16
@@ -68,6 +71,36 @@ def report() -> None:
     COSTS.clear()
 
 
+def run_alone(exchange: Any, grid: Grid, chunks: Iterable[Array] = ()) -> int:
+    """Carry out a round in which one member sends these chunks of rows. Returns the bytes sent."""
+    peers, sent, woken = grid.peers, 0, threading.Semaphore(0)
+    exchange.wake = woken.release
+    member = next(peer for peer in peers if peer in grid.members)
+    arriving = chain(
+        ((peer, END) for peer in peers if peer != member),
+        ((member, Chunk(0, data)) for data in chunks),
+        [(member, END)],
+    )
+    while not exchange.is_over:
+        while due := exchange.advance():
+            for peer in due:
+                while chunk := exchange.next_chunk(peer):
+                    sent += len(chunk.data)
+        if exchange.work() or exchange.is_over:
+            continue
+        if exchange.has_room(member) and (arrival := next(arriving, None)):
+            exchange.receive(*arrival)
+        elif exchange.is_computing:
+            woken.acquire()
+    return sent
+
+
+def run_layers(worker: Worker, chunks_by_layer: Iterable[Iterable[Array]]) -> int:
+    """Returns the bytes sent."""
+    rounds = zip(worker._run_layers([]), chunks_by_layer, strict=True)
+    return sum(run_alone(exchange, worker.grid, chunks) for exchange, chunks in rounds)
+
+
 class Rig:
     """A worker, and windows for it. Two sets of rows take turns, as drawing them is slow."""
 
@@ -82,22 +115,22 @@ class Rig:
         numbers = worker.graph.index.find(ids)
 
         def whole_rows(layer: int, some: Array | slice) -> Iterator[Array]:
-            return chunks_of(worker, layer, numbers[some], degrees[some], one_of_many.first_rows)
+            return chunks_of(worker, layer, numbers[some], degrees[some], made_up.first_rows)
 
-        one_of_many.run_layers(worker, [whole_rows(layer, slice(None)) for layer in (0, 1)])
+        run_layers(worker, [whole_rows(layer, slice(None)) for layer in (0, 1)])
         worker._publish()
         by_features = FEATURE_CHANGES / SHARE_VERTICES * WINDOW_S
         rates = 0, by_features + EDGE_CHANGES / SHARE_EDGES * WINDOW_S
         self._rows = [
             [
-                list(whole_rows(layer, one_of_many.draw_changed(degrees, by_features, rate)))
+                list(whole_rows(layer, made_up.draw_changed(degrees, by_features, rate)))
                 for layer, rate in enumerate(rates)
             ]
             for _ in range(2)
         ]
 
     def records(self) -> tuple[Array, Array]:
-        return one_of_many.records_of(self.worker, WINDOW_S * self.shares)
+        return made_up.records_of(self.worker, WINDOW_S * self.shares)
 
     def window(self, name: str, first: Callable[[Changes], object] = lambda _: None) -> None:
         worker, records = self.worker, self.records()
@@ -106,7 +139,7 @@ class Rig:
             worker._changes = Changes()
             first(worker._changes)
             worker.graph.apply(*records, worker._changes)
-            one_of_many.run_layers(worker, self._rows[0])
+            run_layers(worker, self._rows[0])
             worker.vertex_cuts.survey(worker._changes)
             worker._publish()
 
@@ -119,16 +152,18 @@ def first_windows(rig: Rig) -> None:
     with timed("statistics"):
         rig.worker.graph.largest_hubs(8)
         rig.worker.graph.fullness()
+    with timed("counting edges"):
+        rig.worker.graph.count_edge_ends()
 
 
 def audits(rig: Rig) -> None:
-    for stripe, stripes in ((0, 256), (1, 256), (2, 256), (0, 61)):
+    for stripe, stripes in ((0, 1024), (1, 1024), (2, 1024), (0, 256), (0, 61)):
         rig.worker._due_audit = Audit(0, stripe, stripes)
         with timed(f"an audit of 1/{stripes}"):
             rig.worker.audit()
             audit: Any = rig.worker._audit
             for exchange in carrying(*audit.exchanges()):
-                one_of_many.run_alone(exchange, rig.worker.grid)
+                run_alone(exchange, rig.worker.grid)
         rig.worker._publish()
 
 
@@ -219,9 +254,7 @@ def draw(options: argparse.Namespace) -> list[Any]:
     if options.cache and options.cache.exists():
         return list(pickle.loads(options.cache.read_bytes()))
     with multiprocessing.Pool(1) as pool:
-        drawn = list(
-            pool.apply(one_of_many.draw_image, [options.workers, WIDTH, 1, options.shares])
-        )
+        drawn = list(pool.apply(made_up.draw_image, [options.workers, WIDTH, 1, options.shares]))
     if options.cache:
         options.cache.write_bytes(pickle.dumps(drawn))
     return drawn
