@@ -22,7 +22,7 @@ import numpy as np
 from graphtide.dataflow.counters import Counters
 from graphtide.dataflow.exchange.grid import Grid
 from graphtide.dataflow.exchange.packing import Packed, deal, largest_bytes, pack, parse, unpack
-from graphtide.dataflow.exchange.rounds import Addressed, Channel, Job, Round
+from graphtide.dataflow.exchange.rounds import WORTH_TAKING_BYTES, Addressed, Channel, Job, Round
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES, Garbled
 from graphtide.graph.cells import (
     Adjacency,
@@ -141,9 +141,10 @@ class Multicast:
         take: _Handler,
     ) -> Channel:
         slices = [partial(self._pack, order, lacking) for order in orders]
-        # One core had better work on a chunk at once, while that is in its cache.
+        # One core had better work on chunks while they are in its cache.
         has_helpers = self._graph.pool.cores > 1
-        taken_bytes = _SLICES_TAKEN_AT_ONCE * SLICE_BYTES * has_helpers
+        taken_bytes = _SLICES_TAKEN_AT_ONCE * SLICE_BYTES
+        taken_bytes = taken_bytes if has_helpers else min(WORTH_TAKING_BYTES, SLICE_BYTES)
         carried = _Batches(self._hand_on, SLICE_BYTES, has_helpers)
         return _RowChannel(slices, carried, _Batches(take, taken_bytes, has_helpers))
 

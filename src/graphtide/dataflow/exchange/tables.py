@@ -1,10 +1,16 @@
 """Exchanges of tables: each row goes to one worker, or to all, through the grid.
 
 A carrier waits for all that it is to hand on, so that each member gets one message from it.
+
+    message | counts: int64 [tables, places] | the rows of each table in turn
+
+A *place* is one of the workers that the message is for. A broadcast counts as being for the first.
+Among 1,000 workers a window has 360 messages, most of them tiny. So each is cut and joined as plain
+bytes, and NumPy is called only for all of them together.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -56,7 +62,8 @@ class TableChannel:
         self._grid, self._make, self._waits = grid, make, waits
         self._are_broadcast: list[bool] = []
         # This worker's own message is never written out: with few workers it is most of the rows.
-        self._own = _Parts(np.zeros(0, np.int64), [])
+        self._own_counts = np.zeros((0, 1), np.int64)
+        self._own_rows: list[NDArray[Any]] = []
         self._carried: dict[int, list[Bytes]] = defaultdict(list)
         self._taken: dict[int, list[Bytes]] = defaultdict(list)
 
@@ -82,8 +89,7 @@ class TableChannel:
 
         One sender's rows stay together and in order, and senders come in one order in all tables.
         """
-        messages = self._messages(self._taken, 1)
-        return [_rows_of(messages, number) for number in range(len(self._own.rows))]
+        return self._together(self._taken)[1]
 
     def _send(self, _: int) -> Addressed:
         grid, tables = self._grid, self._make()
@@ -91,24 +97,58 @@ class TableChannel:
         return self._address(tables, grid.carriers if grid.has_carriers else _places(grid))
 
     def _hand_on(self, _: int) -> Addressed:
-        places = len(self._grid.members)
-        got = self._messages(self._carried, places)
+        counts, by_table = self._together(self._carried)
+        members = len(self._grid.members)
+        places = np.arange(len(counts) * members) % members
         tables = [
-            Broadcast(_rows_of(got, number))
-            if is_broadcast
-            else Table.sort(_rows_of(got, number), _places_of(got, number), places)
-            for number, is_broadcast in enumerate(self._are_broadcast)
+            Broadcast(rows)
+            if self._are_broadcast[number]
+            else Table.sort(rows, places.repeat(counts[:, number].ravel()), members)
+            for number, rows in enumerate(by_table)
         ]
         return self._address(tables, _places(self._grid))
 
     def _address(self, tables: Sequence[Table | Broadcast], to: Mapping[int, range]) -> Addressed:
-        messages = _divide(tables, to, self._grid.index)
-        self._own = messages.pop(self._grid.index)
-        return [(peer, chunk) for peer, parts in messages.items() for chunk in _chunks_of(parts)]
+        """A message for each of those peers that has any rows for its range of workers."""
+        firsts = [workers.start for workers in to.values()]
+        counts = np.zeros((len(tables), max(workers.stop for workers in to.values())), np.int64)
+        bounds = np.zeros((len(to), len(tables), 2), np.int64)  # of the rows that each peer gets
+        for number, table in enumerate(tables):
+            if isinstance(table, Broadcast):
+                counts[number, firsts] = bounds[:, number, 1] = len(table.rows)
+            elif len(table.rows):
+                counts[number] = table.counts
+                bounds[:, number, 1] = np.add.reduceat(table.counts, firsts).cumsum()
+                bounds[1:, number, 0] = bounds[:-1, number, 1]
+        filled = [(n, *_as_bytes(each.rows)) for n, each in enumerate(tables) if len(each.rows)]
+        chunks: list[tuple[int, Bytes]] = []
+        for (peer, workers), at in zip(to.items(), bounds.tolist(), strict=True):
+            if peer == self._grid.index:
+                self._own_counts = counts[:, workers.start : workers.stop]
+                self._own_rows = [each.rows[slice(*at[n])] for n, each in enumerate(tables)]
+                continue
+            parts = [data[at[n][0] * size : at[n][1] * size] for n, data, size in filled]
+            if any(parts):
+                header = counts[:, workers.start : workers.stop].tobytes()
+                chunks += [(peer, chunk) for chunk in _chunks_of([header, *parts])]
+        return chunks
 
-    def _messages(self, received: dict[int, list[Bytes]], places: int) -> list["_Parts"]:
-        whole = (_joined(received.pop(sender)) for sender in sorted(received))
-        return [self._own, *(_parse(message, self._own.rows, places) for message in whole)]
+    def _together(self, received: dict[int, list[Bytes]]) -> tuple[Int64s, list[NDArray[Any]]]:
+        """Of its own message and those: counts [messages, tables, places], and rows by table."""
+        own = self._own_counts[np.newaxis]
+        messages = [_joined(received.pop(sender)) for sender in sorted(received)]
+        if not messages:
+            return own, self._own_rows
+        counts, bounds = _parse(messages, self._own_rows, own.shape[2])
+        by_table = []
+        for rows, starts, stops in zip(self._own_rows, bounds, bounds[1:], strict=False):
+            if starts == stops:
+                by_table.append(rows)
+                continue
+            parts = [each[a:b] for each, a, b in zip(messages, starts, stops, strict=True)]
+            joined = bytearray().join([_as_bytes(rows)[0], *parts])
+            by_table.append(np.frombuffer(joined, rows.dtype).reshape(-1, rows.shape[1]))
+        return np.concatenate([own, counts]), by_table
 
 
 def scatter(grid: Grid, *tables: Table | Broadcast) -> Generator[Round, None, list[NDArray[Any]]]:
@@ -124,10 +164,9 @@ def tell_all(grid: Grid, *numbers: int) -> Generator[Round, None, list[list[int]
     return by_worker(told)
 
 
-def announcement(grid: Grid, *numbers: int) -> Table:
-    """A table that tells every worker these numbers."""
-    rows = np.tile(np.array([grid.index, *numbers], np.int64), (grid.workers, 1))
-    return Table(rows, np.ones(grid.workers, np.int64))
+def announcement(grid: Grid, *numbers: int) -> Broadcast:
+    """What tells every worker these numbers."""
+    return Broadcast(np.array([[grid.index, *numbers]], np.int64))
 
 
 def by_worker(announced: Int64s) -> list[list[int]]:
@@ -136,79 +175,41 @@ def by_worker(announced: Int64s) -> list[list[int]]:
     return numbers
 
 
-class _Parts(NamedTuple):
-    """One message: how many rows it has for each table and place, and each table's rows.
-
-    On the wire it is int64 counts [tables, places], followed by the rows of each table in turn. A
-    broadcast counts as being for the first place.
-    """
-
-    counts: Int64s
-    rows: list[NDArray[Any]]
-
-
 def _places(grid: Grid) -> dict[int, range]:
     return {member: range(place, place + 1) for place, member in enumerate(grid.members)}
 
 
-def _divide(
-    tables: Sequence[Table | Broadcast], carriers: Mapping[int, range], own: int
-) -> dict[int, _Parts]:
-    """For each carrier, the rows for its range of workers. Only `own` gets an empty message."""
-    counts = np.zeros((len(tables), max(to.stop for to in carriers.values())), np.int64)
-    for row, table in zip(counts, tables, strict=True):
-        if isinstance(table, Table):
-            row[:] = table.counts
-        elif len(table.rows):
-            row[[to.start for to in carriers.values()]] = len(table.rows)
-    starts = [[0, *ends] for ends in counts.cumsum(axis=1).tolist()]
-    messages = {}
-    for peer, workers in carriers.items():
-        rows = [
-            table.rows[at[workers.start] : at[workers.stop]]
-            if isinstance(table, Table)
-            else table.rows
-            for table, at in zip(tables, starts, strict=True)
-        ]
-        if peer == own or any(map(len, rows)):
-            messages[peer] = _Parts(counts[:, workers.start : workers.stop], rows)
-    return messages
+def _as_bytes(rows: NDArray[Any]) -> tuple[memoryview, int]:
+    """And how many of them a row takes."""
+    return rows.ravel().view(np.uint8).data, rows.shape[1] * rows.itemsize
 
 
-def _chunks_of(parts: _Parts) -> Iterator[Bytes]:
-    arrays = [array.ravel().view(np.uint8) for array in (parts.counts, *parts.rows) if len(array)]
-    for array in [np.concatenate(arrays)] if sum(map(len, arrays)) <= _COPIED_BYTES else arrays:
-        for first in range(0, len(array), MAX_CHUNK_BYTES):
-            yield array[first : first + MAX_CHUNK_BYTES]
-
-
-def _joined(chunks: list[Bytes]) -> Bytes:
-    return chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
-
-
-def _parse(message: Bytes, examples: Sequence[NDArray[Any]], places: int) -> _Parts:
-    if len(message) < (at := 8 * len(examples) * places):
-        raise Garbled("a message is too short for its counts")
-    counts = message[:at].view(np.int64).reshape(-1, places)
-    by_table = counts.tolist()
-    sizes = [
-        sum(each) * example.shape[1] * example.itemsize
-        for each, example in zip(by_table, examples, strict=True)
+def _chunks_of(parts: list[bytes | memoryview]) -> list[Bytes]:
+    if sum(map(len, parts)) <= min(_COPIED_BYTES, MAX_CHUNK_BYTES):
+        return [np.frombuffer(bytearray().join(parts), np.uint8)]
+    return [
+        np.frombuffer(part[first : first + MAX_CHUNK_BYTES], np.uint8)
+        for part in parts
+        for first in range(0, len(part), MAX_CHUNK_BYTES)
     ]
-    if min(map(min, by_table)) < 0 or at + sum(sizes) != len(message):
+
+
+def _joined(chunks: list[Bytes]) -> memoryview:
+    return (chunks[0] if len(chunks) == 1 else np.concatenate(chunks)).data
+
+
+def _parse(
+    messages: Sequence[memoryview], examples: Sequence[NDArray[Any]], places: int
+) -> tuple[Int64s, list[list[int]]]:
+    """Their counts, and where in each of them each table's rows begin, and the last one's end."""
+    lengths, header_bytes = list(map(len, messages)), 8 * len(examples) * places
+    if min(lengths) < header_bytes:
+        raise Garbled("a message is too short for its counts")
+    counts = np.frombuffer(b"".join([each[:header_bytes] for each in messages]), np.int64)
+    counts = counts.reshape(len(messages), len(examples), places)
+    sizes = np.full((len(messages), 1 + len(examples)), header_bytes)
+    sizes[:, 1:] = counts.sum(axis=2) * [each.shape[1] * each.itemsize for each in examples]
+    bounds = sizes.cumsum(axis=1).T.tolist()
+    if counts.view(np.uint64).max() > max(lengths) or bounds[-1] != lengths:
         raise Garbled("a message's size does not match its counts")
-    rows = []
-    for example, size in zip(examples, sizes, strict=True):
-        rows.append(message[at : at + size].view(example.dtype).reshape(-1, example.shape[1]))
-        at += size
-    return _Parts(counts, rows)
-
-
-def _rows_of(messages: Sequence[_Parts], table: int) -> NDArray[Any]:
-    rows = [message.rows[table] for message in messages]
-    return rows[0] if len(rows) == 1 else np.concatenate(rows)
-
-
-def _places_of(messages: Sequence[_Parts], table: int) -> Int64s:
-    counts = np.array([message.counts[table] for message in messages])
-    return np.tile(np.arange(counts.shape[1]), len(counts)).repeat(counts.reshape(-1))
+    return counts, bounds

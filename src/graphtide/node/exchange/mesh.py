@@ -57,7 +57,7 @@ class Mesh:
         sent_bytes, received_bytes = pump.sent_bytes, pump.received_bytes
         self._number += 1
         exchange.wake = self._alarm.ring
-        pump.begin(self._number)
+        pump.begin(self._number, exchange.grid.members)
         self._advance(exchange)
         is_quiet, is_free = False, False  # whether this thread has no task to run
         while pump.is_busy or not exchange.is_over:

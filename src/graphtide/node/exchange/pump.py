@@ -8,11 +8,11 @@ import ctypes
 import os
 import select
 import weakref
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 
-from graphtide.dataflow.exchange.rounds import END, Chunk, Round
+from graphtide.dataflow.exchange.rounds import END, WORTH_TAKING_BYTES, Chunk, Round
 from graphtide.dataflow.ports import MAX_CHUNK_BYTES
 from graphtide.node.exchange import transfer as columns
 from graphtide.node.exchange.link import HEADER, ROUND_NUMBERS, LinkBroken, PeerLink
@@ -81,8 +81,10 @@ class Pump:
         """Whether any link has something left to send or receive in this round."""
         return bool(self._receiving or self._unsent or self._due)
 
-    def begin(self, number: int) -> None:
-        """Start the round `number`."""
+    def begin(self, number: int, last_hop: Container[int] = ()) -> None:
+        """Start the round `number`, given the peers of one of its two hops."""
+        self._transfer.links[:, columns.HOP] = [1 + (each.peer in last_hop) for each in self._links]
+        self._transfer.links[:, columns.HAS_BEGUN] = False
         self._transfer.status[columns.ROUND] = self._number = number % ROUND_NUMBERS
         self._transfer.links[:, columns.STATE] = columns.UNPLACED
         self._receiving = set(range(len(self._links)))
@@ -99,7 +101,7 @@ class Pump:
     def run_pass(self, exchange: Round, least_s: float, most_s: float) -> bool:
         """Move what can be moved, and say whether it ended because no link could go on.
 
-        It may wait for `least_s`, to gather more. With nothing to report it waits for `most_s`.
+        It may wait for `least_s`, to gather more. With little to report it waits for `most_s`.
         It raises `LinkBroken`.
         """
         transfer, links = self._transfer, self._transfer.links
@@ -107,7 +109,7 @@ class Pump:
             place in self._receiving and exchange.has_room(link.peer)
             for place, link in enumerate(self._links)
         ]
-        outcome = move(transfer, int(least_s * 1e9), int(most_s * 1e9))
+        outcome = move(transfer, int(least_s * 1e9), int(most_s * 1e9), WORTH_TAKING_BYTES)
         frames, sent, received, slept_ns, place, detail = transfer.status[columns.FRAMES :].tolist()
         self.sent_bytes += sent
         self.received_bytes += received
@@ -177,4 +179,4 @@ def _session_of(connection: Connection) -> int:
 def compile_pump() -> None:
     """Compile its kernel, or load it from the cache."""
     alarm = Alarm()
-    move(Pump([], alarm)._transfer, 0, 0)
+    move(Pump([], alarm)._transfer, 0, 0, 0)

@@ -2,6 +2,9 @@
 
 It writes the buffers that it is given, and reads frames (`graphtide.node.exchange.link`) into an
 *arena*, one after another. It never takes anything beyond the end of a peer's part of the round.
+
+Among many workers a round is dozens of small messages, and nothing can follow until a whole *hop*
+has arrived. So a pass neither returns to Python for each, nor wakes up for each.
 """
 
 import errno
@@ -29,7 +32,8 @@ from graphtide.protocol.arrays import Bytes, Int32s, Int64s
 DESCRIPTOR, MAY_READ, STATE, LENGTH, CHANNEL, ARENA, OFFSET, ADDRESS, FILLED = range(9)
 # OpenSSL's object or 0, and whether that may hold bytes which `poll` cannot see.
 SESSION, MAY_BE_BUFFERED = range(9, 11)
-FIRST_UNSENT, QUEUED, HAS_MORE, LINK_COLUMNS = range(11, 15)
+HOP, HAS_BEGUN = range(11, 13)  # its hop as a bit, and whether anything of this round has come
+FIRST_UNSENT, QUEUED, HAS_MORE, LINK_COLUMNS = range(13, 17)
 ENDED, UNPLACED, PLACED = range(3)  # as a `STATE`: whether that frame has room in an arena yet
 # The cells of `Transfer.status`. A pass sets those from `FRAMES` on.
 ROUND, ARENA_NUMBER, ARENA_USED, FRAMES, SENT, RECEIVED, SLEPT_NS, FAILED_LINK, DETAIL = range(9)
@@ -40,6 +44,7 @@ QUIET, BUSY, ARENA_FULL, CLOSED, SEND_FAILED, RECEIVE_FAILED, BAD_HEADER, TLS_EN
 _GOES_ON = -1
 _HEADER_BYTES = 8
 _LONGEST_PASS_NS = 4_000_000  # once there is news, since helpers may be waiting for jobs
+_DOZE_NS = 20_000_000  # the longest that a link's first bytes may wait for another link's
 _READ, _WRITE = select.POLLIN, select.POLLOUT
 _EAGAIN, _EINTR, _CLOCK = errno.EAGAIN, errno.EINTR, time.CLOCK_MONOTONIC
 
@@ -180,6 +185,7 @@ def _receive(transfer: Transfer, link: int) -> int:
             transfer.status[FAILED_LINK] = link
             return CLOSED
         own[FILLED] += count
+        own[HAS_BEGUN] |= count > 0
         transfer.status[RECEIVED] += count
         if count < missing:
             break
@@ -203,6 +209,31 @@ def _choose_events(transfer: Transfer) -> tuple[bool, bool]:
         is_any_polled |= events != 0
         wants_more |= own[HAS_MORE] != 0 and not is_sending
     return is_any_polled, wants_more
+
+
+@inline
+def _open_hops(transfer: Transfer) -> int:
+    """A bit for each that has a link which has not ended."""
+    hops = 0
+    for own in transfer.links:
+        hops |= own[HOP] * (own[STATE] != ENDED)
+    return hops
+
+
+@inline
+def _watch_few(transfer: Transfer) -> bool:
+    """Of a hop's links that have yet to begin, wait for only one. Says whether that left any out.
+
+    The hop cannot end before that one has begun, so the round loses no time.
+    """
+    watched, is_any_left_out = 0, False
+    for link in range(len(transfer.links)):
+        own = transfer.links[link]
+        if transfer.polled[link, 1] == _READ and not own[HAS_BEGUN]:
+            if watched & own[HOP]:
+                transfer.polled[link, 0], is_any_left_out = -1, True
+            watched |= own[HOP]
+    return is_any_left_out
 
 
 @inline
@@ -234,18 +265,20 @@ def _serve_links(transfer: Transfer) -> int:
 
 
 @kernel
-def move(transfer: Transfer, least_ns: int, most_ns: int) -> int:
+def move(transfer: Transfer, least_ns: int, most_ns: int, enough_bytes: int) -> int:
     """One pass. Returns why it ended.
 
     It waits for the links until `least_ns` have passed, and then until `most_ns` unless there is
-    *news*: a frame, the alarm, or a link that wants more to send.
+    *news*: frames of `enough_bytes`, the end of a hop, the alarm, or a link that has run dry.
     """
     status, polled, began_ns = transfer.status, transfer.polled, _now_ns(transfer)
     status[FRAMES:] = 0
-    has_rung = False
+    has_rung = is_lively = False
+    hops = _open_hops(transfer)
     while True:
         is_any_polled, wants_more = _choose_events(transfer)
-        has_news = has_rung or wants_more or status[FRAMES] > 0
+        has_enough = status[FRAMES] > 0 and status[RECEIVED] >= enough_bytes
+        has_news = has_rung or wants_more or has_enough or _open_hops(transfer) != hops
         now_ns = _now_ns(transfer)
         is_full = status[FRAMES] + 2 * len(transfer.links) > len(transfer.frames)
         if is_full or (has_news and now_ns - began_ns > _LONGEST_PASS_NS):
@@ -253,13 +286,16 @@ def move(transfer: Transfer, least_ns: int, most_ns: int) -> int:
         ready = _poll_now(transfer)
         if ready == 0:
             # Once the links have nothing left to do, the round may be over.
-            is_done = not is_any_polled and (has_news or status[SENT] > 0)
+            is_done = not is_any_polled and (has_news or status[SENT] + status[FRAMES] > 0)
             left_ns = began_ns + (least_ns if has_news else max(least_ns, most_ns)) - now_ns
             if is_done or left_ns <= 0:
                 return QUIET
+            if is_lively and _watch_few(transfer):
+                left_ns = min(left_ns, _DOZE_NS)
             ready = poll(polled.ctypes.data, len(polled), (left_ns + 999_999) // 1_000_000)
             status[SLEPT_NS] += _now_ns(transfer) - now_ns
-        if ready > 0:
+        is_lively = ready > 0
+        if is_lively:
             if polled[-1, 1] >> 16:
                 read(polled[-1, 0], transfer.scratch.ctypes.data, 8)
                 has_rung = True
