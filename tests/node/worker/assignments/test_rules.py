@@ -105,6 +105,26 @@ def test_a_thousand_assignments_are_called_by_turns_and_given_longer() -> None:
     assert (found, missed) == ([Assignment(0, 999)], 18)
 
 
+def test_among_a_thousand_only_a_holder_whose_port_is_silent_too_gets_no_extra_calls() -> None:
+    nodes = [f"w{partition}" for partition in range(1000)]
+    members, lost = membership(*nodes), Assignment(0, 0)
+    heartbeats = Heartbeats(list(members.members))
+
+    def call(times: int, *silent: str) -> list[Assignment]:
+        answered = set(nodes).difference(silent)
+        return [heartbeats.abandoned_assignments(members, answered) for _ in range(times)][-1]
+
+    call(3, "w0")
+    heartbeats.note_ports([lost])
+    call(1)  # it answers after all, so that evidence is void
+    assert call(MISSED_HEARTBEATS + 1, "w0") == []
+    call(1)
+    call(2, "w0", "w2")
+    heartbeats.note_ports([lost])
+    assert call(MISSED_HEARTBEATS - 3, "w0", "w2") == []
+    assert call(1, "w0", "w2") == [lost]
+
+
 TWO_OF_FOUR = Topology().with_load_begun().with_first_replicas(Design(2, 4, "model", 4), 0)
 
 

@@ -16,9 +16,10 @@ HEARTBEAT_S = 0.5
 # Long enough for a supervisor to restart a worker in place, which leaves the spare for later.
 MISSED_HEARTBEATS = 8
 LAST_HEARTBEATS = 2  # for a holder that was given up on before the spare started
-# Among many machines some are always stalling, and a needless takeover holds up all of them.
+# Among many workers some are always stalling, or finding another log server, and a needless
+# takeover holds up all of them. So a holder whose port still takes connections is given more calls.
 ASSIGNMENTS_PER_EXTRA_HEARTBEAT = 100
-ASSIGNMENTS_PER_HEARTBEAT = 128  # besides those that have missed the last
+ASSIGNMENTS_PER_HEARTBEAT = 512  # besides those that have missed the last
 
 Plan = dict[str, int | None]  # by host, the replica whose new assignments its workers take
 
@@ -152,6 +153,7 @@ class Heartbeats:
     ) -> None:
         self.assignments = assignments  # each (replica, partition) that should have a worker
         self._missed: dict[tuple[Assignment, int], int] = {}  # by assignment and revision
+        self._out_of_reach: set[Assignment] = set()  # of those, since they last answered
         self._calls = 0
         self._lost_nodes = set(lost_nodes)
 
@@ -177,7 +179,17 @@ class Heartbeats:
             if holder is None or holder.node not in answered:
                 holding = assignment, membership.revisions.get(assignment.key, 0)
                 self._missed[holding] = earlier.get(holding, self._missed_before(holder)) + 1
-        return self._silent_for(self._enough)
+        self._out_of_reach.intersection_update(self.doubtful_assignments())
+        given_up = self._out_of_reach.union(self._silent_for(self._enough))
+        return [each for each in self._silent_for(MISSED_HEARTBEATS) if each in given_up]
+
+    def note_ports(self, out_of_reach: Collection[Assignment]) -> None:
+        """These doubtful holders have just failed to take a connection, and no others."""
+        self._out_of_reach = set(out_of_reach).intersection(self.doubtful_assignments())
+
+    @property
+    def gives_extra_calls(self) -> bool:
+        return self._enough > MISSED_HEARTBEATS
 
     def silent_assignments(self) -> list[Assignment]:
         """Those whose holders have missed the last call, and may soon prove to be dead."""

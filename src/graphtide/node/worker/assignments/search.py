@@ -21,6 +21,7 @@ import time
 from collections import Counter
 from collections.abc import Set
 from contextlib import AbstractContextManager
+from itertools import compress
 
 import msgspec
 
@@ -42,6 +43,7 @@ from graphtide.node.worker.assignments.rules import (
 from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers.diagnosis import Fault
 from graphtide.node.worker.stragglers.fitness import LogTrouble, former_fault, would_do_well
+from graphtide.node.worker.stragglers.links import is_out_of_reach
 from graphtide.node.worker.stragglers.messages import (
     REQUEST_LIFE_S,
     ReplacementRequests,
@@ -53,6 +55,7 @@ from graphtide.protocol.events import happens_within
 
 RECONSIDER_S = 4.0  # in which another spare that has reserved the assignment can take it
 
+_MOST_PORTS_TRIED = 16  # at once
 _RESERVATIONS_PREFIX = "reservations."
 _TAKEOVERS_PREFIX = "takeovers."
 _SPARES_SUBJECT = "workers.spares"
@@ -82,7 +85,7 @@ async def find_assignment(
     ):
         async with asyncio.TaskGroup() as tasks:
             duties = search.follow(), search.log_trouble.watch(registry.log), search.test_itself()
-            running = list(map(tasks.create_task, duties))
+            running = list(map(tasks.create_task, (*duties, search.try_ports())))
             while not (
                 assignment := await search.abandoned_assignment()
                 or await search.free_assignment()
@@ -134,6 +137,19 @@ class _Search:
             for replica in doubtful.keys() - self._fit_for:
                 if self._suits(doubtful[replica], held) and await self._is_fit(doubtful[replica]):
                     self._fit_for.add(replica)
+
+    async def try_ports(self) -> None:
+        """Silence on a second path, which does not lead through the log, is evidence of a loss."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_S / 2)
+            if self._heartbeats.gives_extra_calls:
+                doubtful = self._heartbeats.doubtful_assignments()[:_MOST_PORTS_TRIED]
+                are_gone = await asyncio.gather(*map(self._is_out_of_reach, doubtful))
+                self._heartbeats.note_ports(list(compress(doubtful, are_gone)))
+
+    async def _is_out_of_reach(self, assignment: Assignment) -> bool:
+        holder = self.membership.members.get(assignment.key)
+        return holder is not None and await is_out_of_reach(holder.exchange_address)
 
     async def _is_fit(self, assignment: Assignment) -> bool:
         """Dead peers are out of every spare's reach, so they are left out of the test."""

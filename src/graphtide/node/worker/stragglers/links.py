@@ -128,6 +128,11 @@ async def probe(
     return dict(await asyncio.gather(*map(trouble_at, addresses)))
 
 
+async def is_out_of_reach(address: Address) -> bool:
+    """Whether an exchange port takes no connection. That of a busy or paused worker does."""
+    return await _connect(address) == "cut off"
+
+
 async def _connect(address: Address, token: str | None = None) -> LinkTrouble | None:
     """With a token, it also tries data."""
     with socket.socket() as connection:
