@@ -65,6 +65,9 @@ def print_status(status: ClusterStatus) -> None:
         console.print(f"snapshots: {size}, the oldest saved {age_s:,.0f} s ago")
     if status.missed_removals:
         console.print(f"removals that found no such edge: {status.missed_removals:,}")
+    if status.clock:
+        counts = f"{status.expired_edges:,} expired, {status.too_old_edges:,} too old when written"
+        console.print(f"clock: {status.clock}; edges: {counts}", soft_wrap=True, emoji=False)
     for line in _model_lines(status.model) if status.model else ():
         console.print(Text(line), soft_wrap=True)
     console.print(table)

@@ -34,12 +34,13 @@ from graphtide.node.relay.status import RelayStatus, gather_relay_status
 from graphtide.node.worker.status import (
     WorkerStatus,
     gather_status,
-    missed_removals,
+    replica_total,
     shared_machines,
     stragglers_of,
     warnings_of,
 )
 from graphtide.protocol.access import Access
+from graphtide.protocol.times import time_text
 from graphtide.protocol.tokens import Role, narrow
 from graphtide.snapshots.copies import SnapshotStatus, survey_snapshots
 
@@ -65,6 +66,9 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     warnings: list[str] = []  # as from `warnings_of`, and replicas in transition
     skipped: tuple[int, ...] = ()  # the positions of acknowledged batches that were not applied
     missed_removals: int = 0  # of edges that were not there, since the workers started
+    too_old_edges: int = 0  # that were dropped as they were written; likewise
+    expired_edges: int = 0  # likewise
+    clock: str | None = None  # in ISO 8601, if the model has `keep`
     log_has_copies: bool  # three of every stream and of its snapshots: another log node may be lost
     shared_machines: list[str] = []  # hosts whose loss would stop several serving replicas
     model: ModelSummary | None = None
@@ -120,6 +124,7 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
     positions = [worker.position or 0 for worker in answers.workers]
     positions.append(answers.sequencer.position if answers.sequencer else 0)
     description = answers.description
+    time_ms = answers.sequencer.time_ms if answers.sequencer else None
     amiss = next(iter(answers.health.problems().values()), None) or _amiss(answers, roster)
     return ClusterStatus(
         position=max(positions),
@@ -128,7 +133,10 @@ def survey(access: Access, roster: Roster = NO_ROSTER) -> ClusterStatus:
         warnings=skipped_warnings(answers.skipped)
         + warnings_of(answers.sequencer, answers.workers)
         + _replacements(answers.topology),
-        missed_removals=missed_removals(answers.workers),
+        missed_removals=replica_total(answers.workers, "missed_removals"),
+        too_old_edges=replica_total(answers.workers, "too_old_edges"),
+        expired_edges=replica_total(answers.workers, "expired_edges"),
+        clock=None if time_ms is None else time_text(time_ms),
         log_has_copies=_log_has_copies(answers),
         shared_machines=_shared_machines(answers),
         model=summarise_model(answers.topology, description.schema if description else None),

@@ -36,6 +36,8 @@ _COUNTERS = (
     _Measure("updates", "counters.updates", "Updates taken from the log."),
     _Measure("records", "counters.records", "Records applied: one for each end of an edge."),
     _Measure("missed_removals", "counters.missed_removals", "Removals that found no such edge."),
+    _Measure("too_old_edges", "counters.too_old_edges", "Edges dropped as they were written."),
+    _Measure("expired_edges", "counters.expired_edges", "Edges that have expired."),
     _Measure("windows", "counters.windows", "Windows published."),
     _Measure("window_seconds", "timings.window_s", "Time spent in windows."),
     _Measure("dense_passes", "counters.dense_passes", "Layers recomputed whole."),
@@ -205,6 +207,10 @@ def _of_log(sample: Sample) -> Iterator[Metric]:
         yield _gauge("crash_looping_workers", about, len(sequencer.crash_looping))
         yield _gauge("position", "The newest position.", sequencer.position)
         yield _gauge("trimmed_position", "Up to which the log is gone.", sequencer.trimmed_position)
+    if sequencer and sequencer.time_ms is not None:
+        yield _gauge("clock_seconds", "By which edges expire, since 1970.", sequencer.time_ms / 1e3)
+        about = "Log nodes whose clocks are a second or more from that."
+        yield _gauge("wrong_clocks", about, len(sequencer.clock_errors_ms))
     if sequencer and sequencer.usage:
         for name, path, about in _OF_SEQUENCER:
             yield _gauge(name, about, getattr(sequencer.usage, path))

@@ -168,7 +168,7 @@ class FirstCopy:
 
     def _batches(self, table: MappedTable, most: int) -> Iterator[tuple[bytes, int]]:
         """Each with the sum of its rows' checksums. Even a copy of nothing has one, for its LSN."""
-        out = BatchBuilder(self._destination.schema)
+        out = BatchBuilder(self._destination.schema, self._destination.accepts_time)
         most = min(most, most_updates(out.schema), self._destination.sender.batch_rows)
         count, markers = most // len(table.mapper.entries), markers_among(table.unmapped, table)
         for rows in read_rows(self._database, table, max(1, count), markers):

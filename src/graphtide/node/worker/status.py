@@ -146,12 +146,12 @@ def shared_machines(
     return sorted(host for host, count in replicas.items() if count > 1)
 
 
-def missed_removals(workers: Iterable[WorkerStatus]) -> int:
+def replica_total(workers: Iterable[WorkerStatus], counter: str) -> int:
     """Each replica counts them all, so it is the count of the one that has run longest."""
     by_replica: Counter[int] = Counter()
     for each in workers:
         if each.assignment:
-            by_replica[each.assignment.replica] += each.counters.missed_removals
+            by_replica[each.assignment.replica] += getattr(each.counters, counter)
     return max(by_replica.values(), default=0)
 
 
@@ -176,6 +176,10 @@ def warnings_of(sequencer: SequencerStatus | None, workers: Sequence[WorkerStatu
             found.append(f"writes are being held back: {sequencer.reason}")
         elif sequencer.room == 0:
             found.append(f"writes that grow the graph are refused: {sequencer.reason}")
+        found += [
+            f"the clock of {node} is {abs(by_ms) / 1000:,.0f} s {'fast' if by_ms > 0 else 'slow'}"
+            for node, by_ms in sorted(sequencer.clock_errors_ms.items())
+        ]
     found += [
         f"{each.node} cannot save snapshots, so the log goes on growing: {each.save_failure}"
         for each in workers
