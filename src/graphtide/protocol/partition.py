@@ -57,8 +57,10 @@ class Partitioner(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """Spread ids, int64 [n], evenly over 64 bits. No two get the same value."""
         first, second, third = self.multipliers
         bits: NDArray[np.uint64] = ids.view(np.uint64) * first
-        bits = (bits ^ (bits >> HALF)) * second
-        return (bits ^ (bits >> HALF)) * third
+        for multiplier in (second, third):
+            bits ^= bits >> HALF
+            bits *= multiplier
+        return bits
 
     def owners(self, ids: Int64s, workers: int) -> Int64s:
         """The partition, from 0 to `workers` - 1, of each of the ids, int64 [n]."""

@@ -64,11 +64,11 @@ class QuestionLink(ServerChannel):
         while self._early:
             self._send(self._early.pop(0))
 
-    def _take_rows(self, kind: int, number: int, stale: bool, body: bytearray) -> None:
+    def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
         if kind != Answer.REPLY or number not in self._open:
             self._hang_up(GIBBERISH)
             return
-        (asked_s, hear), reply = self._open.pop(number), Reply.decode(body)
+        (asked_s, hear), reply = self._open.pop(number), Reply.decode(bytearray(body))
         if mark := self._judge_clock(asked_s):
             reply = reply._replace(mark=reply.mark | mark)
         is_good = reply.outcome == Outcome.DONE and not reply.mark & STALE

@@ -7,7 +7,7 @@ its own rows have come, so a partition that is held up does not delay those that
 import asyncio
 import time
 from collections.abc import Callable
-from functools import partial
+from dataclasses import dataclass
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -55,13 +55,15 @@ def put_rows(result: ReadResult, rows: slice | Bools, new: ReadResult) -> None:
     result.stale[rows], result.clocks[rows] = new.stale, new.clocks
 
 
-class Read(NamedTuple):
+@dataclass(eq=False, slots=True)
+class Read:
     """One caller's request."""
 
     ids: Int64s  # [1 or more]
     began_s: float  # by `time.monotonic`
     deadline: float  # likewise
     result: asyncio.Future[ReadResult]
+    bundle: "Bundle | None" = None  # once it has left
 
 
 class Bundle:
@@ -77,28 +79,29 @@ class Bundle:
         on_end: Callable[["Bundle"], None],
     ) -> None:
         wanted = np.concatenate([read.ids for read in reads])
-        deadline = max(read.deadline for read in reads)
+        deadline = max([read.deadline for read in reads])
         self.lookup = Lookup(wanted, at_least, deadline, replica_set, self._progress)
         self._model = replica_set.model
         self._route = route
         self._on_unproven = on_unproven
         self._on_end = on_end
-        self._starts = [0, *accumulate(len(read.ids) for read in reads[:-1])]  # in `wanted`
-        self._reads = dict(enumerate(reads))  # those that have not ended
+        starts = accumulate([len(read.ids) for read in reads], initial=0)
+        # Those that have not ended, with where their ids begin in `wanted`.
+        self._reads = dict(zip(reads, starts, strict=False))
         self._timer = self._next_expiry()
-        for index, read in self._reads.items():
-            read.result.add_done_callback(partial(self._forget, index))
+        for read in reads:
+            read.bundle = self
 
     def fail(self, error: Callable[[], Exception]) -> None:
         """End every read that remains with such an error."""
-        for read in self._reads.values():
+        for read in self._reads:
             fail(read, error())
         self._reads.clear()
         self._end()
 
-    def _forget(self, index: int, _: object) -> None:
+    def forget(self, read: Read) -> None:
         """Or a read that was cancelled as it waited would take room until its deadline."""
-        if self._reads.pop(index, None) and not self._reads:
+        if self._reads.pop(read, None) is not None and not self._reads:
             self._end()
 
     def _progress(self) -> None:
@@ -111,38 +114,41 @@ class Bundle:
         embeddings, positions, marks = lookup.embeddings, lookup.positions, lookup.marks
         stale, may_be_unproven = (marks & STALE).view(np.bool_), marks.max() >= UNPROVEN
         clocks = lookup.clocks.view(TIME)
-        lowest = np.minimum.reduceat(positions[lookup.rows], self._starts).tolist()
-        for index, read in list(self._reads.items()):
-            if read.result.done():  # its caller was cancelled
-                del self._reads[index]
-            elif lowest[index] != MISSING:
-                rows = self._rows(index)
+        for read in list(self._reads) if positions.min() != MISSING else self._answered_reads():
+            rows = self._rows(read)
+            del self._reads[read]
+            if not read.result.done():  # or else its caller was cancelled
                 columns = embeddings.take(rows, 0), positions[rows], stale[rows]
                 result = ReadResult(*columns, self._model, clocks[rows])
-                del self._reads[index]
                 if may_be_unproven and (is_unproven := marks[rows] == UNPROVEN).any():
                     self._on_unproven(read, result, is_unproven)
                 else:
                     read.result.set_result(result)
 
-    def _rows(self, index: int) -> Int64s:
-        start = self._starts[index]
-        return self.lookup.rows[start : start + len(self._reads[index].ids)]
+    def _answered_reads(self) -> list[Read]:
+        gaps = np.flatnonzero(self.lookup.positions[self.lookup.rows] == MISSING)
+        spans = [(start, start + len(read.ids)) for read, start in self._reads.items()]
+        found = zip(self._reads, gaps.searchsorted(spans).tolist(), strict=True)
+        return [read for read, (gaps_before, gaps_by_end) in found if gaps_before == gaps_by_end]
+
+    def _rows(self, read: Read) -> Int64s:
+        start = self._reads[read]
+        return self.lookup.rows[start : start + len(read.ids)]
 
     def _next_expiry(self) -> asyncio.TimerHandle:
-        deadline = min(read.deadline for read in self._reads.values())
+        deadline = min([read.deadline for read in self._reads])
         return asyncio.get_running_loop().call_later(
             deadline - time.monotonic(), self._expire, deadline
         )
 
     def _expire(self, deadline: float) -> None:
         self._end_answered_reads()
-        for index, read in list(self._reads.items()):
+        for read in list(self._reads):
             if read.deadline <= deadline:
-                rows = self._rows(index)
+                rows = self._rows(read)
                 why = self._route.explain(self.lookup, rows[self.lookup.positions[rows].argmin()])
                 fail(read, Unavailable(f"the read timed out waiting for {why}"))
-                del self._reads[index]
+                del self._reads[read]
         if self._reads:
             self._timer = self._next_expiry()
         else:

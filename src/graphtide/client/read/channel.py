@@ -6,6 +6,7 @@ A channel reconnects until it is closed. What the frames mean is up to its subcl
 import asyncio
 import math
 import ssl
+import threading
 import time
 from abc import ABC, abstractmethod
 from typing import NamedTuple, Self, cast
@@ -33,6 +34,7 @@ CHECK_INTERVAL_S = 0.01
 # Silence is counted in checks, not seconds, so that a pause of the client is not blamed on servers.
 MAX_SILENT_CHECKS = round(2 * MAX_SILENCE_S / CHECK_INTERVAL_S)
 CONNECT_TIMEOUT_S = 2.0
+RECEIVED_AT_ONCE_BYTES = 1 << 19
 CONNECTING = "connecting"  # for the first time
 GIBBERISH = "it does not speak the read protocol"
 
@@ -48,7 +50,17 @@ class Greeting(NamedTuple):
         return cls(encode_greeting(token, replica, partition, partitioner), client_context(token))
 
 
-class _Attempt(asyncio.Protocol):
+class _Inbox(threading.local):
+    """All of a thread's connections receive into this, so most answers are copied only once."""
+
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(RECEIVED_AT_ONCE_BYTES))
+
+
+_inbox = _Inbox()
+
+
+class _Attempt(asyncio.BufferedProtocol):
     """One connection of a channel. Once that has given up on it, it has no effect.
 
     So the channel need not wait to hear of its end, which uvloop does not report if connecting was
@@ -68,9 +80,12 @@ class _Attempt(asyncio.Protocol):
         if self.channel:
             self.channel.connection_lost(exc)
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _inbox.view
+
+    def buffer_updated(self, nbytes: int) -> None:
         if self.channel:
-            self.channel.data_received(data)
+            self.channel.data_received(_inbox.view[:nbytes])
 
 
 class ServerChannel(ABC):
@@ -95,7 +110,8 @@ class ServerChannel(ABC):
         self._attempt = _Attempt(self)
         self._greeted = asyncio.Event()
         self._ended = asyncio.Event()
-        self._received = bytearray()
+        self._received = bytearray()  # the beginning of an answer
+        self._awaited_bytes = 0  # of that answer, or of its header
         self._silent_checks = 0
         self._task = self._loop.create_task(self._stay_connected(retry_s))
 
@@ -118,19 +134,24 @@ class ServerChannel(ABC):
     def connection_lost(self, exc: Exception | None) -> None:
         self._go_down(self.trouble or str(exc or "it hung up"))
 
-    def data_received(self, data: bytes) -> None:
+    def data_received(self, data: memoryview) -> None:
+        """`data` is overwritten after the call."""
         self._silent_checks = 0
-        received, now_s = self._received, time.monotonic()
-        received += data
-        self.heard_s = now_s
-        while len(received) >= ANSWER.size:
-            kind, flags, pause_ms, size, number, log_clock, clock_s = ANSWER.unpack_from(received)
-            start = REFUSAL.size if kind == Answer.REFUSED else ANSWER.size
-            end = start + size
-            if len(received) < end:
+        self.heard_s = now_s = time.monotonic()
+        if self._received:
+            self._received += data
+            if len(self._received) < self._awaited_bytes:
                 return
-            body = received[start:end]
-            del received[:end]
+            data, self._received = memoryview(self._received), bytearray()
+        while data and self._transport:
+            end = ANSWER.size
+            if len(data) >= end:
+                kind, flags, pause_ms, size, number, log_clock, clock_s = ANSWER.unpack_from(data)
+                end = size + (REFUSAL.size if kind == Answer.REFUSED else ANSWER.size)
+            if len(data) < end:
+                self._received, self._awaited_bytes = bytearray(data), end
+                return
+            body, data = data[end - size : end], data[end:]
             self._pacer.hear(pause_ms)
             self.log_clock = log_clock
             stale = bool(flags & STALE)
@@ -143,7 +164,7 @@ class ServerChannel(ABC):
                 self._greeted.set()
                 self._take_status(number, stale)
             elif kind == Answer.REFUSED:
-                self._hang_up(f"it refused: {body.decode(errors='replace')}")
+                self._hang_up(f"it refused: {str(body, errors='replace')}")
             else:
                 self._take_rows(kind, number, stale, body)
 
@@ -152,8 +173,8 @@ class ServerChannel(ABC):
         """The answer to the greeting, or to a watch."""
 
     @abstractmethod
-    def _take_rows(self, kind: int, number: int, stale: bool, body: bytearray) -> None:
-        """Any other answer. `number` is its position or its ticket."""
+    def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
+        """Any other answer. `number` is its position or its ticket. `body` must not be kept."""
 
     @abstractmethod
     def _forget_connection(self) -> None:

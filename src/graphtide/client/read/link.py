@@ -107,7 +107,7 @@ class WorkerLink(ServerChannel, Generic[Tag]):
         self._allowance_s, self._checked_s = allowance_s, now_s
         return before != (self.late, self.slow)
 
-    def _take_rows(self, kind: int, number: int, stale: bool, body: bytearray) -> None:
+    def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
         if kind not in (Answer.ROWS, Answer.EXPIRED) or not self._unanswered:
             self._hang_up(GIBBERISH)
             return

@@ -88,15 +88,22 @@ class LookupCounters:
 
 
 def _distinct(ids: Int64s, replica_set: ReplicaSet) -> tuple[Int64s, list[int], Int64s]:
-    """Each id once, in order of range; the ranges' bounds; and where each of `ids` has gone."""
-    scrambled = replica_set.partitioner.scramble(ids)
-    order = scrambled.argsort()
-    ordered = scrambled[order]
-    is_first = np.empty(len(ids), np.bool_)
-    is_first[0] = True
-    np.not_equal(ordered[1:], ordered[:-1], out=is_first[1:])
+    """Each id once, in order of range; the ranges' bounds; and where each of `ids` has gone.
+
+    Sorting is far quicker than `argsort`, so an id's place rides in the low half of its key. Where
+    two ids share the high half, a repeat may be left in, which only costs a row.
+    """
+    keys = replica_set.partitioner.scramble(ids)
+    keys.view(np.uint32)[::2] = np.arange(len(ids), dtype=np.uint32)
+    keys.sort()
+    order = keys.view(np.uint32)[::2].astype(np.int64)
+    ordered = ids.take(order)
+    is_first = np.empty(len(ids) + 1, np.bool_)  # the last stands for the end
+    is_first[0] = is_first[-1] = True
+    np.not_equal(ordered[1:], ordered[:-1], out=is_first[1:-1])
+    places = is_first.cumsum() - 1
     rows = np.empty(len(ids), np.int64)
-    rows[order] = is_first.cumsum() - 1
-    distinct = ordered[is_first]
-    starts = distinct.searchsorted(replica_set.slices.starts).tolist()
-    return ids[order[is_first]], [*starts, len(distinct)], rows
+    rows[order] = places[:-1]
+    distinct = ordered[is_first[:-1]]
+    starts = places.take(keys.searchsorted(replica_set.slices.starts)).tolist()
+    return distinct, [*starts, len(distinct)], rows

@@ -28,6 +28,7 @@ from graphtide.protocol.questions import MAX_QUESTION_IDS
 from graphtide.protocol.reads import MAX_IDS
 
 FULL_IDS_PER_WORKER = 512  # enough to be worth a message, however many workers there are
+FULL_IDS_PER_SLICE = 1024  # of a partition
 MAX_BUNDLE_IDS = 8 * MAX_IDS
 MAX_WORKERS_TO_MEET = 32  # beyond that, a client that never reads should not link to them all
 CLOSED = "the client is closed"
@@ -49,14 +50,16 @@ class ReplicaSetReader:
         self._counters = counters
         self._recent = recent
         self._unproven = UnprovenRows(recent, self._gather)
-        self._pacer = Pacer(self._depart)
+        self._pacer = Pacer(self._depart, replica_set.slices.in_partition)
         self._route = RelayedRoute(token, replica_set, self._pacer, counters)
         self._admission = ReadAdmission(
             replica_set, self._pacer, counters, self._route.waits_s, self._awaits_few
         )
         self.min_positions = self._route.direct.min_positions
         self.questions = Questions(token, replica_set, self.min_positions, recent)
-        self._full = min(max(MAX_IDS, FULL_IDS_PER_WORKER * replica_set.workers), MAX_BUNDLE_IDS)
+        for_workers = FULL_IDS_PER_WORKER * replica_set.workers
+        for_slices = FULL_IDS_PER_SLICE * replica_set.slices.in_partition
+        self._full = min(max(MAX_IDS, for_workers, for_slices), MAX_BUNDLE_IDS)
         self._loop = asyncio.get_running_loop()
         self._gathering: dict[int, _Gathering] = {}  # by at_least
         self._bundles: set[Bundle] = set()
@@ -132,8 +135,10 @@ class ReplicaSetReader:
     def _awaits_few(self, more: int) -> bool:
         return self._awaited_ids + more <= FEW_IDS
 
-    def _note_end(self, ids: int, _: object) -> None:
-        self._awaited_ids -= ids
+    def _note_end(self, read: Read, _: object) -> None:
+        self._awaited_ids -= len(read.ids)
+        if read.bundle in self._bundles:
+            read.bundle.forget(read)
 
     def _gather(
         self, ids: Int64s, at_least: int, deadline: float, began_s: float | None = None
@@ -147,9 +152,10 @@ class ReplicaSetReader:
         if gathering is None:
             gathering = self._gathering[at_least] = _Gathering()
         result: asyncio.Future[ReadResult] = self._loop.create_future()
-        result.add_done_callback(partial(self._note_end, len(ids)))  # before its caller wakes
+        read = Read(ids, began_s or time.monotonic(), deadline, result)
+        result.add_done_callback(partial(self._note_end, read))  # before its caller wakes
         self._awaited_ids += len(ids)
-        gathering.reads.append(Read(ids, began_s or time.monotonic(), deadline, result))
+        gathering.reads.append(read)
         gathering.ids += len(ids)
         if gathering.ids == self._full:
             self._send(at_least)

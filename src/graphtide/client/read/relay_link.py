@@ -77,7 +77,7 @@ class RelayLink(ServerChannel):
             self._send(frame)
         self._early.clear()
 
-    def _take_rows(self, kind: int, number: int, stale: bool, body: bytearray) -> None:
+    def _take_rows(self, kind: int, number: int, stale: bool, body: memoryview) -> None:
         if kind not in (Answer.SOME_ROWS, Answer.LAST_ROWS) or number not in self._open:
             self._hang_up(GIBBERISH)
             return
@@ -89,7 +89,7 @@ class RelayLink(ServerChannel):
             self.backlog.note_answer(count, time.monotonic())
         if body:
             self._asked_s, self._shunned_until_s = math.inf, 0.0
-            receiver.rows(body, is_unproven)
+            receiver.rows(bytearray(body), is_unproven)
         if kind == Answer.LAST_ROWS:
             receiver.ended(False)
 
