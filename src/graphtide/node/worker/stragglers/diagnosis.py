@@ -18,6 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from graphtide.node.worker.freshness import FRESH_FOR_S
+from graphtide.node.worker.stragglers.stalls import REPEATED
 
 HELD_UP_LAG_S = 1.0
 STANDS_OUT = 2.0  # times the witnesses' median
@@ -41,7 +42,9 @@ _WORKS_LONGER = 1.5
 _MOSTLY_IDLE = 0.33
 
 LinkTrouble = Literal["cut off", "lossy", "delayed"]
-Cause = Literal["cut off", "lossy", "delayed", "starved", "overworked", "hung", "cannot load"]
+Cause = Literal[
+    "cut off", "lossy", "delayed", "starved", "overworked", "hung", "cannot load", "stalling"
+]
 
 _STATES: dict[Cause, str] = {
     "cut off": "is cut off from its peers",
@@ -51,6 +54,7 @@ _STATES: dict[Cause, str] = {
     "overworked": "has more work than its peers, or a slower processor",
     "hung": "has hung",
     "cannot load": "cannot load its snapshot",
+    "stalling": "stalls again and again",
 }
 _LINK_STATES: dict[Cause, str] = {"cut off": "is cut", "lossy": "is lossy", "delayed": "is slow"}
 
@@ -68,6 +72,7 @@ class Vitals(msgspec.Struct, frozen=True, kw_only=True):
     working: float = 0.0  # the fraction of the time that it neither rested nor waited for peers
     waiting: float = 0.0  # likewise, for peers, in an epoch or before one
     paused: float = 0.0  # likewise, that its event loop was due and the process did not run
+    stalls: int = 0  # as `Stalls.count` gives them
     used_cores: float = 0.0
     denied_cores: float = 0.0  # that it was ready to use, and did not get
     bytes_per_s: float = 0.0  # to and from peers
@@ -108,6 +113,8 @@ class Fault(msgspec.Struct, frozen=True):
 
 def has_symptoms(own: Vitals) -> bool:
     """Whether witnesses are worth asking. A worker that only waits for others has none."""
+    if own.stalls >= REPEATED:
+        return True
     if own.lag_s <= HELD_UP_LAG_S:
         return False
     return own.is_hung or own.bad_links > 0 or (own.lag_s > FRESH_FOR_S and _is_bottleneck(own))
@@ -124,6 +131,10 @@ def diagnose(
         return None
     if own.is_hung:  # which no load brings about, so there is nothing to compare
         return Fault("hung", True)
+    if own.stalls >= max(REPEATED, STANDS_OUT * _usual(witnesses, lambda v: v.stalls)):
+        return Fault("stalling", True)
+    if own.lag_s <= HELD_UP_LAG_S:
+        return None
     fault = _log_fault(own, witnesses) or _link_fault(own, far_ends) or _cpu_fault(own, witnesses)
     if fault and fault.peer is None and any(twin.is_fresh for twin in twins):
         return replace(fault, is_replaceable=True)
@@ -248,7 +259,9 @@ class FaultTracker:
             self._probation_s.clear()
         is_doubtful = is_recovering and fault is not None and fault.cause == "starved"
         self._weigh(fault, now_s, 1 / PATIENCE_IN_RECOVERY if is_doubtful else 1.0)
-        if lag_s <= HELD_UP_LAG_S or self._evidence_s < 0:
+        if fault and fault.cause == "stalling":  # it has lasted already, whatever the lag is now
+            self._evidence_s = self._patience_s
+        elif lag_s <= HELD_UP_LAG_S or self._evidence_s < 0:
             self.fault, self._evidence_s, self._is_due = None, 0.0, False
         if fault and self._evidence_s >= NAMED_AFTER_S:
             self.fault = fault

@@ -14,6 +14,7 @@ from graphtide.node.worker.config import Assignment, WorkerConfig
 from graphtide.node.worker.stragglers import bucket, links
 from graphtide.node.worker.stragglers.diagnosis import Cause, Fault, are_most
 from graphtide.node.worker.stragglers.messages import REQUEST_LIFE_S, gather_vitals
+from graphtide.node.worker.stragglers.stalls import Stalls
 from graphtide.node.worker.stragglers.usage import SPAN_S, cpu_on_offer
 from graphtide.node.worker.stragglers.watch import LOOK_EVERY_S, OUTSIDER_PROBES, some_of
 
@@ -23,10 +24,11 @@ LINGERS_S = links.LOSS_SPAN_S + SPAN_S + REQUEST_LIFE_S  # a request, after its 
 
 
 class LogTrouble:
-    """A spare's watch on its own links to the log. Keep `watch` running."""
+    """A spare's watch on its own links to the log, and on its stalls. Keep `watch` running."""
 
     def __init__(self) -> None:
         self._seen_s = time.monotonic()  # a request may come of trouble from before its time
+        self.stalls = Stalls(time.monotonic())
 
     @property
     def is_recent(self) -> bool:
@@ -38,6 +40,7 @@ class LogTrouble:
             if log_links.trouble(log.sockets, now_s := time.monotonic()):
                 self._seen_s = now_s
             await asyncio.sleep(LOOK_EVERY_S)
+            self.stalls.note(time.monotonic() - now_s - LOOK_EVERY_S, time.monotonic())
 
 
 def former_fault(node: str, membership: Membership) -> Fault | None:
@@ -59,8 +62,11 @@ async def would_do_well(
     If the holder is silent, leave it out of `membership`, and all others that are.
     """
     holder = membership.members.get(assignment.key)
-    may_be_local = fault and fault.cause in ("starved", "hung")  # as with a quota, or one disk
+    # A quota, or one disk, may trouble only one process of a machine.
+    may_be_local = fault and fault.cause in ("starved", "hung", "stalling")
     if holder and holder.host == config.host and not may_be_local:
+        return False
+    if fault and fault.cause == "stalling" and log_trouble.stalls.count(time.monotonic()):
         return False
     needed = LEAST_CPU_SHARE
     if fault and fault.cause in ("starved", "overworked"):

@@ -15,6 +15,7 @@ from graphtide.node.worker.freshness import FRESH_FOR_S, Lags
 from graphtide.node.worker.phases import JOIN, REST
 from graphtide.node.worker.priority import DataflowThread
 from graphtide.node.worker.stragglers.diagnosis import Vitals
+from graphtide.node.worker.stragglers.stalls import Stalls
 
 SPAN_S = 3.0
 SPIN_S = 0.5  # several periods of a cgroup's quota
@@ -133,6 +134,7 @@ class UsageMeter:
         self._working_s = self._meeting_s = self._waiting_s = self._stalled_s = 0.0
         self._tick = math.inf, 0.0  # when the current one is due, and how long the process had run
         self._worst = Lags(math.inf, 0.0, 0.0)  # since the last call of `vitals`
+        self._stalls = Stalls(time.monotonic())
         self._history = deque([(self._read(), self._worst)])
 
     async def run(self) -> NoReturn:
@@ -141,7 +143,9 @@ class UsageMeter:
             self._worst = _worst_of([self._worst, self._lags()])
             tick_s = STALE_TICK_S if self._worst.lag_s > FRESH_FOR_S else CALM_TICK_S
             self._tick = began_s + tick_s, ran_s
+            threads_ran_s = list(map(threads.cpu_s, self._native_ids))
             await asyncio.sleep(tick_s)
+            self._note_stall(threads_ran_s)
             passed_s, self._stalled_s = time.monotonic() - began_s, self._stalled_by_now_s()
             if not self._driver.has_mesh:
                 self._meeting_s += passed_s
@@ -171,10 +175,19 @@ class UsageMeter:
             working=spent.working / spent.clock,
             waiting=(spent.meeting + spent.waiting) / spent.clock,
             paused=min(spent.stalled / spent.clock, paused_lately),  # one that is over is no cause
+            stalls=self._stalls.count(now.clock),
             used_cores=spent.process_ran / spent.clock,
             denied_cores=denied_s(spent) / spent.clock,
             bytes_per_s=spent.exchanged_bytes / spent.clock,
         )
+
+    def _note_stall(self, threads_ran_s: list[float]) -> None:
+        """Threads that ran side by side, before a stall, explain no more of it than one would."""
+        (due_s, ran_s), now_s = self._tick, time.monotonic()
+        pairs = zip(self._native_ids, threads_ran_s, strict=True)
+        each_s = [threads.cpu_s(thread) - before_s for thread, before_s in pairs]
+        busy_s = time.process_time() - ran_s - sum(each_s) + max(each_s)
+        self._stalls.note(now_s - due_s - busy_s, now_s)
 
     def _stalled_by_now_s(self) -> float:
         """With the tick under way, which takes seconds in a process that hardly runs."""
