@@ -37,7 +37,7 @@ def on_a_thread(call: Callable[[], T]) -> asyncio.Future[T]:
 
 
 async def open_tcp(
-    protocol: Callable[[], asyncio.Protocol], address: Address, context: ssl.SSLContext | None
+    protocol: Callable[[], asyncio.BaseProtocol], address: Address, context: ssl.SSLContext | None
 ) -> None:
     """Raises `OSError`."""
     loop, (host, port) = asyncio.get_running_loop(), address
