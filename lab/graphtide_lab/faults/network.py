@@ -30,6 +30,7 @@ SUBNET = "10.213"
 _TUNSETIFF = 0x400454CA
 _TUN_NO_HEADER = 0x1001  # IFF_TUN | IFF_NO_PI
 _IDLE_S = 0.1
+_NOBODY = "02:00:00:00:00:01"
 
 
 class Way(Flag):
@@ -70,6 +71,19 @@ class Network:
     def heal(self) -> None:
         _ip([f"rule del {rule}" for rule in self._cuts])
         self._cuts = []
+
+    @contextmanager
+    def unplugged(self, name: str) -> Iterator[None]:
+        """Lose all that a host sends and receives, even the router's packets."""
+        ends: list[tuple[str, tuple[str, ...]]] = [(f"{self._subnets[name]}.2 dev {name}", ())]
+        ends.append((f"{self._subnets[name]}.1 dev uplink", ("-netns", name)))
+        for neighbour, options in ends:
+            _ip([f"neighbour replace {neighbour} lladdr {_NOBODY}"], *options)
+        try:
+            yield
+        finally:
+            for neighbour, options in ends:
+                _ip([f"neighbour del {neighbour}"], *options)
 
     def degraded(
         self, name: str, delay_s: float, is_lost: Callable[[], bool], way: Way = Way.BOTH

@@ -18,9 +18,13 @@ COMMAND = (
 )
 
 
+def is_inside() -> bool:
+    return "\0".join(COMMAND[-4:]).encode() in Path("/proc/1/cmdline").read_bytes()
+
+
 def enter() -> None:
     """Call this before using a fixed port, or changing the network. It brings loopback up."""
-    if "\0".join(COMMAND[-4:]).encode() not in Path("/proc/1/cmdline").read_bytes():
+    if not is_inside():
         raise ClusterError("this must run in a sandbox")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 

@@ -32,3 +32,17 @@ class Blow(StrEnum):
     WIPE = "wipe"  # killed, and back with an empty disk
     REWIND = "rewind"  # its disk is copied; later it is killed, and is back at once with the copy
     PAUSE = "pause"
+
+
+class Handicap(StrEnum):
+    """How it goes on badly, in place of failing."""
+
+    STALL = "stall"  # for 3 s in every 6
+    SLOW = "slow"  # it runs for 10 ms in every 100
+    DELAY = "delay"  # of 300 ms each way, to the log
+    CUT = "cut"  # off from everyone, silently
+    CUT_FROM_LOG = "cut-from-log"  # while its clients still reach it
+
+    @property
+    def needs_network(self) -> bool:
+        return self not in (Handicap.STALL, Handicap.SLOW)

@@ -29,6 +29,7 @@ class Rig:
     writers_per_process: int = 1  # each has a client of its own
     reader_nap_s: float = 0.0  # the least that a reader sleeps, which counts in its latencies
     discards_snapshots: bool = False
+    has_network: bool = False  # each node has a namespace, whose links a fault can harm
 
 
 def plan_rig(

@@ -38,7 +38,7 @@ from graphtide_lab.runners.bench.rig import Rig, pinned
 from graphtide_lab.runners.bench.starting import Started, started
 from graphtide_lab.runners.bench.tally import tally
 from graphtide_lab.runners.bench.window_times import collecting_windows
-from graphtide_lab.workloads.choices import Blow, Workload
+from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.giants import writers as giant_writers
 from graphtide_lab.workloads.scenario import Scenario
 
@@ -72,7 +72,7 @@ class Evidence(NamedTuple):
 
     @property
     def audit_failures(self) -> int:
-        forgotten = (each.audit_failures for each in self.outages if each.blow is not Blow.PAUSE)
+        forgotten = (each.audit_failures for each in self.outages if each.was_restarted)
         return self.status.audit_failures + sum(forgotten)
 
 
@@ -122,7 +122,7 @@ def _cluster(
 def _exercise(
     cluster: Started, scenario: Scenario, rig: Rig, faults: Sequence[Fault], watcher: Watcher
 ) -> Evidence:
-    folder, load_seconds, store = cluster
+    folder, load_seconds, store, network = cluster
     if store:
         store.discard()
     watcher.doing("starting the clients")
@@ -146,7 +146,7 @@ def _exercise(
         load.start()
         clock = load.board.clock()
         with (
-            sabotage(faults, folder, clock, watcher.doing) as inflicting,
+            sabotage(faults, folder, clock, watcher.doing, network) as inflicting,
             collecting_windows(folder) if scenario.is_large else nullcontext(()) as windows_s,
         ):
             for second in range(int(scenario.total_seconds) + 1):

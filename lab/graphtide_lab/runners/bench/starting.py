@@ -18,6 +18,7 @@ from graphtide.cluster.loading.loader import Part, load_part
 from graphtide.cluster.loading.pool import processes
 from graphtide.cluster.local import commands as local
 from graphtide.cluster.settings import LOOPBACK
+from graphtide_lab.faults.network import Network
 from graphtide_lab.runners.bench.discarding import DiscardingStore, as_recorded, discarding_store
 from graphtide_lab.runners.bench.rig import Rig, pinned
 from graphtide_lab.runners.bench.seeded_worker import placement_for
@@ -35,6 +36,7 @@ class Started(NamedTuple):
     folder: Path
     load_seconds: float  # until every partition is fresh
     store: DiscardingStore | None
+    network: Network | None
 
 
 @contextmanager
@@ -53,6 +55,11 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
         partitioner=scenario.partitioner,
         watchdog=False,  # a fault ends when the benchmark says so
     )
+    network = None
+    if rig.has_network:
+        network = Network([*options.shape.log_names(), *options.shape.assignments()])
+        hosts = {name: network.placement(name) for name in network.hosts}
+        options = replace(options, placements=hosts)
     if not scenario.is_large:
         report("making the graph", None)
         scenario.market.write_parquet(graph)
@@ -79,7 +86,7 @@ def started(root: Path, scenario: Scenario, rig: Rig, report: Report) -> Iterato
             else:
                 stack.enter_context(local.running(folder, replace(options, graph=graph), report))
                 shutil.rmtree(graph)
-        yield Started(folder, round(time.monotonic() - began, 1), store)
+        yield Started(folder, round(time.monotonic() - began, 1), store, network)
 
 
 def _up_from_seed(folder: Path, options: local.Options, scenario: Scenario, report: Report) -> None:
