@@ -1,17 +1,19 @@
 """`graphtide.serve`: a model and its graph inside this process, behind a client's methods.
 
 One worker runs the real dataflow, a window for each write. So a row has the same bits as a
-cluster's, and is never stale. Nothing is saved.
+cluster's, and is never stale. Nothing is saved. A real clock is looked at by each call, so edges
+expire while nobody writes, with no thread to do it.
 
 Ctrl-C may strike a caller's thread at any line, so that thread takes no lock and changes nothing.
 It hands a write over in one step, and waits while another thread does the work.
 """
 
 import threading
+import time
 from collections import deque
 from dataclasses import dataclass
 from functools import partial
-from typing import Self, Unpack
+from typing import Self, Unpack, get_args
 
 import numpy as np
 import torch
@@ -31,38 +33,80 @@ from graphtide.metadata.topology import model_name
 from graphtide.protocol.arrays import Float32s
 from graphtide.protocol.batches import Batches
 from graphtide.protocol.errors import InvalidInput, Unavailable
+from graphtide.protocol.schema import ClockMode
+from graphtide.protocol.times import MOST_AHEAD_MS, NO_TIME, TICK_MS, time_text, too_far_ahead
 from graphtide.protocol.updates import Batch, encode, require_little_padding
 from graphtide.pyg.exporter import Exported, checked, only_invalid_input
 from graphtide.pyg.layout import batches_of
 from graphtide.pyg.translation import Options
 
 
-def serve(model: torch.nn.Module, example: object, **options: Unpack[Options]) -> "LocalClient":
+def serve(
+    model: torch.nn.Module,
+    example: object,
+    *,
+    clock: ClockMode = "real",
+    **options: Unpack[Options],
+) -> "LocalClient":
     """Serve the model on the example's graph, where a vertex's id is its row number.
 
     It takes the options of `export`, and refuses what that refuses. It prints what it decided.
+    With `keep`, the `clock` follows real time. A "manual" one starts at the example's latest
+    `edge_time`, and moves only by `advance_clock`.
     """
     if example is None:
         raise InvalidInput("serve needs the graph to begin with: a Data, a HeteroData or a tuple")
+    if clock not in get_args(ClockMode):
+        raise InvalidInput(f'the clock must be "real" or "manual", not {clock!r}')
+    if clock == "manual" and options.get("keep") is None:
+        raise InvalidInput("without keep=, edges have no times and there is no clock to set")
     with only_invalid_input("serve the model"):
         exported = checked(model, example, options)
-        graph = list(batches_of(exported.translation.layout.graph(), exported.model.schema))
-    client = LocalClient(exported, graph)
-    print(f"Serving {type(model).__name__}", *exported.translation.decisions, sep="\n  ")
+        layout = exported.translation.layout
+        graph = list(batches_of(layout.graph(), exported.model.schema, layout.times()))
+    client = LocalClient(exported, graph, clock)
+    lines = *exported.translation.decisions, *client._describe_clock()
+    print(f"Serving {type(model).__name__}", *lines, sep="\n  ")
     return client
+
+
+def _real_time() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def _first_clock(graph: list[Batch], mode: ClockMode | None) -> int:
+    latest = max((int(batch.time.max(initial=NO_TIME)) for batch in graph), default=NO_TIME)
+    if mode != "real":
+        return 0 if mode and latest == NO_TIME else latest
+    if latest > (now := _real_time()) + MOST_AHEAD_MS:
+        raise InvalidInput(
+            f"the example has an edge_time of {time_text(latest)}, which is over a day ahead. It "
+            "must be in Unix seconds. Note that ToUndirected adds up the times of edges that it "
+            'merges, unless it is given reduce="max"'
+        )
+    return now
 
 
 class _Feed:
     """The batches that the worker has yet to publish. The example's come first."""
 
-    def __init__(self, batches: list[Batch]) -> None:
-        self.end = len(batches)
-        self.unpublished = list(enumerate(batches, 1))
-        self._position = 0
+    def __init__(self, batches: list[Batch], clock: int) -> None:
+        self.end = self._position = 0
+        self.clock = clock  # at the end
+        self._clocks, self._unpublished = dict[int, int](), list[Batches]()
+        for batch in batches or [None]:
+            self.append(batch, clock)
 
-    def append(self, batch: Batch) -> None:
-        self.unpublished.append((self.end + 1, batch))
-        self.end += 1
+    def append(self, batch: Batch | None, clock: int) -> None:
+        """One more position. The clock there is this one, unless that would take it back."""
+        self.end, self.clock = self.end + 1, max(self.clock, clock)
+        self._clocks[self.end] = self.clock
+        if batch is not None:
+            one = Batches.of([(self.end, batch)])
+            self._unpublished.append(one if self.clock == NO_TIME else one.at(self.clock))
+
+    def forget_published(self) -> None:
+        self._clocks, self._unpublished = {self.end: self.clock}, []
 
     def seek(self, position: int) -> None:
         self._position = position
@@ -74,35 +118,36 @@ class _Feed:
         return []
 
     def peek(self, position: int) -> list[Batches]:
-        return [
-            Batches.of([each]) for each in self.unpublished if self._position < each[0] <= position
-        ]
+        return [one for one in self._unpublished if self._position < one.positions[0] <= position]
 
     def take(self, position: int) -> list[Batches]:
         batches, self._position = self.peek(position), position
         return batches
 
     def clock_at(self, position: int) -> int:
-        return 0
+        return self._clocks.get(position, NO_TIME)
 
 
 @dataclass
 class _Write:
-    batch: Batch
+    batch: Batch | None  # or else it only moves the clock
     identity: Identity | None
+    clock: int = NO_TIME  # at least
     position: int = 0  # once it has one
 
 
 class LocalClient(Methods[int, ReadResult]):
     """Made by `serve`. Any number of threads may share it, and take turns."""
 
-    def __init__(self, exported: Exported, graph: list[Batch]) -> None:
+    def __init__(self, exported: Exported, graph: list[Batch], clock: ClockMode) -> None:
         self.schema = exported.model.schema
+        self._clock_mode = clock if self.schema.has_times else None
         self.embedding_width = exported.model.output_width
         self.backlog = Backlog()
         self._model_name = model_name(exported.content)
         self._worker: Worker | None = Worker(exported.model, 0, 1, None)
-        self._feed, self._start = _Feed(graph), len(graph)  # which is position 0
+        self._feed = _Feed(graph, _first_clock(graph, self._clock_mode))
+        self._start = self._feed.end  # which is position 0
         self._writers: dict[str, dict[int, int]] = {}  # each one's positions, by sequence
         self._seen = MinPositions(1)
         self._lock = threading.Condition()
@@ -137,9 +182,32 @@ class LocalClient(Methods[int, ReadResult]):
     def _write(
         self, batch: Batch, writer: str | None, sequence: int | None, timeout_s: float
     ) -> int:
-        write = _Write(batch, identity_of(writer, sequence))
+        write = _Write(batch, identity_of(writer, sequence), self._now())
         require_little_padding(batch, self.schema)  # these refuse what a cluster's client would
         encode(batch)
+        if self._clock_mode == "real" and (batch.time > write.clock + MOST_AHEAD_MS).any():
+            raise too_far_ahead(batch.time)
+        return self._hand_over(write)
+
+    def _advance_clock(self, time_ms: int, timeout_s: float) -> int:
+        if self._clock_mode != "manual":
+            return super()._advance_clock(time_ms, timeout_s)
+        return self._hand_over(_Write(None, None, time_ms))
+
+    def _now(self) -> int:
+        """The clock that the next position would have."""
+        return max(self._feed.clock, _real_time() if self._clock_mode == "real" else NO_TIME)
+
+    def _describe_clock(self) -> list[str]:
+        if not (self._clock_mode and self._worker):
+            return []
+        lines = [f"clock: {self._clock_mode}, at {time_text(self._feed.clock)}"]
+        if too_old := self._worker.counters.too_old_edges:
+            advice = '. For data of the past, pass clock="manual"' * (self._clock_mode == "real")
+            lines.append(f"{too_old:,} of the example's edges were already too old{advice}")
+        return lines
+
+    def _hand_over(self, write: _Write) -> int:
         self._handed_over.append(write)
         shielded(self._catch_up)
         return write.position
@@ -157,9 +225,10 @@ class LocalClient(Methods[int, ReadResult]):
         with self._lock:
             if not self._lock.wait_for(lambda: self._catch_up().position >= least, query.timeout_s):
                 raise Unavailable(f"no write has reached position {least - self._start}")
-            rows, position = self._catch_up().read(query.ids)[1], self._feed.end - self._start
+            worker = self._catch_up()
+            rows, position = worker.read(query.ids)[1], self._feed.end - self._start
             self._seen.lift(0, position)
-            return rows, position, self._catch_up().reader.clock
+            return rows, position, worker.reader.clock
 
     def _catch_up(self) -> Worker:
         """Apply every write that has been handed over, in order."""
@@ -169,6 +238,8 @@ class LocalClient(Methods[int, ReadResult]):
                 raise Unavailable(self._ended)
             while self._handed_over:
                 self._sequence(self._handed_over.popleft())
+            if (now := self._now()) >= self._feed.clock + TICK_MS:
+                self._feed.append(None, now)
             try:
                 self._run_windows(self._worker)
             except BaseException as error:
@@ -183,7 +254,7 @@ class LocalClient(Methods[int, ReadResult]):
             known = self._writers.setdefault(write.identity.writer, {})
             write.position = known.setdefault(write.identity.sequence, following)
         if write.position == following:
-            self._feed.append(write.batch)
+            self._feed.append(write.batch, write.clock)
             self._lock.notify_all()
 
     def _run_windows(self, worker: Worker) -> None:
@@ -195,7 +266,7 @@ class LocalClient(Methods[int, ReadResult]):
             self._needs_join = True
             run_together([worker.window(feed)])
             self._needs_join = False
-        feed.unpublished.clear()
+        feed.forget_published()
 
     def _end(self, reason: str) -> None:
         with self._lock:
