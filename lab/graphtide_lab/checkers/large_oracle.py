@@ -29,14 +29,14 @@ class Incoming(NamedTuple):
 class LargeGraph:
     """A multigraph of the vertices numbered below `numbers`."""
 
-    def __init__(self, numbers: int, width: int) -> None:
+    def __init__(self, numbers: int, width: int, has_times: bool = False) -> None:
         self._features = np.zeros((numbers, width), np.float32)
         self._threads = Threads()
-        self._edges = EdgeTable(numbers, self._threads)
+        self._edges = EdgeTable(numbers, self._threads, has_times)
 
-    def apply(self, changes: Changes) -> None:
+    def apply(self, changes: Changes, times: Int32s | None = None) -> None:
         """Apply the updates, in order."""
-        self._edges.apply(changes, rows=changes.src)
+        self._edges.apply(changes, changes.src, times)
         rows = changes.features.reshape(-1, self._features.shape[1])
         _set_features(changes.op, changes.src, rows, self._features)
 
@@ -54,26 +54,26 @@ class LargeGraph:
 class LargeOracle(LargeGraph):
     """For a GraphSAGE model of mean and max."""
 
-    def __init__(self, model_bytes: bytes, numbers: int) -> None:
+    def __init__(self, model_bytes: bytes, numbers: int, has_times: bool = False) -> None:
         self._model = read_model(model_bytes)
         if self._model.aggregators != ["mean", "max"]:
             raise ValueError("the large oracle knows only the aggregators mean and max, in order")
-        super().__init__(numbers, self._model.width)
+        super().__init__(numbers, self._model.width, has_times)
 
     def embeddings(self, numbers: Int32s) -> Float64s:
         """The embeddings, [n, output width], of these vertices."""
-        incoming = self._incoming()
+        graph = self._edges.outgoing, self._incoming()
         rows: Float32s | Float64s = self._features
         everyone = np.arange(len(rows), dtype=np.int32)
         for layer in self._model.layers[:-1]:
-            rows = self._layer(layer, incoming, rows, everyone, floor=0.0)
+            rows = self._layer(layer, graph, rows, everyone, floor=0.0)
         distinct, places = np.unique(numbers, return_inverse=True)
-        return self._layer(self._model.layers[-1], incoming, rows, distinct, floor=-np.inf)[places]
+        return self._layer(self._model.layers[-1], graph, rows, distinct, floor=-np.inf)[places]
 
     def _layer(
         self,
         layer: SageLayer,
-        incoming: Incoming,
+        graph: tuple[Outgoing, Incoming],
         inputs: Float32s | Float64s,
         vertices: Int32s,
         floor: float,
@@ -81,7 +81,7 @@ class LargeOracle(LargeGraph):
         weights = np.ascontiguousarray(np.hstack([layer.neighbours, layer.own]).T)
         outputs = np.empty((len(vertices), len(layer.bias)))
         scratch = np.empty((self._threads.count, len(weights) + BLOCK))
-        graph, model = (self._edges.outgoing, incoming), (weights, layer.bias, floor)
+        model = weights, layer.bias, floor
         self._threads.run(_convolve, *graph, inputs, *model, vertices, scratch, outputs)
         return outputs
 

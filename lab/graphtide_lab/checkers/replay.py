@@ -22,15 +22,16 @@ from graphtide.protocol.arrays import Float32s, Float64s, Int32s
 from graphtide_lab.checkers.chain_reference import TOLERANCE
 from graphtide_lab.checkers.freshness import saved
 from graphtide_lab.checkers.large_oracle import LargeOracle
+from graphtide_lab.checkers.latest_oracle import LatestOracle
 from graphtide_lab.checkers.sampling_oracle import SamplingOracle
 from graphtide_lab.checkers.sliced_oracle import SlicedOracle
 from graphtide_lab.runners.bench.children import child, receive
 from graphtide_lab.runners.bench.records import Rows, Table, select_rows
 from graphtide_lab.runners.fleet.team import Team
 from graphtide_lab.workloads.changes import Changes, concatenate, edge_changes, vertex_changes
-from graphtide_lab.workloads.marketplace import Purpose
+from graphtide_lab.workloads.marketplace import Edges, Purpose
 from graphtide_lab.workloads.requests import every_landmark, followers_and_others
-from graphtide_lab.workloads.scenario import Scenario
+from graphtide_lab.workloads.scenario import TICK_MS, Scenario
 from graphtide_lab.workloads.writers import open_stream
 
 MOST_SHARES_HELD = 16
@@ -68,8 +69,14 @@ class Replay:
     """The graph as the acknowledged writes made it. It moves only forwards."""
 
     def __init__(
-        self, scenario: Scenario, oracle: AnyOracle, log: Table, batches: Iterator[Changes]
+        self,
+        scenario: Scenario,
+        oracle: AnyOracle,
+        log: Table,
+        batches: Iterator[Changes],
+        ticks: dict[int, list[int]],
     ) -> None:
+        self._ticks = ticks  # of each writer's batches
         self._scenario = scenario
         self._oracle = oracle
         self._left = log  # the writes not yet applied, in order of position
@@ -79,11 +86,12 @@ class Replay:
     def check(self, rows: Rows, position: int, checked: Checked) -> None:
         """Compare the rows with the graph at `position`, and add the outcome to `checked`."""
         self._advance(position)
+        if isinstance(self._oracle, LatestOracle | SlicedOracle):
+            random = self._scenario.random(Purpose.SAMPLES, position)
+            rows = thinned(rows, every_landmark(self._scenario), SAMPLED_ROWS, random)
         if isinstance(self._oracle, LargeOracle):
             checked.compare(rows.embeddings, self._oracle.embeddings(rows.numbers))
         elif isinstance(self._oracle, SlicedOracle):
-            random = self._scenario.random(Purpose.SAMPLES, position)
-            rows = thinned(rows, every_landmark(self._scenario), SAMPLED_ROWS, random)
             expected = self._oracle.embeddings(rows.numbers)
             assert expected is not None
             checked.compare(rows.embeddings, expected)
@@ -97,9 +105,15 @@ class Replay:
             raise ValueError(f"the replay is at {self._position}, past {position}")
         self._position = position
         count = int(np.searchsorted(self._left["position"], position, side="right"))
+        writes = iter(self._left[:count][["writer", "batch"]].tolist())
         self._left, due = self._left[count:], islice(self._batches, count)
         while some := list(islice(due, _BATCHES_AT_ONCE)):
-            self._oracle.apply(concatenate(some))
+            if isinstance(self._oracle, LatestOracle):
+                ticks = [self._ticks[writer][batch] for writer, batch in islice(writes, len(some))]
+                times = TICK_MS * np.array(ticks, np.int32).repeat([len(each.op) for each in some])
+                self._oracle.apply(concatenate(some), times)
+            else:
+                self._oracle.apply(concatenate(some))
 
 
 @contextmanager
@@ -121,9 +135,9 @@ def saved_batches(
 
 
 def is_sampled(scenario: Scenario) -> bool:
-    """Whether the graph is too large for the stand-in's oracle to hold."""
+    """Whether the stand-in's oracle checks only a sample, as where it cannot hold the graph."""
     is_large = scenario.is_large or scenario.market.shares > MOST_SHARES_HELD
-    return is_large and not scenario.model_file
+    return (is_large or bool(scenario.latest)) and not scenario.model_file
 
 
 def quiet_vertices(scenario: Scenario) -> Int32s:
@@ -138,6 +152,11 @@ def quiet_vertices(scenario: Scenario) -> Int32s:
 def loaded_oracle(scenario: Scenario, model_bytes: bytes) -> AnyOracle:
     """At position 0, with room for the vertices of this run and of those before it."""
     market, numbers = scenario.market, scenario.numbers
+    if scenario.latest:
+        timed = LatestOracle(model_bytes, market.ids(np.arange(numbers)), scenario.latest)
+        for changes in _base_graph(scenario):
+            timed.apply(changes, market.times(Edges(changes.src, changes.dst, changes.kind)))
+        return timed
     if is_sampled(scenario):
         return SlicedOracle(Team(0, {}), model_bytes, market, numbers)
     oracle: AnyOracle
@@ -160,7 +179,7 @@ def replaying(
 ) -> Iterator[Replay]:
     """A replay at position 0, or from where an earlier run's has left `oracle`."""
     with saved_batches(scenario, writes, ticks) as (log, batches):
-        yield Replay(scenario, oracle or loaded_oracle(scenario, model_bytes), log, batches)
+        yield Replay(scenario, oracle or loaded_oracle(scenario, model_bytes), log, batches, ticks)
 
 
 def check_samples(replay: Replay, samples: Iterable[Rows]) -> Checked:

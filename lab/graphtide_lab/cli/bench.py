@@ -53,6 +53,9 @@ ModelFile = Annotated[
         dir_okay=False,
     ),
 ]
+Latest = Annotated[
+    int | None, typer.Option(min=1, help="Give edges times, and the stand-in this `latest`.")
+]
 Scale = Annotated[float, typer.Option(min=0.01, max=1, help="Shrinks each share's graph.")]
 Cpus = Annotated[
     str | None,
@@ -87,6 +90,7 @@ def bench(
     tls: Annotated[bool, typer.Option("--tls", help="Encrypt the cluster's traffic.")] = False,
     width: Width = 16,
     model: ModelFile = None,
+    latest: Latest = None,
     scale: Scale = 1.0,
     cpus: Cpus = None,
     json: JsonFile = None,
@@ -160,7 +164,7 @@ def bench(
         raise typer.BadParameter("the fault must be over before the run is")
     rate = rate or (RATED_LOAD if workload is Workload.OVERLOAD else "1x")
     scenario = scenario_of(workload, shares, workers, rate, read_rate, seconds, seed, width, scale)
-    scenario = serving(scenario, model)
+    scenario = serving(scenario, model, latest)
     scenarios = [replace(scenario, workload=each) for each in (workload, *(then or ()))]
     if is_large:
         famous = 1 if celebrities is None else celebrities
@@ -275,10 +279,14 @@ def _on_the_large_rig(scenario: "Scenario", celebrities: int, slowdown: float) -
     return scenario
 
 
-def serving(scenario: "Scenario", model: Path | None) -> "Scenario":
+def serving(scenario: "Scenario", model: Path | None, latest: int | None = None) -> "Scenario":
     from graphtide.model.files import load_model
     from graphtide_lab.workloads.marketplace import fitted_to
 
+    if latest and model:
+        raise typer.BadParameter("--latest is for the stand-in: leave out --model")
+    if latest:
+        return replace(scenario, market=replace(scenario.market, has_times=True), latest=latest)
     if model is None:
         return scenario
     schema = load_model(model.read_bytes()).schema

@@ -29,6 +29,7 @@ def windows(
     seed: bench.Seed = None,
     width: bench.Width = 16,
     model: bench.ModelFile = None,
+    latest: bench.Latest = None,
     scale: bench.Scale = 1.0,
     check: Annotated[bool, typer.Option(help="Put a sample of answers to the oracle.")] = True,
     profile: Annotated[bool, typer.Option("--profile", help="List the costliest calls.")] = False,
@@ -52,7 +53,7 @@ def windows(
         celebrity_changes_at=((WARM_UP_WINDOWS + count - 0.99) * window,) * celebrities,
         is_large=True,
     )
-    scenario, console = bench.serving(scenario, model), Console(highlight=False)
+    scenario, console = bench.serving(scenario, model, latest), Console(highlight=False)
     console.print(
         f"{workload}: {shares} shares, {scenario.updates_per_second:,.0f} updates/s, in {count} "
         f"windows of {window:g} s; seed {scenario.market.seed}"

@@ -8,7 +8,7 @@ import numpy as np
 
 from graphtide import Op, Updates
 from graphtide.protocol.arrays import Bytes, Float32s, Int32s, Int64s
-from graphtide_lab.workloads.marketplace import Edges, Marketplace
+from graphtide_lab.workloads.marketplace import START, Edges, Marketplace
 
 _NO_FEATURES = np.zeros((0, 0), np.float32)
 
@@ -22,9 +22,13 @@ class Changes(NamedTuple):
     kind: Bytes
     features: Float32s
 
-    def as_updates(self, market: Marketplace) -> Updates:
-        """The same updates as the client takes them."""
-        features = None
+    def as_updates(self, market: Marketplace, time_ms: int = 0) -> Updates:
+        """The same updates as the client takes them, so long after the stream's start."""
+        features = times = None
+        if market.has_times:
+            times = np.where(
+                self.op == Op.ADD_EDGE.value, START + time_ms, np.datetime64("NaT", "ms")
+            )
         if len(self.features):
             features = np.zeros((len(self.op), market.width), np.float32)
             features[self.op == Op.SET_FEATURES.value] = self.features
@@ -33,6 +37,7 @@ class Changes(NamedTuple):
             *(self.op, market.own_ids(self.src), market.own_ids(self.dst), self.kind, features),
             attributes=market.attributes(edges) if market.attribute_width else None,
             type=market.types(self.src) if market.edge_types else None,
+            time=times,
         )
 
 

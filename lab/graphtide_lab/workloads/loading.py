@@ -11,7 +11,7 @@ from graphtide.graph.loading import Source, load
 from graphtide.graph.partition import Partition
 from graphtide.protocol.arrays import Int64s
 from graphtide.protocol.updates import Batch
-from graphtide_lab.workloads.marketplace import Marketplace, Purpose
+from graphtide_lab.workloads.marketplace import START, Marketplace, Purpose
 from graphtide_lab.workloads.numbering import find_turns
 
 EDGES_AT_ONCE = 250_000
@@ -68,6 +68,8 @@ class GeneratedGraph:
         batch = Batch(
             ops, market.ids(edges.buyers), market.ids(edges.listings), edges.kinds, no_features
         )
+        if market.has_times:
+            batch = batch._replace(time=(START + market.times(edges)).view(np.int64))
         yield (
             batch._replace(attributes=market.attributes(edges).ravel())
             if market.attribute_width

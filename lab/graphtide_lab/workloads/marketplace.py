@@ -11,6 +11,7 @@ large for one share: then its edges are dealt among all of them.
 
 For a model with types, buyers and listings are two types of vertex, and each kind a type of edge.
 An edge's attributes follow from its ends and its kind, so a removal finds them again.
+So does a loaded edge's time. A later edge has that of its tick, and a removal gives none.
 
 Nothing here costs more than one share does, however many there are.
 """
@@ -41,6 +42,8 @@ SHARE_VERTICES = 300_000
 SHARE_EDGES = 6_000_000
 CELEBRITY_REACH = 25 / 300  # the fraction of all vertices that follow each
 VERTEX_TYPES = ("buyer", "listing")
+START = np.datetime64("2025-01-01", "ms")  # of the stream. Times here are milliseconds from it
+HISTORY_MS = 20 * 86_400_000  # over which the loaded edges came
 
 _MOST_IN_ONE_SHARE = 1 / 8  # of a share's edges, the most that may be one listing's
 _MOST_DEALT = 4096  # a bound on the listings that have more; 1,000 shares have 90
@@ -88,6 +91,7 @@ class Marketplace:
     scale: float = 1.0
     attribute_width: int = 0
     edge_types: tuple[str, ...] = ()  # the name of each kind, if the graph has types
+    has_times: bool = False
 
     @property
     def share_vertices(self) -> int:
@@ -134,6 +138,11 @@ class Marketplace:
         """Of each edge, [n, attribute width], all between 0.1 and 2."""
         mixed = edges.buyers.astype(np.int64) * 40_503 + edges.listings + edges.kinds
         return _attribute_table(self).take(mixed & ((1 << TABLE_BITS) - 1), axis=0)
+
+    def times(self, edges: Edges) -> Int32s:
+        """Of loaded edges, evenly over the history."""
+        mixed = self.ids(edges.buyers) ^ self.ids(edges.listings + edges.kinds)
+        return (-1 - mixed % HISTORY_MS).astype(np.int32)
 
     def first_edges(self, listings: Int32s) -> Int64s:
         """The number of the first loaded edge of each of these listings. Its others follow."""
@@ -250,6 +259,8 @@ class Marketplace:
     def _edge_table(self, edges: Edges) -> pa.Table:
         ends = {"src": self.own_ids(edges.buyers), "dst": self.own_ids(edges.listings)}
         table = pa.table({**ends, "kind": edges.kinds})
+        if self.has_times:
+            table = table.append_column("time", pa.array(START + self.times(edges)))
         if self.attribute_width:
             return table.append_column("attributes", as_lists(self.attributes(edges)))
         return table

@@ -11,12 +11,14 @@ import numpy as np
 
 from graphtide.model.files import stand_in
 from graphtide.protocol.arrays import Int32s
+from graphtide.protocol.keep import Keep
 from graphtide.protocol.partition import UNKEYED, Partitioner
 from graphtide_lab.workloads.choices import Workload
 from graphtide_lab.workloads.marketplace import Marketplace, Purpose
 from graphtide_lab.workloads.numbering import CELEBRITIES, LISTING_STRIDE
 
 TICKS_PER_SECOND = 50
+TICK_MS = 1000 // TICKS_PER_SECOND
 SHARE_UPDATES_PER_SECOND = 1_500
 SHARE_READS_PER_SECOND = 40_000
 SHARE_ARRIVALS_PER_SECOND = 15
@@ -47,6 +49,7 @@ class Scenario:
     celebrity_changes_at: tuple[float, ...] = ()  # seconds at which they get features, by turns
     partitioner: Partitioner = UNKEYED  # the cluster's, by which sales and probes are aimed
     model_file: str | None = None  # to serve in place of the stand-in
+    latest: int | None = None  # the stand-in's. The market must then have times
     # The large rig's traffic: fewer writers, reads within an eighth of the ids, a purge that needs
     # no search, and giants' features from writers of their own.
     is_large: bool = False
@@ -88,9 +91,9 @@ class Scenario:
 
     def model(self) -> bytes:
         """The contents of the model's file."""
-        return (
-            Path(self.model_file).read_bytes() if self.model_file else stand_in(self.market.width)
-        )
+        if self.model_file:
+            return Path(self.model_file).read_bytes()
+        return stand_in(self.market.width, keep=Keep(latest=self.latest) if self.latest else None)
 
     def random(self, purpose: Purpose, *keys: int) -> np.random.Generator:
         """A random stream that every process can make again, and that no earlier run has had."""

@@ -36,7 +36,7 @@ from graphtide_lab.workloads import giants
 from graphtide_lab.workloads.changes import Changes
 from graphtide_lab.workloads.loading import GeneratedGraph
 from graphtide_lab.workloads.requests import shopper_requests
-from graphtide_lab.workloads.scenario import TICKS_PER_SECOND, Scenario
+from graphtide_lab.workloads.scenario import TICK_MS, TICKS_PER_SECOND, Scenario
 from graphtide_lab.workloads.writers import open_stream
 
 WARM_UP_WINDOWS = 2
@@ -101,13 +101,15 @@ class _Log(EmptyFeed):
         for tick in ticks:
             apart = [w for w, each in self._giants.items() for at in each.ticks if at == tick]
             for writer in [*range(self._scenario.writers), *apart]:
-                self._append(writer, self._streams[writer].batch(tick))
+                self._append(writer, tick, self._streams[writer].batch(tick))
                 self.ticks[writer].append(tick)
-            self._cuts.append(Batches.of(self._batches))  # as the log's feed holds them
+            cut = Batches.of(self._batches)  # as the log's feed holds them
+            self._cuts.append(cut.at(0) if self._schema.has_times else cut)
             self._batches = []
 
-    def _append(self, writer: int, changes: Changes) -> None:
-        position, updates = len(self._writes) + 1, changes.as_updates(self._scenario.market)
+    def _append(self, writer: int, tick: int, changes: Changes) -> None:
+        position = len(self._writes) + 1
+        updates = changes.as_updates(self._scenario.market, tick * TICK_MS)
         self._batches.append((position, check(updates, self._schema)))
         self._writes.append((writer, len(self.ticks[writer]), len(changes.op), 0, 0, 0, position))
 

@@ -17,7 +17,7 @@ from graphtide_lab.runners.bench.reasons import Reasons
 from graphtide_lab.runners.bench.records import NOT_SAVED, WRITE, Table
 from graphtide_lab.workloads import giants
 from graphtide_lab.workloads.changes import Changes
-from graphtide_lab.workloads.scenario import TICKS_PER_SECOND, Scenario
+from graphtide_lab.workloads.scenario import TICK_MS, TICKS_PER_SECOND, Scenario
 from graphtide_lab.workloads.writers import open_stream
 
 TICKS_AHEAD = 10
@@ -58,9 +58,8 @@ class _Sender:
     def _make(self, tick: int) -> _Batch:
         changes = self._stream.batch(tick)
         self._ticks.append(tick)
-        return _Batch(
-            len(self._ticks) - 1, tick, changes, changes.as_updates(self._scenario.market)
-        )
+        updates = changes.as_updates(self._scenario.market, tick * TICK_MS)
+        return _Batch(len(self._ticks) - 1, tick, changes, updates)
 
     async def _write(self, batch: _Batch, attempt: int, due: float) -> None:
         clock, size = self._board.clock(), len(batch.changes.op)
