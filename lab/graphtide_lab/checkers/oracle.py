@@ -23,6 +23,7 @@ from graphtide_lab.checkers.chain_reference import (
     forward,
     tolerances_for,
 )
+from graphtide_lab.checkers.latest_arcs import counted_arcs
 from graphtide_lab.checkers.stored_edges import Edge, StoredEdges
 
 
@@ -94,7 +95,7 @@ class Oracle:
         keep = description_of(model_bytes).get("keep", {})
         self.stored = StoredEdges(lambda _: round(1000 * keep.get("within_s", 0)))
         self.features: dict[int, Float64s] = {}
-        self._stand_in = stand_in
+        self._stand_in, self._latest = stand_in, keep.get("latest")
 
     @property
     def edges(self) -> Counter[Edge]:
@@ -131,6 +132,9 @@ class Oracle:
         vertices = np.unique(np.concatenate([wanted, edges[:, :2].ravel()]))
         edges[:, :2] = np.searchsorted(vertices, edges[:, :2])
         messages = Messages.along(edges, self._direction)
+        if self._latest:
+            counted = counted_arcs(list(self.stored), lambda *_: (None, self._latest))
+            messages = messages.only(counted.T.ravel())
 
         zeros = np.zeros(self._width)
         features = np.array([self.features.get(vertex, zeros) for vertex in vertices.tolist()])

@@ -13,6 +13,7 @@ from graphtide.model.program import Program
 from graphtide.protocol.schema import TYPE_SHIFT
 from graphtide.protocol.updates import Batch, Op
 from graphtide.pyg.reference import embeddings
+from graphtide_lab.checkers.latest_arcs import counted_arcs, rule_of
 from graphtide_lab.checkers.oracle import Reference
 from graphtide_lab.checkers.stored_edges import NOT_GIVEN, Numbers, StoredEdges
 
@@ -82,4 +83,6 @@ class ProgramOracle(Multigraph):
         for row, copy in zip(attributes, copies, strict=True):
             row[: len(copy.attributes)] = copy.attributes
         edges = np.array([copy[:3] for copy in copies], np.int64)
-        return Reference(*embeddings(program, self.features, edges, attributes, ids))
+        has_latest = any(rule.latest for rule in program.keep)
+        counted = counted_arcs(copies, rule_of(program)) if has_latest else None
+        return Reference(*embeddings(program, self.features, edges, attributes, ids, counted))

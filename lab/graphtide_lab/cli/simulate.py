@@ -17,6 +17,7 @@ def simulate(
     # Turn it on after changing a kernel. See journal/one-form-of-layer.md.
     any_model: Annotated[bool, typer.Option(help="Give each trial a random architecture.")] = False,
     times: Annotated[bool, typer.Option(help="Give edges times, and let them expire.")] = False,
+    latest: Annotated[int | None, typer.Option(min=1, help="Only so many arcs count.")] = None,
 ) -> None:
     """Crash and delay the dataflow's workers in a simulator, and check every answer."""
     from concurrent.futures import ProcessPoolExecutor
@@ -29,9 +30,10 @@ def simulate(
     from graphtide_lab.runners.simulator.times import WITHIN_MS
     from graphtide_lab.runners.simulator.trial import run_trial
 
-    if times and any_model:
-        raise typer.BadParameter("--times needs the stand-in, so leave out --any-model")
-    keep = Keep(within=timedelta(milliseconds=WITHIN_MS)) if times else None
+    if (times or latest) and any_model:
+        raise typer.BadParameter("--times and --latest need the stand-in, so leave out --any-model")
+    within = timedelta(milliseconds=WITHIN_MS) if times else None
+    keep = Keep(within, latest) if times or latest else None
     compile_kernels(load_model(stand_in(keep=keep)))
     trial = partial(run_trial, any_model=any_model, keep=keep)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:

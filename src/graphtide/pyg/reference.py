@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 
 from graphtide.model import program as ops
 from graphtide.model.program import Program
-from graphtide.protocol.arrays import Float64s, Floats, Int64s
+from graphtide.protocol.arrays import Bools, Float64s, Floats, Int64s
 from graphtide.protocol.schema import TYPE_SHIFT
 
 TOLERANCE = 1e-5
@@ -28,6 +28,7 @@ class Graph(NamedTuple):
     features: Sequence[Floats]  # for each type, [vertices, width]
     edges: Int64s  # [copies, 3]: src, dst and kind
     attributes: Float64s  # [copies, the widest kind's]; a narrower kind's come first
+    counted: Bools | None = None  # [copies, 2]: whether each counts at its dst and at its src
 
 
 class Rows(NamedTuple):
@@ -85,10 +86,11 @@ def embeddings(
     edges: ArrayLike,
     attributes: ArrayLike | None,
     ids: ArrayLike,
+    counted: Bools | None = None,
 ) -> tuple[Float64s, Float64s]:
     """The embeddings of `ids` and their tolerances, where all ids are the engine's.
 
-    `edges` and `attributes` are as in a `Graph`. Narrow types' embeddings are padded with zeros.
+    The others are as in a `Graph`. Narrow types' embeddings are padded with zeros.
     """
     ids, edges = np.asarray(ids, np.int64), np.asarray(edges, np.int64).reshape(-1, 3)
     known = np.unique(np.concatenate([ids, np.fromiter(features, np.int64), *edges.T[:2]]))
@@ -102,7 +104,7 @@ def embeddings(
     if attributes is None or not len(edges):
         widest = max([program.attribute_width, *(t.attribute_width for t in program.edge_types)])
         attributes = np.zeros((len(edges), widest))
-    outputs = forward(program, Graph(tables, edges, np.asarray(attributes, np.float64)))
+    outputs = forward(program, Graph(tables, edges, np.asarray(attributes, np.float64), counted))
     served = [output for output in outputs if output is not None]
     rows = np.zeros((len(known), max(output.rows.shape[1] for output in served)))
     tolerances = np.full(len(known), TOLERANCE)
@@ -249,6 +251,8 @@ def _arcs(program: Program, graph: Graph, relation: ops.Relation) -> _Arcs:
     against = chosen & (relation.direction != "forward")
     if relation.self_loops == "once":
         against &= ~(along & is_loop)
+    if graph.counted is not None:
+        along, against = along & graph.counted[:, 0], against & graph.counted[:, 1]
     return _Arcs(
         type,
         np.concatenate([src[along], dst[against]]),

@@ -94,7 +94,7 @@ class _Feed:
         self.end = self._position = 0
         self.clock = clock  # at the end
         self._clocks, self._unpublished = dict[int, int](), list[Batches]()
-        for batch in batches or [None]:
+        for batch in (*batches, None):
             self.append(batch, clock)
 
     def append(self, batch: Batch | None, clock: int) -> None:
